@@ -1,0 +1,3 @@
+//! The `syncsim` command.
+
+fn main() {}

@@ -1,0 +1,154 @@
+//! What one execution yields. Every field is a function of the build and the plan.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ClientId, EditId, ItemId, NotebookId, TraceHash};
+
+/// The outcome and trace hash of one execution.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionResult {
+    pub outcome: Outcome,
+    pub trace_hash: TraceHash,
+    pub client_count: u32,
+    pub edit_count: u32,
+    pub event_count: u64,
+    pub coverage: Coverage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Pass,
+    Fail(Box<Violation>),
+    HarnessError(HarnessError),
+}
+
+/// The oracles, in the order in which they are evaluated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Oracle {
+    EngineError,
+    Settlement,
+    Convergence,
+    Durability,
+    Model,
+    Acknowledgement,
+    Recovery,
+}
+
+impl fmt::Display for Oracle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// An oracle's finding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    pub oracle: Oracle,
+    /// The failure kind, such as `missing_edit` or a panic's source location. It holds no ID, time
+    /// or count, because shrinking must preserve it and failures are grouped by it.
+    pub kind: String,
+    /// One sentence that names the values involved.
+    pub message: String,
+    pub witness: Witness,
+    /// Further lines for the reader: acknowledgement times, a diff of states, a backtrace.
+    pub details: Vec<String>,
+}
+
+impl Violation {
+    pub fn new(oracle: Oracle, kind: impl Into<String>, message: impl Into<String>) -> Box<Self> {
+        Box::new(Self {
+            oracle,
+            kind: kind.into(),
+            message: message.into(),
+            witness: Witness::default(),
+            details: Vec::new(),
+        })
+    }
+}
+
+/// The part of a plan that a violation is about. The shrinker slices to it first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub edit: Option<EditId>,
+    pub notebook: Option<NotebookId>,
+    pub item: Option<ItemId>,
+    pub clients: Vec<ClientId>,
+}
+
+/// A reason why an execution or a seed says nothing about the engine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HarnessError {
+    pub reason: HarnessErrorReason,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HarnessErrorReason {
+    /// A containment trap, or two different results for one seed.
+    Nondeterminism,
+    /// Three attempts ended without a result.
+    AttemptsExhausted,
+    MemoryLimit,
+    EventLimit,
+    /// The plan is malformed or asks for what the engine's contract excludes.
+    InvalidPlan,
+    /// The plan's clients and edits were not all executed, or no edit took effect.
+    VacuousExecution,
+}
+
+impl fmt::Display for HarnessErrorReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Counters that show what executions exercised. They add up over a campaign.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// How often each fault fired, by fault kind or `fault_point:NAME`.
+    pub fault_counts: BTreeMap<String, u64>,
+    /// How often each "sometimes" assertion held. Declared ones that never held have the count 0.
+    pub sometimes_counts: BTreeMap<String, u64>,
+    /// How often timers of each name fired.
+    pub timer_counts: BTreeMap<String, u64>,
+    pub required_edit_count: u64,
+    /// The required edits whose loss would have been visible in the final state.
+    pub checked_edit_count: u64,
+    /// Calls to the operating system's clocks that were answered from the simulation.
+    pub clock_call_count: u64,
+    /// Calls to the operating system's entropy sources that were answered from the simulation.
+    pub entropy_call_count: u64,
+}
+
+impl Coverage {
+    pub fn merge(&mut self, other: &Self) {
+        merge_counts(&mut self.fault_counts, &other.fault_counts);
+        merge_counts(&mut self.sometimes_counts, &other.sometimes_counts);
+        merge_counts(&mut self.timer_counts, &other.timer_counts);
+        for (total, count) in [
+            (&mut self.required_edit_count, other.required_edit_count),
+            (&mut self.checked_edit_count, other.checked_edit_count),
+            (&mut self.clock_call_count, other.clock_call_count),
+            (&mut self.entropy_call_count, other.entropy_call_count),
+        ] {
+            *total = total.saturating_add(count);
+        }
+    }
+}
+
+fn merge_counts(totals: &mut BTreeMap<String, u64>, counts: &BTreeMap<String, u64>) {
+    for (name, &count) in counts {
+        match totals.get_mut(name) {
+            Some(total) => *total = total.saturating_add(count),
+            None => {
+                totals.insert(name.clone(), count);
+            }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Virtual time in microseconds. In JSON and TOML it is written like `"1h 30m"`.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A length of virtual time in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VirtualDuration(pub u64);
+
+/// Microseconds since the start of an execution.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "VirtualDuration", into = "VirtualDuration")]
+pub struct VirtualTime(pub u64);
+
+/// A signed difference between two clocks in microseconds, written like `"-5m"`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClockOffset(pub i64);
+
+impl VirtualDuration {
+    pub const ZERO: Self = Self(0);
+
+    pub const fn from_millis(milliseconds: u64) -> Self {
+        Self(milliseconds.saturating_mul(1_000))
+    }
+
+    pub const fn from_secs(seconds: u64) -> Self {
+        Self(seconds.saturating_mul(1_000_000))
+    }
+}
+
+impl From<Duration> for VirtualDuration {
+    #[inline]
+    fn from(duration: Duration) -> Self {
+        let whole = Self::from_secs(duration.as_secs());
+        Self(whole.0.saturating_add(duration.subsec_micros().into()))
+    }
+}
+
+impl From<VirtualDuration> for Duration {
+    #[inline]
+    fn from(duration: VirtualDuration) -> Self {
+        Self::from_micros(duration.0)
+    }
+}
+
+impl From<VirtualDuration> for VirtualTime {
+    fn from(duration: VirtualDuration) -> Self {
+        Self(duration.0)
+    }
+}
+
+impl From<VirtualTime> for VirtualDuration {
+    fn from(time: VirtualTime) -> Self {
+        Self(time.0)
+    }
+}
+
+impl Add<VirtualDuration> for VirtualTime {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, duration: VirtualDuration) -> Self {
+        Self(self.0.saturating_add(duration.0))
+    }
+}
+
+impl Add for VirtualDuration {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+}
+
+impl Sub for VirtualTime {
+    type Output = VirtualDuration;
+
+    /// Saturates at zero.
+    #[inline]
+    fn sub(self, earlier: Self) -> VirtualDuration {
+        VirtualDuration(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl fmt::Display for VirtualDuration {
+    /// Uses days as the largest unit, because months and years have no exact length.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const UNITS: [(u64, &str); 6] = [
+            (86_400_000_000, "d"),
+            (3_600_000_000, "h"),
+            (60_000_000, "m"),
+            (1_000_000, "s"),
+            (1_000, "ms"),
+            (1, "us"),
+        ];
+        if self.0 == 0 {
+            return formatter.write_str("0s");
+        }
+        let (mut remainder, mut separator) = (self.0, "");
+        for (length, unit) in UNITS {
+            if remainder >= length {
+                write!(formatter, "{separator}{}{unit}", remainder / length)?;
+                (remainder, separator) = (remainder % length, " ");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for VirtualTime {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        VirtualDuration(self.0).fmt(formatter)
+    }
+}
+
+impl fmt::Display for ClockOffset {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sign = if self.0 < 0 { "-" } else { "" };
+        write!(formatter, "{sign}{}", VirtualDuration(self.0.unsigned_abs()))
+    }
+}
+
+impl std::str::FromStr for VirtualDuration {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        humantime::parse_duration(text.trim())
+            .map(Self::from)
+            .map_err(|error| format!("invalid duration {text:?}: {error}"))
+    }
+}
+
+impl std::str::FromStr for ClockOffset {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        let magnitude: VirtualDuration = text.strip_prefix(['-', '+']).unwrap_or(text).parse()?;
+        i64::try_from(magnitude.0)
+            .map(|microseconds| Self(sign * microseconds))
+            .map_err(|_| format!("clock offset {text:?} is too large"))
+    }
+}
+
+macro_rules! implement_serde {
+    ($name:ident) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    let text = String::deserialize(deserializer)?;
+                    text.parse().map_err(serde::de::Error::custom)
+                } else {
+                    Deserialize::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+implement_serde!(VirtualDuration);
+implement_serde!(ClockOffset);

@@ -1,0 +1,1 @@
+//! Starts a syncsim build and executes plans on it.

@@ -1,0 +1,1 @@
+//! Messages, verdict function, TLS set-up and client of the syncsim farm.

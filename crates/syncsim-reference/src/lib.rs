@@ -1,0 +1,1 @@
+//! The reference sync engine of syncsim, with injectable bugs.

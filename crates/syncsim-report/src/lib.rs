@@ -1,0 +1,1 @@
+//! JSON, JUnit and HTML output of syncsim campaigns.

@@ -1,0 +1,1 @@
+//! Process isolation and containment of nondeterminism for syncsim runners.

@@ -1,0 +1,1 @@
+//! The replicated result store and scheduler of the syncsim farm.
