@@ -3,6 +3,19 @@
 //! This crate does no I/O and uses no thread, clock or `HashMap`, so it builds for wasm32 and every
 //! function in it is deterministic.
 
+pub mod contract;
+pub mod distribution;
+pub mod engine;
+pub mod failure;
 pub mod id;
+pub mod ledger;
+pub mod model;
+pub mod plan;
+pub mod random;
 pub mod result;
+pub mod runner;
+pub mod scenario;
+pub mod shrink;
+pub mod simulator;
 pub mod time;
+pub mod trace;

@@ -120,7 +120,11 @@ impl fmt::Display for VirtualTime {
 impl fmt::Display for ClockOffset {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sign = if self.0 < 0 { "-" } else { "" };
-        write!(formatter, "{sign}{}", VirtualDuration(self.0.unsigned_abs()))
+        write!(
+            formatter,
+            "{sign}{}",
+            VirtualDuration(self.0.unsigned_abs())
+        )
     }
 }
 

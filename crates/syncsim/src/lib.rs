@@ -1,1 +1,10 @@
 //! Deterministic simulation testing for offline-first sync engines.
+
+pub use syncsim_core::contract::{
+    AcknowledgementLevel, ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind,
+    FaultKind, RegisterPolicy, TransportMode,
+};
+pub use syncsim_core::engine::*;
+pub use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId, Seed};
+pub use syncsim_core::model;
+pub use syncsim_core::time::VirtualDuration;

@@ -1,0 +1,199 @@
+//! What an engine declares about itself. Plans and oracles stay within the contract.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::VirtualDuration;
+
+/// The guarantees that an engine gives and the environment that it needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Contract {
+    pub transport_mode: TransportMode,
+    /// The time after which the transport reports a silently broken connection as closed.
+    pub transport_timeout: VirtualDuration,
+    /// The edit kinds that the engine implements.
+    pub edit_kinds: BTreeSet<EditKind>,
+    /// The levels at which the engine acknowledges every edit that it does not reject.
+    pub acknowledgement_levels: BTreeSet<AcknowledgementLevel>,
+    /// Whether the engine may reject edits.
+    pub rejects_edits: bool,
+    pub conflict_policy: ConflictPolicy,
+    /// The longest time from the last fault until all clients agree.
+    pub max_convergence_time: VirtualDuration,
+    /// The faults that the engine claims to survive. No other fault is generated.
+    pub survived_faults: BTreeSet<FaultKind>,
+    /// The names passed to `Context::assert_sometimes`, so that unreached ones can be listed.
+    pub sometimes_assertions: BTreeSet<String>,
+    /// The names passed to `Context::should_inject_fault`. Plans enable only these.
+    pub fault_points: BTreeSet<String>,
+}
+
+impl Default for Contract {
+    /// The strictest contract for the notebook model.
+    fn default() -> Self {
+        Self {
+            transport_mode: TransportMode::Unordered,
+            transport_timeout: VirtualDuration::from_secs(60),
+            edit_kinds: EditKind::NOTEBOOK_KINDS.into(),
+            acknowledgement_levels: [AcknowledgementLevel::Local, AcknowledgementLevel::Backend]
+                .into(),
+            rejects_edits: false,
+            conflict_policy: ConflictPolicy::default(),
+            max_convergence_time: VirtualDuration::from_secs(600),
+            survived_faults: FaultKind::ALL.into(),
+            sometimes_assertions: BTreeSet::new(),
+            fault_points: BTreeSet::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransportMode {
+    /// Any message may be dropped, duplicated, delayed or reordered.
+    Unordered,
+    /// FIFO within a connection, as WebSocket is. Loss stalls or resets the connection.
+    Ordered,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AcknowledgementLevel {
+    /// The edit survives a crash of its device.
+    Local,
+    /// The edit survives the loss of its device.
+    Backend,
+}
+
+/// How the engine resolves concurrent edits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConflictPolicy {
+    pub registers: RegisterPolicy,
+    pub scope: ConflictScope,
+    pub deletion: DeletionPolicy,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RegisterPolicy {
+    /// A write wins over every write that its author saw.
+    #[default]
+    Causal,
+    /// The write with the highest wall-clock time wins, even over one whose author saw it.
+    WallClock,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictScope {
+    /// Concurrent writes to different fields of an item both survive.
+    #[default]
+    PerField,
+    /// One of several concurrent versions of an item survives as a whole.
+    PerRow,
+    /// The backend keeps its version and drops a concurrent edit.
+    ServerWins,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeletionPolicy {
+    #[default]
+    DeleteWins,
+    /// An update that is concurrent with a deletion may keep the item.
+    UpdateWins,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EditKind {
+    CreateNote,
+    DeleteNote,
+    MoveNote,
+    SetTitle,
+    SetTag,
+    IncrementCounter,
+    InsertText,
+    DeleteText,
+    InsertRow,
+    UpdateRow,
+    DeleteRow,
+    /// An edit kind of an engine's own model.
+    Custom(String),
+}
+
+impl EditKind {
+    pub const NOTEBOOK_KINDS: [Self; 8] = [
+        Self::CreateNote,
+        Self::DeleteNote,
+        Self::MoveNote,
+        Self::SetTitle,
+        Self::SetTag,
+        Self::IncrementCounter,
+        Self::InsertText,
+        Self::DeleteText,
+    ];
+    pub const ROW_KINDS: [Self; 3] = [Self::InsertRow, Self::UpdateRow, Self::DeleteRow];
+}
+
+impl fmt::Display for EditKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Custom(name) => formatter.write_str(name),
+            _ => self.serialize(formatter),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    MessageLoss,
+    MessageDuplication,
+    MessageReordering,
+    Offline,
+    ConnectionReset,
+    HalfOpenConnection,
+    ClientCrash,
+    BackendCrash,
+    /// A crash keeps part of an unsynced write, or a later write without an earlier one.
+    TornWrite,
+    Suspension,
+    LateJoin,
+    Wipe,
+    Restore,
+    ClockOffset,
+    ClockDrift,
+    ClockJump,
+}
+
+impl FaultKind {
+    pub const ALL: [Self; 16] = [
+        Self::MessageLoss,
+        Self::MessageDuplication,
+        Self::MessageReordering,
+        Self::Offline,
+        Self::ConnectionReset,
+        Self::HalfOpenConnection,
+        Self::ClientCrash,
+        Self::BackendCrash,
+        Self::TornWrite,
+        Self::Suspension,
+        Self::LateJoin,
+        Self::Wipe,
+        Self::Restore,
+        Self::ClockOffset,
+        Self::ClockDrift,
+        Self::ClockJump,
+    ];
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}

@@ -1,0 +1,44 @@
+//! The error that an engine returns. It fails the `engine_error` oracle.
+
+use std::fmt;
+use std::panic::Location;
+
+pub type EngineResult<T> = Result<T, EngineError>;
+
+/// Any `std::error::Error` converts into this type with `?`, which records the source location.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EngineError(Box<(String, String)>);
+
+impl EngineError {
+    /// Creates an error whose failure kind is the caller's source location.
+    #[track_caller]
+    pub fn new(message: impl fmt::Display) -> Self {
+        let location = Location::caller();
+        Self::with_kind(
+            format!("error at {}:{}", location.file(), location.line()),
+            message,
+        )
+    }
+
+    /// Creates an error with an explicit failure kind, which must hold no ID, time or count.
+    pub fn with_kind(kind: impl Into<String>, message: impl fmt::Display) -> Self {
+        Self(Box::new((kind.into(), message.to_string())))
+    }
+
+    pub fn get_kind(&self) -> &str {
+        &self.0.0
+    }
+}
+
+impl<E: std::error::Error> From<E> for EngineError {
+    #[track_caller]
+    fn from(error: E) -> Self {
+        Self::new(error)
+    }
+}
+
+impl fmt::Display for EngineError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0.1)
+    }
+}

@@ -1,0 +1,114 @@
+//! The sans-I/O boundary between the simulator and an engine.
+//!
+//! A node starts from its storage and handles events. A handler runs to completion and emits
+//! ordered effects through its [`Context`]. A crash inside a handler applies a prefix of them and
+//! drops the node, so the engine never sees an interrupted call.
+
+mod error;
+mod event;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::error::{EngineError, EngineResult};
+pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
+use crate::contract::Contract;
+use crate::id::{ClientId, EditId, ItemId, NotebookId};
+use crate::model::{Model, NotebookState};
+use crate::plan::Plan;
+pub use crate::simulator::{Context, FileId, SyncScope};
+
+/// The values of `--engine-option KEY=VALUE`.
+pub type EngineOptions = BTreeMap<String, String>;
+
+/// A sync engine: a factory of clients and backends.
+pub trait Engine: Sized + 'static {
+    type Model: Model;
+    type Client: Client<Self::Model>;
+    type Backend: Node;
+
+    /// Creates the engine. An unknown option should be an error.
+    fn configure(options: &EngineOptions) -> EngineResult<Self>;
+
+    fn get_contract(&self) -> Contract;
+
+    /// Starts a client from whatever its storage holds: at first, and after every crash.
+    fn start_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<Self::Client>;
+
+    /// Starts the backend from whatever its storage holds.
+    fn start_backend(
+        &self,
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+    ) -> EngineResult<Self::Backend>;
+
+    /// Creates the model of one execution. Override it for a model that needs the engine.
+    fn create_model(&self, plan: &Plan, contract: &Contract) -> Self::Model {
+        Self::Model::new(plan, contract)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientConfig {
+    pub client: ClientId,
+    /// The notebooks that the client must sync, ascending.
+    pub notebooks: Vec<NotebookId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackendConfig {
+    /// The members of each notebook, ascending, including clients that join later.
+    pub members: BTreeMap<NotebookId, Vec<ClientId>>,
+}
+
+/// A running client or backend.
+pub trait Node {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()>;
+}
+
+/// A running client. Its reads return what its user would see now.
+pub trait Client<M: Model>: Node {
+    /// Applies a user's edit. Acknowledge it, now or later, with [`Context::acknowledge_edit`].
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &M::Edit,
+    ) -> EngineResult<()>;
+
+    /// Returns the visible notes or rows, in any order.
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>>;
+
+    /// Returns `None` for an item that is unknown or deleted.
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<M::Item>>;
+
+    /// Returns every visible item. Override it where one call is cheaper than many.
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<NotebookState<M>> {
+        let mut state = BTreeMap::new();
+        for id in self.list_items(context, notebook)? {
+            if let Some(item) = self.read_item(context, notebook, id)? {
+                state.insert(id, item);
+            }
+        }
+        Ok(state)
+    }
+}

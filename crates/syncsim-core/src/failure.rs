@@ -1,0 +1,72 @@
+//! The failure file, `failures/SEED.json`, and the grouping of failures.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{Seed, TraceHash};
+use crate::plan::Plan;
+use crate::result::{Oracle, Violation};
+use crate::runner::BuildDigest;
+use crate::scenario::Scenario;
+
+/// A failing seed. The serde form is for messages; files use `to_json` and `from_json`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub seed: Seed,
+    pub build: BuildDigest,
+    pub scenario: Scenario,
+    pub violation: Violation,
+    pub trace_hash: TraceHash,
+    /// `None` if the failure was not shrunk.
+    pub shrunk_failure: Option<ShrunkFailure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShrunkFailure {
+    pub status: ShrinkStatus,
+    pub plan: Plan,
+    pub violation: Violation,
+    pub trace_hash: TraceHash,
+    /// The number of executions that shrinking took.
+    pub execution_count: u32,
+    /// The sum of their event counts.
+    pub event_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShrinkStatus {
+    Complete,
+    /// The budget ended before the fixed point.
+    Partial,
+}
+
+/// Failures with equal keys are probably one bug.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FailureGroupKey {
+    pub oracle: Oracle,
+    pub kind: String,
+    /// The step kinds left after shrinking; empty for a failure that was not shrunk.
+    pub step_kinds: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct FailureFileError(pub String);
+
+impl ShrunkFailure {
+    pub fn get_group_key(&self) -> FailureGroupKey {
+        todo!()
+    }
+}
+
+impl Failure {
+    pub fn to_json(&self) -> String {
+        todo!()
+    }
+
+    pub fn from_json(_text: &str) -> Result<Self, FailureFileError> {
+        todo!()
+    }
+}

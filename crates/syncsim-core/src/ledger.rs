@@ -1,0 +1,91 @@
+//! The record of every edit of an execution: its author, its acknowledgements, and whether it must
+//! be present in the final state.
+
+use crate::id::{ClientId, EditId, NotebookId};
+use crate::time::VirtualTime;
+
+/// Whether an edit must be in the final state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requirement {
+    /// It must be present, unless a present edit validly superseded it.
+    Required,
+    /// It may be present everywhere or nowhere.
+    Optional,
+    /// It must be absent.
+    Rejected,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EditRecord {
+    pub id: EditId,
+    pub client: ClientId,
+    pub notebook: NotebookId,
+    pub time: VirtualTime,
+    /// The author's wall clock, in microseconds since the Unix epoch.
+    pub wall_clock_micros: u64,
+    /// How often the author had started, this start included.
+    pub start_count: u32,
+    /// How often the author's disk had been wiped or restored.
+    pub disk_replacement_count: u32,
+    pub acknowledged_local_at: Option<VirtualTime>,
+    pub acknowledged_backend_at: Option<VirtualTime>,
+    pub rejected_at: Option<VirtualTime>,
+    /// Final once settlement has begun to evaluate oracles.
+    pub requirement: Requirement,
+}
+
+impl EditRecord {
+    /// Returns a sentence that says who made the edit and when it was acknowledged.
+    pub fn describe_history(&self) -> String {
+        let mut text = format!(
+            "{} made {} in {} at {}",
+            self.client, self.id, self.notebook, self.time
+        );
+        for (event, time) in [
+            ("acknowledged `local`", self.acknowledged_local_at),
+            ("acknowledged `backend`", self.acknowledged_backend_at),
+            ("rejected", self.rejected_at),
+        ] {
+            if let Some(time) = time {
+                text += &format!("; {event} at {time}");
+            }
+        }
+        text
+    }
+}
+
+/// The edits that were handed to the engine, in that order.
+#[derive(Clone, Debug, Default)]
+pub struct Ledger {
+    records: Vec<EditRecord>,
+    /// For each edit ID, its index in `records` plus 1, or 0.
+    positions: Vec<u32>,
+}
+
+impl Ledger {
+    pub fn insert_record(&mut self, record: EditRecord) {
+        let id = record.id.0 as usize;
+        if self.positions.len() <= id {
+            self.positions.resize(id + 1, 0);
+        }
+        self.records.push(record);
+        self.positions[id] = self.records.len() as u32;
+    }
+
+    pub fn get_record(&self, edit: EditId) -> Option<&EditRecord> {
+        self.find_index(edit).map(|index| &self.records[index])
+    }
+
+    pub fn get_record_mut(&mut self, edit: EditId) -> Option<&mut EditRecord> {
+        self.find_index(edit).map(|index| &mut self.records[index])
+    }
+
+    pub fn get_records(&self) -> &[EditRecord] {
+        &self.records
+    }
+
+    fn find_index(&self, edit: EditId) -> Option<usize> {
+        let position = *self.positions.get(edit.0 as usize)?;
+        position.checked_sub(1).map(|index| index as usize)
+    }
+}

@@ -1,0 +1,79 @@
+//! Reference models. A model turns edit intents into edits and judges the state that all clients
+//! agreed on. It shares no merge code with any engine.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::contract::Contract;
+use crate::engine::EngineResult;
+use crate::id::{EditId, ItemId, NotebookId};
+use crate::ledger::Ledger;
+use crate::plan::{EditIntent, Plan};
+use crate::result::{Coverage, Violation};
+
+/// The visible state of one notebook on one client.
+pub type NotebookState<M> = BTreeMap<ItemId, <M as Model>::Item>;
+
+/// The visible state of one notebook on the author of an edit.
+pub trait StateReader<M: Model> {
+    fn list_items(&mut self) -> EngineResult<Vec<ItemId>>;
+    fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>>;
+}
+
+pub trait Model: Sized + 'static {
+    /// The name in reports, such as `notebook`.
+    const NAME: &'static str;
+    /// An edit as the engine receives it.
+    type Edit: Clone + Debug + Serialize + DeserializeOwned;
+    /// The visible state of a note or row. Its postcard encoding is the canonical view that the
+    /// harness digests, so equal states must serialize equally.
+    type Item: Clone + Debug + PartialEq + Serialize + DeserializeOwned;
+
+    fn new(plan: &Plan, contract: &Contract) -> Self;
+
+    /// Resolves `intent` against what its author sees, and records what the author saw. The edit is
+    /// handed to the engine next. `None` means that no edit is possible.
+    fn prepare_edit(
+        &mut self,
+        edit: EditId,
+        intent: &EditIntent,
+        reader: &mut dyn StateReader<Self>,
+    ) -> EngineResult<Option<Self::Edit>>;
+
+    /// The `durability` oracle for one notebook. It adds to `coverage.checked_edit_count`.
+    fn check_durability(
+        &mut self,
+        notebook: NotebookId,
+        state: &NotebookState<Self>,
+        ledger: &Ledger,
+        coverage: &mut Coverage,
+    ) -> Result<(), Box<Violation>>;
+
+    /// The `model` oracle for one notebook. It runs after `check_durability` passed for all.
+    fn check_state(
+        &mut self,
+        notebook: NotebookId,
+        state: &NotebookState<Self>,
+        ledger: &Ledger,
+    ) -> Result<(), Box<Violation>>;
+
+    /// Explains how two clients' versions of `item` differ, for the oracles that compare clients.
+    fn describe_difference(
+        &self,
+        item: ItemId,
+        first: Option<&Self::Item>,
+        second: Option<&Self::Item>,
+    ) -> Difference;
+}
+
+/// How two versions of an item differ.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Difference {
+    /// An edit that only one version reflects.
+    pub edit: Option<EditId>,
+    /// A bounded diff: `-` lines are from the first version and `+` lines from the second.
+    pub lines: Vec<String>,
+}

@@ -1,0 +1,101 @@
+//! The messages between an executor and a runner.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::contract::Contract;
+use crate::result::ExecutionResult;
+
+/// The BLAKE3 digest of a build file. It is hexadecimal in JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BuildDigest(pub [u8; 32]);
+
+impl fmt::Display for BuildDigest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0
+            .iter()
+            .try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
+/// What a runner says about itself and its host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EngineDescription {
+    pub engine_name: String,
+    pub model_name: String,
+    /// True if the model checks nothing beyond convergence. Every output must say so.
+    pub checks_convergence_only: bool,
+    pub contract: Contract,
+    /// Such as `x86_64-linux` or `wasm32`.
+    pub platform: String,
+    pub containment_level: ContainmentLevel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ContainmentLevel {
+    /// Only for showing that a leak diverges without containment.
+    Off,
+    /// The engine is a child process that only its language's SDK contains.
+    Sdk,
+    /// Clock and entropy overrides without system call filtering.
+    Reduced,
+    Full,
+    Wasm,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionLimits {
+    /// Exceeding it is a failed attempt.
+    pub cpu_timeout_millis: u64,
+    /// Exceeding it is the result `memory_limit`.
+    pub memory_limit_bytes: u64,
+}
+
+impl Default for ExecutionLimits {
+    fn default() -> Self {
+        Self {
+            cpu_timeout_millis: 300_000,
+            memory_limit_bytes: 3 << 30,
+        }
+    }
+}
+
+/// The low bits of the trace hash at 16 equally spaced virtual times up to the barrier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoints(pub [u16; 16]);
+
+/// A result with what the host measured. Only `result` and `checkpoints` are deterministic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionReport {
+    pub result: ExecutionResult,
+    pub checkpoints: Checkpoints,
+    pub cpu_micros: u64,
+    pub peak_memory_bytes: u64,
+}
+
+/// How one execution ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// This includes engine crashes, containment traps and deterministic limits.
+    Completed(Box<ExecutionReport>),
+    Failed(FailedAttempt),
+}
+
+/// An execution that ended without a result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedAttempt {
+    pub cause: AttemptFailureCause,
+    /// Names the node and handler that were running.
+    pub message: String,
+    pub cpu_micros: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttemptFailureCause {
+    CpuTimeout,
+    Killed,
+    WorkerLost,
+}

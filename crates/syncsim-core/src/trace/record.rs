@@ -1,0 +1,134 @@
+//! One line of a trace.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use crate::contract::{AcknowledgementLevel, EditKind};
+use crate::engine::{CloseReason, ConnectionId};
+use crate::id::{EditId, ItemId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
+use crate::time::{VirtualDuration, VirtualTime};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceRecord<'a> {
+    /// The index of the running or latest handler.
+    pub event_index: u64,
+    pub time: VirtualTime,
+    /// `None` for what concerns the whole simulation.
+    pub node: Option<NodeId>,
+    pub event: TraceEvent<'a>,
+}
+
+/// Borrowed when the simulator emits it, and owned after deserialization.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TraceEvent<'a> {
+    /// A step of the plan became due.
+    Step {
+        step: StepId,
+    },
+    Started,
+    Crashed,
+    Wiped,
+    Restored,
+    Suspended,
+    Resumed,
+    ConnectivityChanged {
+        is_online: bool,
+    },
+    /// `edit` is the JSON of the model's edit.
+    Edit {
+        id: EditId,
+        notebook: NotebookId,
+        kind: Cow<'a, EditKind>,
+        target: Option<ItemId>,
+        edit: Cow<'a, str>,
+    },
+    Acknowledged {
+        edit: EditId,
+        level: AcknowledgementLevel,
+    },
+    Rejected {
+        edit: EditId,
+    },
+    Connecting {
+        connection: ConnectionId,
+        peer: NodeId,
+    },
+    ConnectionOpened {
+        connection: ConnectionId,
+        peer: NodeId,
+    },
+    /// `reason` is `None` for the node's own `close`.
+    ConnectionClosed {
+        connection: ConnectionId,
+        peer: NodeId,
+        reason: Option<CloseReason>,
+    },
+    MessageSent {
+        message: MessageKey,
+        connection: ConnectionId,
+        to: NodeId,
+        payload: Cow<'a, [u8]>,
+    },
+    /// A duplicated message is delivered twice with one key.
+    MessageDelivered {
+        message: MessageKey,
+        connection: ConnectionId,
+        from: NodeId,
+        payload: Cow<'a, [u8]>,
+    },
+    /// The record's node is the sender.
+    MessageDropped {
+        message: MessageKey,
+        to: NodeId,
+        cause: DropCause,
+    },
+    MessageDuplicated {
+        message: MessageKey,
+        to: NodeId,
+    },
+    TimerSet {
+        name: Cow<'a, str>,
+        delay: VirtualDuration,
+    },
+    TimerFired {
+        name: Cow<'a, str>,
+    },
+    /// `operation` is `create`, `write`, `truncate`, `delete` or `rename`.
+    Storage {
+        operation: Cow<'a, str>,
+        file: Cow<'a, str>,
+        offset: u64,
+        length: u64,
+        content_hash: u64,
+    },
+    SyncStarted {
+        is_blocking: bool,
+    },
+    SyncCompleted,
+    FaultPoint {
+        name: Cow<'a, str>,
+    },
+    /// A phase of settlement began: `barrier`, `quiescence`, `drain` or `recovery`.
+    Phase {
+        name: Cow<'a, str>,
+    },
+    Digest {
+        notebook: NotebookId,
+        digest: TraceHash,
+    },
+    /// Built by observers from `Observer::record_log`.
+    Log {
+        message: Cow<'a, str>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DropCause {
+    /// A `Network` or `MessageFault` step.
+    Fault,
+    /// The connection was closed or broken.
+    Disconnected,
+}
