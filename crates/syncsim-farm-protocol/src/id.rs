@@ -1,0 +1,195 @@
+//! Identifiers of the farm, and ranges of seeds.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use syncsim_core::id::Seed;
+
+/// Implements serde as the `Display` text in JSON and TOML, and as the raw value in postcard.
+macro_rules! implement_text_serde {
+    ($name:ident, $raw:ty, $to_raw:expr, $from_raw:expr) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    $to_raw(self.0).serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if !deserializer.is_human_readable() {
+                    return <$raw>::deserialize(deserializer).map($from_raw).map(Self);
+                }
+                let text = String::deserialize(deserializer)?;
+                text.parse().map_err(|error| {
+                    let name = stringify!($name);
+                    serde::de::Error::custom(format!("invalid {name} {text:?}: {error}"))
+                })
+            }
+        }
+    };
+}
+
+macro_rules! define_random_id {
+    ($(#[$documentation:meta])* $name:ident) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:016x}", self.0)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = std::num::ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                u64::from_str_radix(text, 16).map(Self)
+            }
+        }
+
+        implement_text_serde!($name, [u8; 8], u64::to_le_bytes, u64::from_le_bytes);
+    };
+}
+
+define_random_id!(
+    /// A farm. It is drawn when the farm's configuration is generated.
+    ClusterId
+);
+define_random_id!(
+    /// One execution or failed attempt. A record with a known ID is a resend and counts once.
+    ExecutionId
+);
+define_random_id!(
+    /// One start of a worker process.
+    WorkerId
+);
+define_random_id!(
+    /// The hash of a worker's machine name.
+    MachineId
+);
+define_random_id!(
+    /// A lease. IDs start at a random value for each leader, so they survive a leader change.
+    LeaseId
+);
+
+impl MachineId {
+    pub fn from_name(machine_name: &str) -> Self {
+        let digest = Digest::from_content(machine_name.as_bytes());
+        let (prefix, _) = digest.0.split_first_chunk().expect("a digest has 32 bytes");
+        Self(u64::from_le_bytes(*prefix))
+    }
+}
+
+/// Returns 64 bits of the operating system's entropy.
+pub fn generate_random_u64() -> u64 {
+    getrandom::u64().expect("the operating system provides entropy")
+}
+
+/// A store node. A farm of `n` nodes has the IDs 1 to `n`.
+pub type StoreId = u64;
+
+/// A campaign. The store assigns ascending IDs and never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct CampaignId(pub u64);
+
+impl fmt::Display for CampaignId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl FromStr for CampaignId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// The position of a committed entry in the replicated log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl fmt::Display for LogId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "term {}, index {}", self.term, self.index)
+    }
+}
+
+/// A BLAKE3 digest. A build is identified by the digest of its file.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    pub fn from_content(content: &[u8]) -> Self {
+        Self(blake3::hash(content).into())
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from_bytes(self.0).fmt(formatter)
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for Digest {
+    type Err = blake3::HexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        blake3::Hash::from_hex(text).map(|hash| Self(hash.into()))
+    }
+}
+
+implement_text_serde!(Digest, [u8; 32], <[u8; 32]>::from, <[u8; 32]>::from);
+
+/// The `count` consecutive seeds that start at `first`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SeedRange {
+    pub first: Seed,
+    pub count: u64,
+}
+
+impl SeedRange {
+    pub fn from_seed(seed: Seed) -> Self {
+        Self {
+            first: seed,
+            count: 1,
+        }
+    }
+
+    /// Returns `None` if the range is empty or extends past 2^64-1.
+    pub fn get_last(self) -> Option<Seed> {
+        self.first
+            .0
+            .checked_add(self.count.checked_sub(1)?)
+            .map(Seed)
+    }
+
+    /// Returns the index of `seed` in the range, or `None` if it is outside.
+    pub fn get_index(self, seed: Seed) -> Option<u64> {
+        seed.0
+            .checked_sub(self.first.0)
+            .filter(|&index| index < self.count)
+    }
+
+    pub fn iter(self) -> impl DoubleEndedIterator<Item = Seed> {
+        (0..self.count).map(move |index| Seed(self.first.0.wrapping_add(index)))
+    }
+}

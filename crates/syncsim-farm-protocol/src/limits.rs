@@ -1,0 +1,24 @@
+//! Bounds that every node enforces.
+
+use std::time::Duration;
+
+/// The largest encoded request or response.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+pub const MAX_BUILD_BYTES: u64 = 256 << 20;
+/// The uncompressed size of every chunk of a build but the last.
+pub const BUILD_CHUNK_BYTES: usize = 512 << 10;
+pub const MAX_SEED_COUNT: u64 = 10_000_000;
+pub const MAX_SCENARIO_BYTES: usize = 256 << 10;
+/// The longest campaign name, idempotency key, platform name or address.
+pub const MAX_NAME_BYTES: usize = 256;
+/// The most seeds in one lease.
+pub const MAX_LEASE_SEED_COUNT: u64 = 1024;
+/// The most leases that one worker holds.
+pub const MAX_HELD_LEASE_COUNT: usize = 2048;
+pub const MAX_JOB_COUNT: u32 = 1024;
+/// The most verdicts in one page.
+pub const MAX_PAGE_SEED_COUNT: u32 = 100_000;
+/// The longest time that a long poll is held open.
+pub const MAX_WAIT: Duration = Duration::from_secs(30);
+/// The number of counted failed attempts that ends a seed or a shrink task.
+pub const MAX_ATTEMPT_COUNT: usize = 3;

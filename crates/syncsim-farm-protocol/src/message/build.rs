@@ -1,0 +1,81 @@
+//! Builds travel as compressed chunks, each verified against the build's manifest.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::FarmError;
+use crate::id::Digest;
+use crate::limits::{BUILD_CHUNK_BYTES, MAX_BUILD_BYTES};
+
+/// Level 1 compresses faster than a 1 Gbit/s link carries the result.
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildManifest {
+    /// The digest of the whole file.
+    pub digest: Digest,
+    pub size_bytes: u64,
+    /// The digest of each uncompressed chunk.
+    pub chunk_digests: Vec<Digest>,
+}
+
+impl BuildManifest {
+    pub fn from_content(content: &[u8]) -> Self {
+        Self {
+            digest: Digest::from_content(content),
+            size_bytes: content.len() as u64,
+            chunk_digests: content
+                .chunks(BUILD_CHUNK_BYTES)
+                .map(Digest::from_content)
+                .collect(),
+        }
+    }
+
+    /// Checks the size and the chunk count.
+    pub fn validate(&self) -> Result<(), FarmError> {
+        let (size_bytes, chunk_count) = (self.size_bytes, self.chunk_digests.len() as u64);
+        if !(1..=MAX_BUILD_BYTES).contains(&size_bytes) {
+            return Err(FarmError::InvalidRequest(format!(
+                "the build has {size_bytes} bytes, but must have 1 to {MAX_BUILD_BYTES}"
+            )));
+        }
+        if chunk_count != size_bytes.div_ceil(BUILD_CHUNK_BYTES as u64) {
+            return Err(FarmError::InvalidRequest(format!(
+                "a build of {size_bytes} bytes cannot have {chunk_count} chunks"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the content of `chunk` if it matches the digest at `index`.
+    pub fn verify_chunk(&self, index: u32, chunk: &BuildChunk) -> Result<Vec<u8>, FarmError> {
+        let content = chunk.decompress()?;
+        if self.chunk_digests.get(index as usize) != Some(&Digest::from_content(&content)) {
+            return Err(FarmError::InvalidRequest(format!(
+                "chunk {index} of build {} does not match the manifest",
+                self.digest
+            )));
+        }
+        Ok(content)
+    }
+}
+
+/// One zstd frame that holds up to [`BUILD_CHUNK_BYTES`] of a build.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct BuildChunk(pub Bytes);
+
+impl BuildChunk {
+    pub fn compress(content: &[u8]) -> Self {
+        let frame = zstd::bulk::compress(content, COMPRESSION_LEVEL);
+        Self(frame.expect("zstd compresses any input").into())
+    }
+
+    pub fn decompress(&self) -> Result<Vec<u8>, FarmError> {
+        zstd::bulk::decompress(&self.0, BUILD_CHUNK_BYTES).map_err(|error| {
+            FarmError::InvalidRequest(format!(
+                "the chunk is not a zstd frame of at most {BUILD_CHUNK_BYTES} bytes: {error}"
+            ))
+        })
+    }
+}

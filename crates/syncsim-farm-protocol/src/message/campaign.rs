@@ -1,0 +1,187 @@
+//! The specification and status of a campaign.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
+use syncsim_core::result::{Coverage, HarnessErrorReason};
+
+use super::FarmError;
+use crate::document::Document;
+use crate::id::{CampaignId, Digest, SeedRange};
+use crate::identity::TeamName;
+use crate::limits::{MAX_NAME_BYTES, MAX_SCENARIO_BYTES, MAX_SEED_COUNT};
+use crate::record::FailureGroupKey;
+
+/// What a campaign runs. It is fixed at submission.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignSpec {
+    /// A label for people. It need not be unique.
+    pub name: String,
+    pub build: Digest,
+    /// A `syncsim_core::scenario::Scenario`.
+    pub scenario: Document,
+    pub seeds: SeedRange,
+    /// How many equal results a pass needs: 1 or 2.
+    pub execution_count: u8,
+    /// The most failures to shrink. `None` shrinks them all.
+    pub max_shrink_count: Option<u64>,
+    /// Only workers on which the build starts with this environment get the campaign's leases.
+    pub environment: Environment,
+    /// The CPU time limit of a seed's first attempt. Each timeout doubles it.
+    pub cpu_timeout_milliseconds: u64,
+}
+
+/// The properties of a host that a build's trace hashes may depend on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Environment {
+    pub platform: String,
+    pub containment: String,
+}
+
+impl CampaignSpec {
+    pub fn validate(&self) -> Result<(), FarmError> {
+        let SeedRange { first, count } = self.seeds;
+        let scenario_bytes = self.scenario.as_str().len();
+        let names = [
+            &self.name,
+            &self.environment.platform,
+            &self.environment.containment,
+        ];
+        let message = if !(1..=MAX_SEED_COUNT).contains(&count) {
+            format!("the seed count is {count}, but must be 1 to {MAX_SEED_COUNT}")
+        } else if self.seeds.get_last().is_none() {
+            format!(
+                "{count} seeds from {first} on extend past the last seed, {}",
+                u64::MAX
+            )
+        } else if !(1..=2).contains(&self.execution_count) {
+            format!(
+                "the execution count is {}, but must be 1 or 2",
+                self.execution_count
+            )
+        } else if self.cpu_timeout_milliseconds == 0 {
+            "the CPU timeout is 0, but must be positive".to_owned()
+        } else if scenario_bytes > MAX_SCENARIO_BYTES {
+            format!("the scenario has {scenario_bytes} bytes; the limit is {MAX_SCENARIO_BYTES}")
+        } else if let Some(name) = names.iter().find(|name| name.len() > MAX_NAME_BYTES) {
+            format!(
+                "a name has {} bytes; the limit is {MAX_NAME_BYTES}",
+                name.len()
+            )
+        } else {
+            return Ok(());
+        };
+        Err(FarmError::InvalidRequest(message))
+    }
+
+    /// Returns the digest of everything but the seed that a result depends on. Campaigns with equal
+    /// input digests must have equal results.
+    pub fn compute_input_digest(&self) -> Digest {
+        let input = (&self.build, &self.scenario, &self.environment);
+        Digest::from_content(&postcard::to_stdvec(&input).expect("postcard encodes strings"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CampaignState {
+    /// Accepted, with no saved record yet.
+    Queued,
+    Running,
+    /// Every seed has a verdict and every shrink task has ended.
+    Complete,
+    Canceled,
+}
+
+impl CampaignState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Complete | Self::Canceled)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignCounts {
+    pub seed_count: u64,
+    pub pass_count: u64,
+    pub fail_count: u64,
+    pub harness_error_count: u64,
+    pub pending_count: u64,
+    /// Seeds with a verdict and at least two results.
+    pub verified_count: u64,
+    /// Failures with a shrunk plan.
+    pub shrunk_count: u64,
+    /// Shrink tasks that have not ended.
+    pub pending_shrink_count: u64,
+    /// Distinct saved results, including hedges and late duplicates.
+    pub result_count: u64,
+    /// Counted failed attempts.
+    pub attempt_count: u64,
+}
+
+/// One line of a campaign list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignOverview {
+    pub id: CampaignId,
+    pub team: TeamName,
+    pub name: String,
+    pub state: CampaignState,
+    /// Starts at 0, and is incremented whenever a saved verdict changes to `nondeterminism`.
+    pub revision: u64,
+    pub counts: CampaignCounts,
+    pub submitted_at_unix_milliseconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignPage {
+    pub campaigns: Vec<CampaignOverview>,
+    /// Where the next page starts; `None` on the last page.
+    pub next: Option<CampaignId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CampaignStatus {
+    pub overview: CampaignOverview,
+    pub spec: CampaignSpec,
+    /// From submission to the last verdict, once there is no pending seed.
+    pub verdict_seconds: Option<f64>,
+    /// From submission to the end, once the campaign has ended.
+    pub total_seconds: Option<f64>,
+    pub execution_cpu_seconds: f64,
+    /// Largest first.
+    pub failure_groups: Vec<FailureGroup>,
+    pub harness_error_groups: Vec<HarnessErrorGroup>,
+    pub coverage: Coverage,
+    /// What the current leader's scheduler knows. It is not durable.
+    pub scheduling: Option<SchedulingStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailureGroup {
+    pub key: FailureGroupKey,
+    pub failure_count: u64,
+    /// The seed with the fewest steps after shrinking; among equals, the lowest.
+    pub example_seed: Seed,
+    pub example_message: String,
+    pub example_step_count: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HarnessErrorGroup {
+    pub reason: HarnessErrorReason,
+    pub seed_count: u64,
+    pub example_seed: Seed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SchedulingStatus {
+    pub lease_count: u64,
+    /// Workers that have started the build in the campaign's environment.
+    pub ready_worker_count: u64,
+    /// Workers that are downloading or starting the build.
+    pub preparing_worker_count: u64,
+    /// Workers that cannot run the campaign.
+    pub rejecting_worker_count: u64,
+    /// Why one of them cannot.
+    pub rejection_reason: Option<String>,
+    /// From the first offer of the build to a worker until the last worker so far had started it.
+    pub build_distribution_seconds: Option<f64>,
+}

@@ -1,0 +1,146 @@
+//! The one request that a worker sends: it reports records, renews leases and takes new ones.
+
+use serde::{Deserialize, Serialize};
+
+use super::{BuildManifest, CampaignSpec, Environment, FarmError};
+use crate::id::{CampaignId, Digest, LeaseId, MachineId, SeedRange, WorkerId};
+use crate::limits::{MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_NAME_BYTES};
+use crate::record::RecordBatch;
+
+/// A successful reply confirms that `batches` are saved on a majority.
+///
+/// Every request carries the worker's whole state, so a new leader needs no earlier message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExchangeRequest {
+    pub batches: Vec<RecordBatch>,
+    pub worker: WorkerState,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerState {
+    pub id: WorkerId,
+    /// Increases with each request. A request that was overtaken changes no lease.
+    pub sequence: u64,
+    pub machine: MachineId,
+    pub job_count: u32,
+    /// The `host:port` at which the worker serves chunks of builds to other workers.
+    pub peer_address: Option<String>,
+    /// The leases that will have unsaved work after this request. All others are released.
+    pub leases: Vec<HeldLease>,
+    pub builds: Vec<HeldBuild>,
+    /// The campaigns whose specification the worker has.
+    pub known_campaigns: Vec<CampaignId>,
+    /// How many more leases the worker can start at once.
+    pub idle_job_count: u32,
+    /// How many short leases it can queue beyond those.
+    pub prefetch_count: u32,
+    /// How long the leader may hold the request if it has nothing for the worker.
+    pub wait_milliseconds: u32,
+}
+
+impl ExchangeRequest {
+    pub fn validate(&self) -> Result<(), FarmError> {
+        let worker = &self.worker;
+        let is_invalid = |held: &&HeldLease| {
+            let seeds = held.lease.seeds;
+            seeds.count > MAX_LEASE_SEED_COUNT || seeds.get_last().is_none()
+        };
+        let list_length = worker
+            .leases
+            .len()
+            .max(worker.builds.len())
+            .max(worker.known_campaigns.len());
+        let message = if !(1..=MAX_JOB_COUNT).contains(&worker.job_count) {
+            format!(
+                "job_count is {}, but must be 1 to {MAX_JOB_COUNT}",
+                worker.job_count
+            )
+        } else if list_length > MAX_HELD_LEASE_COUNT {
+            format!("a list has {list_length} entries; the limit is {MAX_HELD_LEASE_COUNT}")
+        } else if let Some(held) = worker.leases.iter().find(is_invalid) {
+            format!(
+                "lease {} has the invalid range {:?}",
+                held.lease.id, held.lease.seeds
+            )
+        } else if worker
+            .peer_address
+            .as_ref()
+            .is_some_and(|text| text.len() > MAX_NAME_BYTES)
+        {
+            format!("peer_address is longer than {MAX_NAME_BYTES} bytes")
+        } else {
+            return Ok(());
+        };
+        Err(FarmError::InvalidRequest(message))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldLease {
+    /// The lease as granted, with `seeds` reduced to those without a reported record.
+    pub lease: Lease,
+    /// For an isolated lease, this announces that the task starts once the reply has arrived.
+    pub is_started: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldBuild {
+    pub digest: Digest,
+    pub state: BuildState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BuildState {
+    /// The build is being downloaded or started.
+    Preparing,
+    Ready(Environment),
+    /// The build does not start here, for this reason. The worker forgets it after a while.
+    Rejected(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub id: LeaseId,
+    pub campaign: CampaignId,
+    /// Exactly one seed for a shrink task or an isolated lease.
+    pub seeds: SeedRange,
+    pub task: Task,
+    /// The CPU timeout is the campaign's, doubled this many times.
+    pub timeout_count: u8,
+    /// The worker runs this lease while it runs nothing else, so that its loss counts as an attempt.
+    pub is_isolated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Task {
+    /// Executes each seed once. Only a first execution reports coverage.
+    Execute { is_first: bool },
+    /// A thorough task also runs the costly shrink passes.
+    Shrink { is_thorough: bool },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExchangeResponse {
+    pub leases: Vec<Lease>,
+    /// Held leases whose work is no longer needed.
+    pub revoked_leases: Vec<LeaseId>,
+    /// The specifications of the campaigns in `leases` that the worker does not have.
+    pub campaigns: Vec<(CampaignId, CampaignSpec)>,
+    /// Builds to download and start. Leases follow once the worker reports a build as ready.
+    pub build_offers: Vec<BuildOffer>,
+}
+
+impl ExchangeResponse {
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty() && self.revoked_leases.is_empty() && self.build_offers.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildOffer {
+    pub manifest: BuildManifest,
+    /// Workers to download from, in order of preference. The store nodes come after them.
+    pub peer_addresses: Vec<String>,
+}

@@ -1,0 +1,60 @@
+//! The status of the farm and of one store node.
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{LogId, StoreId};
+use crate::identity::TeamName;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarmStatus {
+    pub leader: StoreId,
+    pub replicas: Vec<ReplicaStatus>,
+    pub fleet: FleetStatus,
+    pub queues: Vec<TeamQueue>,
+}
+
+/// A store node as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub id: StoreId,
+    pub address: String,
+    /// How many entries it lacks; `None` if it has not answered this leader.
+    pub lag_entry_count: Option<u64>,
+}
+
+/// The workers that the leader has heard from within the lease timeout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FleetStatus {
+    pub worker_count: u64,
+    pub machine_count: u64,
+    pub job_count: u64,
+    pub lease_count: u64,
+    /// Totals since this node became the leader.
+    pub expired_lease_count: u64,
+    pub hedged_lease_count: u64,
+}
+
+/// The campaigns of one team that have not ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TeamQueue {
+    pub team: TeamName,
+    pub campaign_count: u64,
+    pub pending_seed_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: StoreId,
+    pub role: NodeRole,
+    pub leader: Option<StoreId>,
+    pub last_applied: Option<LogId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    Recovering,
+    Follower,
+    Candidate,
+    Leader,
+}

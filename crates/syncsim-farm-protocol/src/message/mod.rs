@@ -1,0 +1,146 @@
+//! Requests and responses. Every request is a `POST` of one [`Request`] to [`RPC_PATH`], answered
+//! with one [`Reply`].
+//!
+//! Postcard encodes a variant by its index, so new variants go last.
+
+mod build;
+mod campaign;
+mod exchange;
+mod export;
+mod farm;
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
+
+pub use self::build::*;
+pub use self::campaign::*;
+pub use self::exchange::*;
+pub use self::export::*;
+pub use self::farm::*;
+use crate::id::{CampaignId, ClusterId, Digest, LogId, StoreId};
+use crate::identity::Identity;
+
+pub const RPC_PATH: &str = "/v1/rpc";
+
+/// Every request is idempotent. Only the leader answers, except where a variant says otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Saves the records, then renews and takes leases. Answer: `Exchange`.
+    Exchange(Box<ExchangeRequest>),
+    /// Answer: `Build`, which is `None` unless the manifest is committed.
+    GetBuild { build: Digest },
+    /// Stages one chunk of an upload on the leader. Answer: `Done`.
+    PutBuildChunk {
+        build: Digest,
+        index: u32,
+        chunk: BuildChunk,
+    },
+    /// Verifies the staged chunks, saves the file on a majority and commits the manifest.
+    /// Answer: `Done`, or the error `UploadIncomplete`, upon which the client uploads again.
+    CommitBuild(BuildManifest),
+    /// Any store node or worker that has the chunk answers. Answer: `BuildChunk`.
+    GetBuildChunk { build: Digest, index: u32 },
+    /// A team that repeats an `idempotency_key` gets the existing campaign, or `InvalidRequest` if
+    /// the specification differs. Answer: `Campaign`.
+    SubmitCampaign {
+        idempotency_key: String,
+        spec: Box<CampaignSpec>,
+    },
+    /// Answers once the campaign has ended, or after `wait_milliseconds`. Answer: `Campaign`.
+    GetCampaign {
+        campaign: CampaignId,
+        wait_milliseconds: u32,
+    },
+    /// Lists one page of the team's campaigns from `first` on. Answer: `Campaigns`.
+    ListCampaigns { first: CampaignId },
+    /// Has no effect on a campaign that has ended. Answer: `Campaign`.
+    CancelCampaign { campaign: CampaignId },
+    /// Deletes a campaign that has ended. Answer: `Done`, also if it is already deleted.
+    DeleteCampaign { campaign: CampaignId },
+    /// Lists up to `max_count` seeds from `first` on, pending ones included. Answer: `Verdicts`.
+    ListVerdicts {
+        campaign: CampaignId,
+        first: Seed,
+        max_count: u32,
+    },
+    /// Lists up to `max_count` seeds from `first` on whose verdict is `fail` or `harness_error`.
+    /// Answer: `Failures`.
+    ListFailures {
+        campaign: CampaignId,
+        first: Seed,
+        max_count: u32,
+    },
+    /// Answer: `Farm`.
+    GetFarmStatus,
+    /// Any store node answers from its own state, also while it recovers. Answer: `Node`.
+    GetNodeStatus,
+}
+
+impl Request {
+    /// Returns whether the role of `identity` may send this request. The store also checks that a
+    /// campaign belongs to the client's team.
+    pub fn is_permitted(&self, identity: &Identity) -> bool {
+        match self {
+            Self::Exchange(_) => matches!(identity, Identity::Worker),
+            Self::GetBuild { .. } | Self::GetBuildChunk { .. } | Self::GetNodeStatus => true,
+            Self::PutBuildChunk { .. }
+            | Self::CommitBuild(_)
+            | Self::SubmitCampaign { .. }
+            | Self::GetCampaign { .. }
+            | Self::ListCampaigns { .. }
+            | Self::CancelCampaign { .. }
+            | Self::DeleteCampaign { .. }
+            | Self::ListVerdicts { .. }
+            | Self::ListFailures { .. }
+            | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    Done,
+    Exchange(ExchangeResponse),
+    Build(Option<BuildManifest>),
+    BuildChunk(BuildChunk),
+    Campaign(Box<CampaignStatus>),
+    Campaigns(CampaignPage),
+    Verdicts(VerdictPage),
+    Failures(FailurePage),
+    Farm(Box<FarmStatus>),
+    Node(NodeStatus),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub cluster_id: ClusterId,
+    /// The last applied entry after a write or linearizable read; `None` for any other reply.
+    /// It is never lower than that of a reply which was received before the request was sent.
+    pub log_id: Option<LogId>,
+    pub result: Result<Response, FarmError>,
+}
+
+/// Why a node did not carry out a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum FarmError {
+    /// The client retries, at `leader` if it is known.
+    #[error("the store node is not the leader")]
+    NotLeader { leader: Option<StoreId> },
+    /// The client retries at another node. A write may or may not have been saved.
+    #[error("the node is unavailable: {0}")]
+    Unavailable(String),
+    /// Admission control refused the campaign or build. Nothing was saved.
+    #[error("the farm refused the request: {0}")]
+    Refused(String),
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    #[error("permission denied: {0}")]
+    PermissionDenied(String),
+    #[error("not found: {0}")]
+    NotFound(String),
+    #[error("the leader does not have every chunk of the build")]
+    UploadIncomplete,
+}

@@ -1,0 +1,127 @@
+//! What workers report and the store saves: results, failed attempts and shrunk failures.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::result::{Coverage, Oracle, Outcome};
+
+use crate::document::Document;
+use crate::id::{CampaignId, ExecutionId, MachineId};
+
+/// Records of one campaign from one worker. A resend is identical to the original.
+///
+/// The store ignores records of a campaign that is unknown, deleted or canceled, and of seeds
+/// outside the campaign. It adds `coverage` and `cpu_microseconds` to the campaign's totals only
+/// if at least one record is new.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordBatch {
+    pub campaign: CampaignId,
+    pub machine: MachineId,
+    pub results: Vec<ResultRecord>,
+    pub attempts: Vec<AttemptRecord>,
+    pub shrinks: Vec<ShrinkRecord>,
+    /// The sum over those results that were leased as their seed's first execution.
+    pub coverage: Coverage,
+    /// The CPU time of the executions in `results`.
+    pub cpu_microseconds: u64,
+}
+
+impl RecordBatch {
+    pub fn new(campaign: CampaignId, machine: MachineId) -> Self {
+        Self {
+            campaign,
+            machine,
+            results: Vec::new(),
+            attempts: Vec::new(),
+            shrinks: Vec::new(),
+            coverage: Coverage::default(),
+            cpu_microseconds: 0,
+        }
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.results.len() + self.attempts.len() + self.shrinks.len()
+    }
+}
+
+/// The result of one execution. The record of a pass has a bounded size and no heap allocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultRecord {
+    pub seed: Seed,
+    pub execution_id: ExecutionId,
+    pub outcome: Outcome,
+    pub trace_hash: TraceHash,
+    pub client_count: u32,
+    pub edit_count: u32,
+    pub event_count: u64,
+    pub checkpoints: CoarseCheckpoints,
+}
+
+/// Truncated trace hashes at regular event counts. They locate a mismatch that does not recur.
+///
+/// The store may reset them to the default once two equal results of the seed are saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoarseCheckpoints {
+    /// `hashes[i]` was taken after `(i + 1) * event_interval` events. 0 means no checkpoints.
+    pub event_interval: u64,
+    /// One byte of each hash; 0 past the end of the execution.
+    pub hashes: [u8; 32],
+}
+
+/// The two kinds of leased work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TaskKind {
+    Execute,
+    Shrink,
+}
+
+/// A counted attempt that ended without a result. The store keeps it only while the task is pending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptRecord {
+    pub seed: Seed,
+    pub execution_id: ExecutionId,
+    pub task: TaskKind,
+    pub cause: AttemptCause,
+    /// The cause in words, with the node and handler where they are known.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttemptCause {
+    CpuTimeout,
+    /// The process was killed from outside, for example by the kernel's out-of-memory killer.
+    Killed,
+    /// The worker stopped renewing its lease while it ran this task alone.
+    WorkerLost,
+}
+
+/// The end of a shrink task. The first record of a seed is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShrinkRecord {
+    pub seed: Seed,
+    pub execution_id: ExecutionId,
+    pub outcome: ShrinkOutcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShrinkOutcome {
+    Shrunk {
+        group: FailureGroupKey,
+        step_count: u32,
+        /// A `syncsim_core::failure::ShrunkFailure`.
+        shrunk_failure: Document,
+    },
+    /// Two executions of one plan differed. The seed's verdict changes to `nondeterminism`.
+    Nondeterminism { message: String },
+}
+
+/// What the failures of one group have in common.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FailureGroupKey {
+    pub oracle: Oracle,
+    pub kind: String,
+    /// The sorted kinds of the steps left after shrinking. Empty if the failure is not shrunk.
+    pub step_kinds: Vec<String>,
+}
