@@ -1,6 +1,9 @@
 //! Reference models. A model turns edit intents into edits and judges the state that all clients
 //! agreed on. It shares no merge code with any engine.
 
+pub mod notebook;
+pub mod rows;
+
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 

@@ -1,0 +1,183 @@
+//! The state and the edits that an engine implements for the notebook model.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::ItemId;
+
+/// A note as its user sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Note {
+    /// A register: of concurrent writes, the engine keeps any one within its conflict policy.
+    pub title: String,
+    pub tags: BTreeSet<String>,
+    /// The sum of all increments. It stays below 2^53, so a JSON number holds it.
+    pub counter: u64,
+    /// `None` for a top-level note.
+    ///
+    /// The parents of the visible notes must not form a cycle. If concurrent moves form one, the
+    /// engine either ignores one of them or shows a note of the cycle at the top level;
+    /// [`resolve_parent`] does the latter. If the parent is deleted or unknown, the note stays
+    /// visible, and this is either that parent or `None`.
+    pub parent: Option<ItemId>,
+    /// Text inserted by one edit must not be interleaved with a concurrent insertion.
+    pub body: String,
+}
+
+/// A user's edit. Its note, tag, parent and offsets refer to the state that the client returned
+/// from its reads immediately before, with no event in between.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum NoteEdit {
+    /// Creates a top-level note with no tags, a counter of 0 and an empty body. Each `note` is
+    /// created once.
+    CreateNote {
+        note: ItemId,
+        title: String,
+    },
+    /// Deletes the note, but not its children.
+    DeleteNote {
+        note: ItemId,
+    },
+    /// `parent` is visible, and is neither the note nor one of its descendants on this client.
+    MoveNote {
+        note: ItemId,
+        parent: Option<ItemId>,
+    },
+    SetTitle {
+        note: ItemId,
+        title: String,
+    },
+    /// Each `tag` is added once, so a removed tag never returns.
+    AddTag {
+        note: ItemId,
+        tag: String,
+    },
+    RemoveTag {
+        note: ItemId,
+        tag: String,
+    },
+    IncrementCounter {
+        note: ItemId,
+        amount: u64,
+    },
+    /// `text` is not empty.
+    InsertText {
+        note: ItemId,
+        offset: TextOffset,
+        text: String,
+    },
+    /// Deletes the non-empty range `start..end`.
+    DeleteText {
+        note: ItemId,
+        start: TextOffset,
+        end: TextOffset,
+    },
+}
+
+impl NoteEdit {
+    pub fn get_note_id(&self) -> ItemId {
+        match self {
+            Self::CreateNote { note, .. }
+            | Self::DeleteNote { note }
+            | Self::MoveNote { note, .. }
+            | Self::SetTitle { note, .. }
+            | Self::AddTag { note, .. }
+            | Self::RemoveTag { note, .. }
+            | Self::IncrementCounter { note, .. }
+            | Self::InsertText { note, .. }
+            | Self::DeleteText { note, .. } => *note,
+        }
+    }
+
+    /// Returns the result of this edit on the author's version of its note. `None` is a note that
+    /// does not exist.
+    ///
+    /// # Panics
+    /// If an offset is not a character boundary of the body of `before`.
+    pub fn apply_to(&self, before: Option<Note>) -> Option<Note> {
+        let mut note = match self {
+            Self::CreateNote { .. } => Note::default(),
+            _ => before?,
+        };
+        match self {
+            Self::DeleteNote { .. } => return None,
+            Self::CreateNote { title, .. } | Self::SetTitle { title, .. } => {
+                note.title.clone_from(title);
+            }
+            Self::MoveNote { parent, .. } => note.parent = *parent,
+            Self::AddTag { tag, .. } => {
+                note.tags.insert(tag.clone());
+            }
+            Self::RemoveTag { tag, .. } => {
+                note.tags.remove(tag);
+            }
+            Self::IncrementCounter { amount, .. } => {
+                note.counter = note.counter.wrapping_add(*amount);
+            }
+            Self::InsertText { offset, text, .. } => note.body.insert_str(offset.bytes, text),
+            Self::DeleteText { start, end, .. } => {
+                note.body.replace_range(start.bytes..end.bytes, "");
+            }
+        }
+        Some(note)
+    }
+}
+
+/// One offset into a note's body, in each unit that text libraries use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TextOffset {
+    /// UTF-8 bytes.
+    pub bytes: usize,
+    /// Unicode scalar values.
+    pub chars: usize,
+    /// UTF-16 code units.
+    pub utf16: usize,
+}
+
+impl TextOffset {
+    /// Returns the offset at the end of `text`, if `text` starts at `self`.
+    pub fn advance_over(self, text: &str) -> Self {
+        let (mut continuation_count, mut surrogate_pair_count) = (0, 0);
+        // The 8-bit sums of one chunk cannot overflow, and they compile to vector instructions.
+        for chunk in text.as_bytes().chunks(224) {
+            let (continuations, pairs) = chunk.iter().fold((0_u8, 0_u8), |sums, &byte| {
+                (
+                    sums.0.wrapping_add(u8::from(byte & 0xc0 == 0x80)),
+                    sums.1.wrapping_add(u8::from(byte >= 0xf0)),
+                )
+            });
+            continuation_count += usize::from(continuations);
+            surrogate_pair_count += usize::from(pairs);
+        }
+        let char_count = text.len() - continuation_count;
+        Self {
+            bytes: self.bytes + text.len(),
+            chars: self.chars + char_count,
+            utf16: self.utf16 + char_count + surrogate_pair_count,
+        }
+    }
+}
+
+/// Returns the visible parent of `note` for an engine that stores each parent in a register: the
+/// stored parent, or `None` if `note` has the lowest ID in a cycle.
+///
+/// `get_stored_parent` returns `None` for a top-level, deleted or unknown note.
+pub fn resolve_parent(
+    note: ItemId,
+    mut get_stored_parent: impl FnMut(ItemId) -> Option<ItemId>,
+) -> Option<ItemId> {
+    let parent = get_stored_parent(note)?;
+    let mut visited = BTreeSet::new();
+    let mut ancestor = Some(parent);
+    while let Some(id) = ancestor.filter(|&id| id >= note && visited.insert(id)) {
+        if id == note {
+            return None;
+        }
+        ancestor = get_stored_parent(id);
+    }
+    Some(parent)
+}

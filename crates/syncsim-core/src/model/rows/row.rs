@@ -1,0 +1,62 @@
+//! The state and the edits that an engine implements for the row model.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::ItemId;
+
+/// The columns of every row. Each holds text and is never null.
+pub const COLUMN_NAMES: [&str; 4] = ["name", "status", "owner", "comment"];
+
+/// A row as its user sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Row {
+    /// One value for each of [`COLUMN_NAMES`]. Each column is a register.
+    pub columns: BTreeMap<String, String>,
+}
+
+/// A user's edit. The row of an update or a deletion is visible on the client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum RowEdit {
+    /// `columns` has a value for each of [`COLUMN_NAMES`]. Each `row` is inserted once.
+    InsertRow {
+        row: ItemId,
+        columns: BTreeMap<String, String>,
+    },
+    UpdateRow {
+        row: ItemId,
+        column: String,
+        value: String,
+    },
+    DeleteRow {
+        row: ItemId,
+    },
+}
+
+impl RowEdit {
+    pub fn get_row_id(&self) -> ItemId {
+        match self {
+            Self::InsertRow { row, .. } | Self::UpdateRow { row, .. } | Self::DeleteRow { row } => {
+                *row
+            }
+        }
+    }
+
+    /// Returns the result of this edit on the author's version of its row. `None` is a row that
+    /// does not exist.
+    pub fn apply_to(&self, before: Option<Row>) -> Option<Row> {
+        match self {
+            Self::InsertRow { columns, .. } => Some(Row {
+                columns: columns.clone(),
+            }),
+            Self::UpdateRow { column, value, .. } => before.map(|mut row| {
+                row.columns.insert(column.clone(), value.clone());
+                row
+            }),
+            Self::DeleteRow { .. } => None,
+        }
+    }
+}
