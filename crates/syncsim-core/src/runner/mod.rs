@@ -1,23 +1,16 @@
 //! The messages between an executor and a runner.
 
+mod digest;
+mod divergence;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::digest::BuildDigest;
+pub use self::divergence::{Checkpoints, Divergence, DivergenceWindow, HashSeedSensitivity};
 use crate::contract::Contract;
 use crate::result::ExecutionResult;
-
-/// The BLAKE3 digest of a build file. It is hexadecimal in JSON.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BuildDigest(pub [u8; 32]);
-
-impl fmt::Display for BuildDigest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0
-            .iter()
-            .try_for_each(|byte| write!(formatter, "{byte:02x}"))
-    }
-}
 
 /// What a runner says about itself and its host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +38,20 @@ pub enum ContainmentLevel {
     Wasm,
 }
 
+impl fmt::Display for ContainmentLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// What the runner's start-up self-test proved about one containment mechanism.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MechanismStatus {
+    /// Such as `system call filter`.
+    pub name: String,
+    pub is_working: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExecutionLimits {
     /// Exceeding it is a failed attempt.
@@ -61,10 +68,6 @@ impl Default for ExecutionLimits {
         }
     }
 }
-
-/// The low bits of the trace hash at 16 equally spaced virtual times up to the barrier.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoints(pub [u16; 16]);
 
 /// A result with what the host measured. Only `result` and `checkpoints` are deterministic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
