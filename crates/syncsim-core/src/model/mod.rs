@@ -1,11 +1,12 @@
 //! Reference models. A model turns edit intents into edits and judges the state that all clients
 //! agreed on. It shares no merge code with any engine.
 
+mod history;
 pub mod notebook;
 pub mod rows;
 
 use std::collections::BTreeMap;
-use std::fmt::Debug;
+use std::fmt::{Debug, Display};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -79,4 +80,19 @@ pub struct Difference {
     pub edit: Option<EditId>,
     /// A bounded diff: `-` lines are from the first version and `+` lines from the second.
     pub lines: Vec<String>,
+}
+
+impl Difference {
+    /// Adds the two values of `field`. The first `edit` that is added becomes the witness.
+    pub fn add_field(
+        &mut self,
+        field: &str,
+        first: impl Display,
+        second: impl Display,
+        edit: Option<EditId>,
+    ) {
+        self.edit = self.edit.or(edit);
+        self.lines.push(format!("- {field}: {first}"));
+        self.lines.push(format!("+ {field}: {second}"));
+    }
 }

@@ -41,7 +41,8 @@ pub enum NoteEdit {
     DeleteNote {
         note: ItemId,
     },
-    /// `parent` is visible, and is neither the note nor one of its descendants on this client.
+    /// `parent` is visible, and is neither the note nor one of its visible descendants on this
+    /// client. It may still descend from the note through a deleted note.
     MoveNote {
         note: ItemId,
         parent: Option<ItemId>,

@@ -1,0 +1,221 @@
+//! A set of unique elements that edits insert and remove in runs: the atoms of a body, the tags of
+//! a note, or the increments of a counter.
+//!
+//! An element must occur once if its insertion is present and no present removal covers it, and
+//! never otherwise. An optional edit counts as present if the final state is consistent with that.
+
+use std::ops::Range;
+
+use super::{FailureKind, Report};
+use crate::id::EditId;
+
+/// Elements are numbered in the order of their insertion.
+pub type ElementIndex = u32;
+
+struct Insertion {
+    edit: EditId,
+    elements: Range<ElementIndex>,
+    /// The adjacent elements that the author saw. An engine may need one to position the run.
+    neighbors: [Option<ElementIndex>; 2],
+}
+
+struct Removal {
+    edit: EditId,
+    elements: Vec<ElementIndex>,
+}
+
+#[derive(Default)]
+pub struct ElementSet {
+    insertions: Vec<Insertion>,
+    removals: Vec<Removal>,
+    /// For each element, the index of its insertion.
+    insertion_indexes: Vec<u32>,
+    /// Whether a wall-clock policy may order an element's insertion after its removal.
+    has_timestamps: bool,
+}
+
+/// What the final state says about one insertion.
+#[derive(Clone, Copy)]
+struct InsertionStatus {
+    has_survivor: bool,
+    /// It is absent, and it or an absent insertion that it depends on is not required.
+    may_be_lost: bool,
+}
+
+impl ElementSet {
+    /// Creates a set that an engine may implement with one register for each element.
+    pub fn with_timestamps() -> Self {
+        Self {
+            has_timestamps: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_element_count(&self) -> usize {
+        self.insertion_indexes.len()
+    }
+
+    /// Returns the edit that inserted `element`, and the element's offset in its run.
+    pub fn get_origin(&self, element: ElementIndex) -> (EditId, u32) {
+        let insertion = &self.insertions[self.get_insertion_index(element)];
+        (insertion.edit, element - insertion.elements.start)
+    }
+
+    pub fn record_insertion(
+        &mut self,
+        edit: EditId,
+        element_count: u32,
+        neighbors: [Option<ElementIndex>; 2],
+    ) -> Range<ElementIndex> {
+        let start = self.insertion_indexes.len() as ElementIndex;
+        let elements = start..start + element_count;
+        self.insertion_indexes
+            .resize(elements.end as usize, self.insertions.len() as u32);
+        self.insertions.push(Insertion {
+            edit,
+            elements: elements.clone(),
+            neighbors,
+        });
+        elements
+    }
+
+    pub fn record_removal(&mut self, edit: EditId, elements: Vec<ElementIndex>) {
+        self.removals.push(Removal { edit, elements });
+    }
+
+    /// Checks how often each element occurs in the final state.
+    pub fn check_occurrences(
+        &self,
+        occurrence_counts: &[u32],
+        report: &mut Report<'_>,
+        describe: &dyn Fn(ElementIndex) -> String,
+    ) {
+        let statuses = self.classify_insertions(occurrence_counts, report);
+        let removal_counts = self.check_removals(occurrence_counts, &statuses, report, describe);
+        for (insertion, status) in self.insertions.iter().zip(statuses) {
+            let edit = insertion.edit;
+            let find_element = |predicate: &dyn Fn(usize) -> bool| {
+                let mut elements = insertion.elements.clone();
+                elements.find(|&element| predicate(element as usize))
+            };
+            if let Some(element) = find_element(&|index| occurrence_counts[index] > 1) {
+                let count = occurrence_counts[element as usize];
+                report.add(FailureKind::DuplicatedValue, &[edit], || {
+                    format!("it has {} of {edit} {count} times", describe(element))
+                });
+            }
+            if report.is_rejected(edit) {
+                if let Some(element) = find_element(&|index| occurrence_counts[index] > 0) {
+                    report.add(FailureKind::RejectedEdit, &[edit], || {
+                        format!("it has {}, but {edit} was rejected", describe(element))
+                    });
+                }
+                continue;
+            }
+            let is_missing = |i: usize| occurrence_counts[i] == 0 && removal_counts[i] == 0;
+            if let Some(element) = find_element(&is_missing).filter(|_| !status.may_be_lost) {
+                let kind = if report.is_required(edit) {
+                    FailureKind::MissingEdit
+                } else {
+                    FailureKind::PartialEdit
+                };
+                let extent = if status.has_survivor { "part of " } else { "" };
+                report.add(kind, &[edit], || {
+                    let value = describe(element);
+                    format!("{extent}{edit} is missing: {value} is absent and was not deleted")
+                });
+            } else if status.has_survivor {
+                report.count_checked(edit);
+            }
+        }
+    }
+
+    /// Returns, for each element, whether its position rests on an insertion that may be lost. An
+    /// engine that rebases such an element may position it anywhere.
+    pub fn find_unanchored_elements(
+        &self,
+        occurrence_counts: &[u32],
+        report: &Report<'_>,
+    ) -> Vec<bool> {
+        let statuses = self.classify_insertions(occurrence_counts, report);
+        let mut is_unanchored = vec![false; self.get_element_count()];
+        for (insertion, status) in self.insertions.iter().zip(statuses) {
+            let mut neighbors = insertion.neighbors.iter().flatten();
+            if status.may_be_lost || neighbors.any(|&element| is_unanchored[element as usize]) {
+                is_unanchored[to_slice_range(&insertion.elements)].fill(true);
+            }
+        }
+        is_unanchored
+    }
+
+    fn get_insertion_index(&self, element: ElementIndex) -> usize {
+        self.insertion_indexes[element as usize] as usize
+    }
+
+    fn classify_insertions(
+        &self,
+        occurrence_counts: &[u32],
+        report: &Report<'_>,
+    ) -> Vec<InsertionStatus> {
+        let mut statuses: Vec<InsertionStatus> = Vec::with_capacity(self.insertions.len());
+        for insertion in &self.insertions {
+            let counts = &occurrence_counts[to_slice_range(&insertion.elements)];
+            let has_survivor = counts.iter().any(|&count| count > 0);
+            let has_lost_neighbor = (insertion.neighbors.iter().flatten())
+                .any(|&element| statuses[self.get_insertion_index(element)].may_be_lost);
+            statuses.push(InsertionStatus {
+                has_survivor,
+                may_be_lost: !has_survivor
+                    && (has_lost_neighbor || !report.is_required(insertion.edit)),
+            });
+        }
+        statuses
+    }
+
+    /// Returns, for each element, the number of present removals that cover it.
+    fn check_removals(
+        &self,
+        occurrence_counts: &[u32],
+        statuses: &[InsertionStatus],
+        report: &mut Report<'_>,
+        describe: &dyn Fn(ElementIndex) -> String,
+    ) -> Vec<u32> {
+        let mut removal_counts = vec![0; self.get_element_count()];
+        let mut applied_removals = Vec::new();
+        let may_be_lost = |element: &u32| statuses[self.get_insertion_index(*element)].may_be_lost;
+        for removal in &self.removals {
+            let edit = removal.edit;
+            let survivor = (removal.elements.iter().copied())
+                .find(|&element| occurrence_counts[element as usize] > 0);
+            if report.is_rejected(edit) || (survivor.is_some() && !report.is_required(edit)) {
+                continue;
+            }
+            for &element in &removal.elements {
+                removal_counts[element as usize] += 1;
+            }
+            let Some(element) = survivor else {
+                applied_removals.push(removal);
+                continue;
+            };
+            let insertion = self.get_origin(element).0;
+            let loses_by_clock = self.has_timestamps
+                && report.uses_wall_clock()
+                && !report.has_later_wall_clock(edit, insertion);
+            if !loses_by_clock && !removal.elements.iter().any(may_be_lost) {
+                report.add(FailureKind::ResurrectedValue, &[edit, insertion], || {
+                    format!("it has {}, which {edit} deleted", describe(element))
+                });
+            }
+        }
+        for removal in applied_removals {
+            if (removal.elements.iter()).any(|&element| removal_counts[element as usize] == 1) {
+                report.count_checked(removal.edit);
+            }
+        }
+        removal_counts
+    }
+}
+
+fn to_slice_range(elements: &Range<ElementIndex>) -> Range<usize> {
+    elements.start as usize..elements.end as usize
+}

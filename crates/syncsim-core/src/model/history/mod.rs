@@ -1,0 +1,166 @@
+//! What all built-in models share: the record of each item's edits and of what their authors saw,
+//! and the checks that do not depend on the fields of an item.
+//!
+//! The history never merges edits. It derives constraints that every correct merge satisfies, and
+//! so leaves the choice among concurrent edits to the engine.
+
+mod element_set;
+mod item;
+mod register;
+mod report;
+mod target;
+mod value;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(super) use self::element_set::{ElementIndex, ElementSet};
+pub(super) use self::item::{FieldHistory, ItemHistory};
+pub(super) use self::register::Register;
+pub(super) use self::report::{FailureKind, Report};
+pub(super) use self::value::{
+    describe_text_difference, format_value, hash_value, parse_edit_id, quote_text,
+};
+use super::Difference;
+use crate::contract::ConflictPolicy;
+use crate::id::{EditId, ItemId, NotebookId};
+use crate::ledger::Ledger;
+use crate::plan::Plan;
+use crate::result::{Coverage, Violation};
+
+/// The edits of one execution, by item.
+pub(super) struct History<F> {
+    policy: ConflictPolicy,
+    items: BTreeMap<ItemId, Box<ItemHistory<F>>>,
+    notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
+    /// The items that the plan both creates and deletes.
+    deletion_targets: BTreeSet<ItemId>,
+    /// The `model` oracle's result for each notebook that `check_durability` has evaluated.
+    model_violations: BTreeMap<NotebookId, Option<Box<Violation>>>,
+}
+
+impl<F: FieldHistory> History<F> {
+    pub fn new(plan: &Plan, policy: ConflictPolicy) -> Self {
+        Self {
+            policy,
+            items: BTreeMap::new(),
+            notebook_items: BTreeMap::new(),
+            deletion_targets: target::find_deletion_targets(plan),
+            model_violations: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_creation(&mut self, notebook: NotebookId, edit: EditId, item: &F::Item) {
+        let id = ItemId(edit.0);
+        let history = ItemHistory::new(notebook, edit, item, self.policy);
+        self.items.insert(id, Box::new(history));
+        self.notebook_items.entry(notebook).or_default().push(id);
+    }
+
+    pub fn get_item(&self, id: ItemId) -> Option<&ItemHistory<F>> {
+        self.items.get(&id).map(Box::as_ref)
+    }
+
+    /// # Panics
+    /// If `id` was not created. Every selected target was.
+    pub fn get_item_mut(&mut self, id: ItemId) -> &mut ItemHistory<F> {
+        self.items.get_mut(&id).expect("the target was created")
+    }
+
+    /// Returns every item that was created in `notebook`, in the order of creation.
+    pub fn list_items(
+        &self,
+        notebook: NotebookId,
+    ) -> impl Iterator<Item = (ItemId, &ItemHistory<F>)> {
+        let ids = self.notebook_items.get(&notebook).into_iter().flatten();
+        ids.map(|id| (*id, self.items[id].as_ref()))
+    }
+
+    pub fn is_item_of(&self, notebook: NotebookId, id: ItemId) -> bool {
+        self.get_item(id)
+            .is_some_and(|item| item.notebook == notebook)
+    }
+
+    /// The `durability` oracle. The same pass evaluates the `model` oracle for `check_state`.
+    pub fn check_durability(
+        &mut self,
+        notebook: NotebookId,
+        state: &BTreeMap<ItemId, F::Item>,
+        ledger: &Ledger,
+        coverage: &mut Coverage,
+    ) -> Result<(), Box<Violation>> {
+        let report = self.evaluate_notebook(notebook, state, ledger);
+        coverage.checked_edit_count += report.checked_edit_count;
+        self.model_violations
+            .insert(notebook, report.model_violation);
+        report.durability_violation.map_or(Ok(()), Err)
+    }
+
+    /// The `model` oracle, for the state that `check_durability` received.
+    pub fn check_state(
+        &mut self,
+        notebook: NotebookId,
+        state: &BTreeMap<ItemId, F::Item>,
+        ledger: &Ledger,
+    ) -> Result<(), Box<Violation>> {
+        let evaluated = self.model_violations.remove(&notebook);
+        evaluated
+            .unwrap_or_else(|| {
+                self.evaluate_notebook(notebook, state, ledger)
+                    .model_violation
+            })
+            .map_or(Ok(()), Err)
+    }
+
+    /// Explains a difference in presence, and leaves any other to `describe_items`.
+    pub fn describe_difference(
+        &self,
+        id: ItemId,
+        first: Option<&F::Item>,
+        second: Option<&F::Item>,
+        describe_items: impl FnOnce(Option<&F>, &F::Item, &F::Item) -> Difference,
+    ) -> Difference {
+        let history = self.get_item(id);
+        if let (Some(first), Some(second)) = (first, second) {
+            return describe_items(history.map(|history| &history.fields), first, second);
+        }
+        let [first, second] = [first, second].map(|item| item.map_or("absent", |_| "present"));
+        let mut difference = Difference::default();
+        let field = format!("{} {}", F::ITEM_NOUN, id.0);
+        difference.add_field(
+            &field,
+            first,
+            second,
+            history.map(ItemHistory::get_presence_edit),
+        );
+        difference
+    }
+
+    fn evaluate_notebook<'a>(
+        &self,
+        notebook: NotebookId,
+        state: &BTreeMap<ItemId, F::Item>,
+        ledger: &'a Ledger,
+    ) -> Report<'a> {
+        let mut report = Report::new(ledger, self.policy, notebook, F::ITEM_NOUN);
+        for &id in state.keys().filter(|&&id| !self.is_item_of(notebook, id)) {
+            report.item = id;
+            match self.get_item(id) {
+                Some(item) => report.add(FailureKind::ForeignItem, &[item.creation], || {
+                    format!("it belongs to {}", item.notebook)
+                }),
+                None => report.add(FailureKind::UnknownItem, &[], || {
+                    "no edit created it".into()
+                }),
+            }
+        }
+        for (id, history) in self.list_items(notebook) {
+            report.item = id;
+            match state.get(&id) {
+                Some(item) => history.check_present(item, &mut report),
+                None => history.check_absent(&mut report),
+            }
+        }
+        F::check_relations(self, state, &mut report);
+        report
+    }
+}

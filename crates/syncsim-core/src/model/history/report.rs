@@ -1,0 +1,146 @@
+//! Collects the first violation of each of the two oracles for one notebook.
+
+use crate::contract::{ConflictPolicy, RegisterPolicy};
+use crate::id::{EditId, ItemId, NotebookId};
+use crate::ledger::{Ledger, Requirement};
+use crate::result::{Oracle, Violation, Witness};
+
+/// The failure kinds of the built-in models. They do not name the field, so that the shrinker may
+/// reduce any lost edit to a lost creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailureKind {
+    MissingEdit,
+    UnknownItem,
+    ForeignItem,
+    UnknownValue,
+    DuplicatedValue,
+    ResurrectedItem,
+    ResurrectedValue,
+    RejectedEdit,
+    PartialEdit,
+    MisorderedText,
+    ParentCycle,
+}
+
+impl FailureKind {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::MissingEdit => "missing_edit",
+            Self::UnknownItem => "unknown_item",
+            Self::ForeignItem => "foreign_item",
+            Self::UnknownValue => "unknown_value",
+            Self::DuplicatedValue => "duplicated_value",
+            Self::ResurrectedItem => "resurrected_item",
+            Self::ResurrectedValue => "resurrected_value",
+            Self::RejectedEdit => "rejected_edit",
+            Self::PartialEdit => "partial_edit",
+            Self::MisorderedText => "misordered_text",
+            Self::ParentCycle => "parent_cycle",
+        }
+    }
+}
+
+pub struct Report<'a> {
+    ledger: &'a Ledger,
+    item_noun: &'static str,
+    pub policy: ConflictPolicy,
+    pub notebook: NotebookId,
+    /// The item that is being checked.
+    pub item: ItemId,
+    pub durability_violation: Option<Box<Violation>>,
+    pub model_violation: Option<Box<Violation>>,
+    pub checked_edit_count: u64,
+}
+
+impl<'a> Report<'a> {
+    pub fn new(
+        ledger: &'a Ledger,
+        policy: ConflictPolicy,
+        notebook: NotebookId,
+        item_noun: &'static str,
+    ) -> Self {
+        Self {
+            ledger,
+            item_noun,
+            policy,
+            notebook,
+            item: ItemId::default(),
+            durability_violation: None,
+            model_violation: None,
+            checked_edit_count: 0,
+        }
+    }
+
+    /// An edit without a record never reached the engine, so it must be absent.
+    fn get_requirement(&self, edit: EditId) -> Requirement {
+        let record = self.ledger.get_record(edit);
+        record.map_or(Requirement::Rejected, |record| record.requirement)
+    }
+
+    pub fn is_required(&self, edit: EditId) -> bool {
+        self.get_requirement(edit) == Requirement::Required
+    }
+
+    pub fn is_rejected(&self, edit: EditId) -> bool {
+        self.get_requirement(edit) == Requirement::Rejected
+    }
+
+    pub fn uses_wall_clock(&self) -> bool {
+        self.policy.registers == RegisterPolicy::WallClock
+    }
+
+    /// Compares the authors' wall clocks in milliseconds, the precision of most engines.
+    pub fn has_later_wall_clock(&self, edit: EditId, other: EditId) -> bool {
+        let get_millis = |edit| Some(self.ledger.get_record(edit)?.wall_clock_micros / 1_000);
+        get_millis(edit) > get_millis(other)
+    }
+
+    /// Returns true if one client made both edits without a restart in between.
+    pub fn has_same_process(&self, edit: EditId, other: EditId) -> bool {
+        let get_process = |edit| {
+            let record = self.ledger.get_record(edit)?;
+            Some((record.client, record.start_count))
+        };
+        get_process(edit) == get_process(other)
+    }
+
+    /// Records that the loss of `edit` would have changed the state.
+    pub fn count_checked(&mut self, edit: EditId) {
+        self.checked_edit_count += u64::from(self.is_required(edit));
+    }
+
+    /// Records a violation, unless its oracle has one. The first of `edits` is the witness.
+    pub fn add(&mut self, kind: FailureKind, edits: &[EditId], describe: impl FnOnce() -> String) {
+        let (oracle, violation) = match kind {
+            FailureKind::MissingEdit => (Oracle::Durability, &mut self.durability_violation),
+            _ => (Oracle::Model, &mut self.model_violation),
+        };
+        if violation.is_some() {
+            return;
+        }
+        let records = || edits.iter().filter_map(|&id| self.ledger.get_record(id));
+        let mut clients: Vec<_> = records().map(|record| record.client).collect();
+        clients.sort_unstable();
+        clients.dedup();
+        let mut details: Vec<_> = records().map(|record| record.describe_history()).collect();
+        details.dedup();
+        *violation = Some(Box::new(Violation {
+            oracle,
+            kind: kind.get_name().into(),
+            message: format!(
+                "All clients agree on a wrong state of {} {} in {}: {}.",
+                self.item_noun,
+                self.item.0,
+                self.notebook,
+                describe()
+            ),
+            witness: Witness {
+                edit: records().next().map(|record| record.id),
+                notebook: Some(self.notebook),
+                item: Some(self.item),
+                clients,
+            },
+            details,
+        }));
+    }
+}

@@ -1,0 +1,205 @@
+//! The history of a body: which atoms it must hold, and in which order.
+//!
+//! Each edit records the atoms that its author saw around it. Those that survive must keep that
+//! order, which is the weak list specification and holds for RGA, YATA, Fugue and operational
+//! transformation alike. A bounded window suffices, because two atoms become adjacent only through
+//! an edit between them, and it keeps the cost of an edit independent of the body's size.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::atom::{Atom, find_next_boundary, find_previous_boundary, split_tokens};
+use crate::id::EditId;
+use crate::model::history::{
+    ElementIndex, ElementSet, FailureKind, Report, parse_edit_id, quote_text,
+};
+
+/// The length of text on each side of an edit whose order is recorded.
+const WINDOW_BYTES: usize = 96;
+
+/// The atoms of one insertion.
+#[derive(Clone, Copy)]
+struct Run {
+    first_element: ElementIndex,
+    atom_count: u32,
+    non_ascii: bool,
+}
+
+#[derive(Default)]
+pub(super) struct BodyHistory {
+    atoms: ElementSet,
+    runs: BTreeMap<EditId, Run>,
+    /// Each text edit, and the range of `window_elements` that its author saw after making it.
+    windows: Vec<(EditId, Range<usize>)>,
+    window_elements: Vec<ElementIndex>,
+}
+
+impl BodyHistory {
+    /// Records an insertion at the token boundary `offset` of `body`, and returns its text: at
+    /// least one atom and at least `size_bytes`.
+    pub fn record_insertion(
+        &mut self,
+        edit: EditId,
+        body: &str,
+        offset: usize,
+        size_bytes: usize,
+        non_ascii: bool,
+    ) -> String {
+        let mut text = String::with_capacity(size_bytes + 16);
+        let mut atom_count = 0;
+        while text.len() < size_bytes.max(1) {
+            let atom = Atom {
+                edit,
+                offset: atom_count,
+                non_ascii,
+            };
+            atom.append_to(&mut text);
+            atom_count += 1;
+        }
+        let first_element = self.atoms.get_element_count() as ElementIndex;
+        let elements = first_element..first_element + atom_count;
+        let neighbors = self.record_window(edit, body, offset..offset, elements);
+        self.atoms.record_insertion(edit, atom_count, neighbors);
+        let run = Run {
+            first_element,
+            atom_count,
+            non_ascii,
+        };
+        self.runs.insert(edit, run);
+        text
+    }
+
+    /// Records the deletion of `range`, whose ends are token boundaries of `body`.
+    pub fn record_deletion(&mut self, edit: EditId, body: &str, range: Range<usize>) {
+        let elements = list_elements(&self.runs, &body[range.clone()]).collect();
+        self.atoms.record_removal(edit, elements);
+        self.record_window(edit, body, range, 0..0);
+    }
+
+    /// Returns the insertions of which `body` has an atom, with repetitions.
+    pub fn list_reflected_edits(&self, body: &str) -> impl Iterator<Item = EditId> {
+        list_elements(&self.runs, body).map(|element| self.atoms.get_origin(element).0)
+    }
+
+    pub fn check_body(&self, body: &str, report: &mut Report<'_>) {
+        let mut occurrence_counts = vec![0; self.atoms.get_element_count()];
+        let mut positions = vec![None; self.atoms.get_element_count()];
+        for (position, (token, element)) in resolve_tokens(&self.runs, body).enumerate() {
+            if let Some(element) = element {
+                occurrence_counts[element as usize] += 1;
+                positions[element as usize] = Some(position as u32);
+            } else {
+                report.add(
+                    FailureKind::UnknownValue,
+                    parse_edit_id(token).as_slice(),
+                    || {
+                        let token = quote_text(token);
+                        format!("its body has the text {token}, which no edit inserted there")
+                    },
+                );
+            }
+        }
+        let describe = |element| format!("the text {}", self.quote_atom(element));
+        self.atoms
+            .check_occurrences(&occurrence_counts, report, &describe);
+        let is_unanchored = (self.atoms).find_unanchored_elements(&occurrence_counts, report);
+        for (position, is_unanchored) in positions.iter_mut().zip(is_unanchored) {
+            *position = position.filter(|_| !is_unanchored);
+        }
+        self.check_order(&positions, report);
+    }
+
+    fn check_order(&self, positions: &[Option<u32>], report: &mut Report<'_>) {
+        for (edit, range) in &self.windows {
+            let mut survivors = self.window_elements[range.clone()]
+                .iter()
+                .filter_map(|&element| Some((element, positions[element as usize]?)));
+            let Some(mut previous) = survivors.next() else {
+                continue;
+            };
+            for current in survivors {
+                if current.1 < previous.1 {
+                    return self.report_misorder(*edit, previous.0, current.0, report);
+                }
+                previous = current;
+            }
+        }
+    }
+
+    fn report_misorder(
+        &self,
+        edit: EditId,
+        first: ElementIndex,
+        second: ElementIndex,
+        report: &mut Report<'_>,
+    ) {
+        let origins = [first, second].map(|element| self.atoms.get_origin(element).0);
+        let mut edits = vec![edit];
+        edits.extend(origins.into_iter().filter(|&origin| origin != edit));
+        report.add(FailureKind::MisorderedText, &edits, || {
+            format!(
+                "its body has {} before {}, but the author of {edit} had them in the other order",
+                self.quote_atom(second),
+                self.quote_atom(first)
+            )
+        });
+    }
+
+    /// Records the order after replacing `range` of `body` with `inserted`, and returns the atoms
+    /// next to `range`.
+    fn record_window(
+        &mut self,
+        edit: EditId,
+        body: &str,
+        range: Range<usize>,
+        inserted: Range<ElementIndex>,
+    ) -> [Option<ElementIndex>; 2] {
+        let window_start = find_previous_boundary(body, range.start.saturating_sub(WINDOW_BYTES));
+        let window_end = find_next_boundary(body, range.end + WINDOW_BYTES);
+        let elements = &mut self.window_elements;
+        let start = elements.len();
+        elements.extend(list_elements(&self.runs, &body[window_start..range.start]));
+        let left = elements[start..].last().copied();
+        elements.extend(inserted);
+        let right_index = elements.len();
+        elements.extend(list_elements(&self.runs, &body[range.end..window_end]));
+        self.windows.push((edit, start..elements.len()));
+        [left, elements.get(right_index).copied()]
+    }
+
+    fn quote_atom(&self, element: ElementIndex) -> String {
+        let (edit, offset) = self.atoms.get_origin(element);
+        let atom = Atom {
+            edit,
+            offset,
+            non_ascii: self.runs[&edit].non_ascii,
+        };
+        let mut text = String::new();
+        atom.append_to(&mut text);
+        quote_text(&text)
+    }
+}
+
+/// Returns each token of `text`, with its element if one of `runs` has that atom.
+fn resolve_tokens<'a>(
+    runs: &BTreeMap<EditId, Run>,
+    text: &'a str,
+) -> impl Iterator<Item = (&'a str, Option<ElementIndex>)> {
+    // Consecutive atoms mostly belong to one run.
+    let mut last_run: Option<(EditId, Run)> = None;
+    split_tokens(text).map(move |token| {
+        let element = Atom::parse(token).and_then(|atom| {
+            let run = match last_run {
+                Some((edit, run)) if edit == atom.edit => run,
+                _ => last_run.insert((atom.edit, *runs.get(&atom.edit)?)).1,
+            };
+            (atom.offset < run.atom_count && atom.non_ascii == run.non_ascii)
+                .then(|| run.first_element + atom.offset)
+        });
+        (token, element)
+    })
+}
+
+fn list_elements(runs: &BTreeMap<EditId, Run>, text: &str) -> impl Iterator<Item = ElementIndex> {
+    resolve_tokens(runs, text).filter_map(|(_, element)| element)
+}
