@@ -47,6 +47,11 @@ pub trait Engine: Sized + 'static {
         config: &BackendConfig,
     ) -> EngineResult<Self::Backend>;
 
+    /// Returns true if the model checks nothing beyond convergence. Every output then says so.
+    fn checks_convergence_only(&self) -> bool {
+        false
+    }
+
     /// Creates the model of one execution. Override it for a model that needs the engine.
     fn create_model(&self, plan: &Plan, contract: &Contract) -> Self::Model {
         Self::Model::new(plan, contract)
