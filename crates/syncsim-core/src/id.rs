@@ -105,7 +105,8 @@ macro_rules! define_wide_integer {
             type Err = std::num::ParseIntError;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                <$integer>::from_str_radix(text, $radix).map(Self)
+                const RADIX: u32 = $radix;
+                <$integer>::from_str_radix(text, RADIX).map(Self)
             }
         }
 

@@ -35,6 +35,22 @@ pub struct EditRecord {
 }
 
 impl EditRecord {
+    /// Sets `requirement`, given the author's final counts of starts and disk replacements.
+    pub(crate) fn classify(&mut self, start_count: u32, disk_replacement_count: u32) {
+        let is_on_disk = self.acknowledged_local_at.is_some()
+            && self.disk_replacement_count == disk_replacement_count;
+        self.requirement = if self.rejected_at.is_some() {
+            Requirement::Rejected
+        } else if self.acknowledged_backend_at.is_some()
+            || is_on_disk
+            || self.start_count == start_count
+        {
+            Requirement::Required
+        } else {
+            Requirement::Optional
+        };
+    }
+
     /// Returns a sentence that says who made the edit and when it was acknowledged.
     pub fn describe_history(&self) -> String {
         let mut text = format!(
@@ -82,6 +98,10 @@ impl Ledger {
 
     pub fn get_records(&self) -> &[EditRecord] {
         &self.records
+    }
+
+    pub(crate) fn get_records_mut(&mut self) -> &mut [EditRecord] {
+        &mut self.records
     }
 
     fn find_index(&self, edit: EditId) -> Option<usize> {

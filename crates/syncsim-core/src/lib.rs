@@ -10,6 +10,7 @@ pub mod failure;
 pub mod id;
 pub mod ledger;
 pub mod model;
+mod oracle;
 pub mod plan;
 pub mod random;
 pub mod result;

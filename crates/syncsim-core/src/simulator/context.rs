@@ -1,153 +1,421 @@
 //! Everything that a handler can do.
-#![allow(unused_variables)]
 
+use std::borrow::Cow;
 use std::fmt;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::effect::{Effect, StorageEffect, StorageOperation};
+use super::network::EndState;
+use super::node::NodeState;
+use super::pending::{Input, Pending, PendingKind};
+use super::storage::{Disk, FileId, KEY_VALUE_FILE, SyncScope};
+use super::timers::Timer;
+use super::world::{Choice, World};
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{ConnectionId, SyncId, TimerId};
 use crate::id::{EditId, NodeId};
+use crate::time::VirtualDuration;
+use crate::trace::TraceEvent;
+use crate::trace::hasher::Tag;
 
-/// An open file. It is valid until the node stops, also after the file is renamed or deleted.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
-)]
-pub struct FileId(pub u32);
+/// The largest simulated file.
+const MAX_FILE_BYTES: u64 = 1 << 30;
 
-/// What a sync makes durable, besides all earlier creations, renames and deletions of files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SyncScope {
-    All,
-    File(FileId),
-    KeyValueStore,
+/// A handler's access to time, randomness, timers, connections, storage and the oracles.
+///
+/// No call fails. A misuse, such as a write to a deleted file, fails the `engine_error` oracle once
+/// the handler has returned.
+pub struct Context<'a> {
+    pub(super) world: &'a mut World,
 }
 
-pub struct Context<'a>(&'a mut ());
-
+/// The device.
 impl Context<'_> {
+    #[inline]
     pub fn get_node_id(&self) -> NodeId {
-        let _ = &self.0;
-        todo!()
+        NodeId::from_number(self.world.handler.node)
     }
+
     /// The monotonic clock. It does not advance inside a handler.
+    #[inline]
     pub fn get_monotonic_time(&self) -> Duration {
-        todo!()
+        Duration::from_micros(self.world.now.0)
     }
+
     /// The device's wall clock since the Unix epoch. It may be wrong and may jump.
+    #[inline]
     pub fn get_wall_clock(&self) -> Duration {
-        todo!()
+        Duration::from_micros(self.get_node().clock.get_micros(self.world.now))
     }
+
+    #[inline]
     pub fn generate_random_u64(&mut self) -> u64 {
-        todo!()
+        self.world.derive_choice(Choice::Random).key.0
     }
+
+    #[inline]
     pub fn is_online(&self) -> bool {
-        todo!()
+        self.get_node().offline_count == 0
     }
 
     /// `name` appears in traces and reports; `token` is for the engine.
+    #[inline]
     pub fn set_timer(&mut self, name: &'static str, token: u64, delay: Duration) -> TimerId {
-        todo!()
-    }
-    /// Does nothing for a timer that has fired or was canceled.
-    pub fn cancel_timer(&mut self, timer: TimerId) {
-        todo!()
+        let (node, start_count, delay) = (
+            self.world.handler.node,
+            self.get_node().start_count,
+            VirtualDuration::from(delay),
+        );
+        let world = &mut *self.world;
+        let timer = world.timers.insert(Timer {
+            name,
+            token,
+            node,
+            start_count,
+        });
+        let mut cause = world.derive_choice(Choice::Timer);
+        if delay != VirtualDuration::ZERO {
+            cause.depth = 0;
+        }
+        world.hasher.update(Tag::Timer, 0, delay.0);
+        world.record_trace(node, || TraceEvent::TimerSet {
+            name: Cow::Borrowed(name),
+            delay,
+        });
+        let pending = Pending {
+            node,
+            cause,
+            kind: PendingKind::Input(Input::Timer(timer)),
+        };
+        match &mut world.stopped_timers {
+            Some(stopped_timers) => stopped_timers.push((world.now + delay, pending)),
+            None => world.queue.push(world.now + delay, pending),
+        }
+        timer
     }
 
+    /// Does nothing for a timer that has fired or was canceled.
+    #[inline]
+    pub fn cancel_timer(&mut self, timer: TimerId) {
+        self.world.timers.remove(timer, self.world.handler.node);
+    }
+
+    #[inline]
+    fn get_node(&self) -> &NodeState {
+        &self.world.nodes[self.world.handler.node as usize]
+    }
+
+    #[cold]
+    fn report_misuse(&mut self, kind: &str, message: fmt::Arguments<'_>) {
+        self.world
+            .report_engine_error(self.world.handler.node, kind, &message.to_string());
+    }
+}
+
+/// The network.
+impl Context<'_> {
     /// Either `ConnectionOpened` or `ConnectionClosed` follows.
     pub fn connect(&mut self, peer: NodeId) -> ConnectionId {
-        todo!()
-    }
-    /// Sending before `ConnectionOpened` is an engine error; sending after a close does nothing.
-    pub fn send(&mut self, connection: ConnectionId, payload: &[u8]) {
-        todo!()
-    }
-    pub fn close(&mut self, connection: ConnectionId) {
-        todo!()
+        let (node, node_count) = (self.world.handler.node, self.world.nodes.len());
+        if peer == self.get_node_id()
+            || matches!(peer, NodeId::Client(client) if client.0 as usize >= node_count - 1)
+        {
+            self.report_misuse("invalid_peer", format_args!("cannot connect to {peer}"));
+            return ConnectionId(u32::MAX);
+        }
+        let connection = self.world.create_connection(node, peer.to_number());
+        let cause = self.world.derive_choice(Choice::Connect);
+        self.world.emit_effect(Effect::Connect(connection), cause);
+        connection
     }
 
+    /// Sending before `ConnectionOpened` is an engine error; sending after a close does nothing.
+    #[inline]
+    pub fn send(&mut self, connection: ConnectionId, payload: &[u8]) {
+        let node = self.world.handler.node;
+        match self
+            .world
+            .connections
+            .get_mut(connection.0 as usize)
+            .map(|state| state.get_ends(node))
+        {
+            Some((end, peer_end)) if end.node == node && end.state == EndState::Open => {
+                let peer = peer_end.node;
+                let cause = self.world.derive_message_cause(peer);
+                let payload = self.world.payloads.insert(payload);
+                self.world
+                    .emit_effect(Effect::Send(connection, payload), cause);
+            }
+            Some((end, _)) if end.node == node && end.state == EndState::Closed => {}
+            _ => self.report_misuse(
+                "send_before_open",
+                format_args!("sent on {connection:?} before its `ConnectionOpened` event"),
+            ),
+        }
+    }
+
+    /// Does nothing for a connection that is closed.
+    pub fn close(&mut self, connection: ConnectionId) {
+        if let Some(peer) = self.world.close_end(self.world.handler.node, connection) {
+            let cause = self.world.derive_message_cause(peer.to_number());
+            self.world.emit_effect(Effect::Close(connection), cause);
+        }
+    }
+}
+
+/// Files, the key-value store and syncs.
+impl Context<'_> {
     /// Opens the file, and creates it if it does not exist.
     pub fn open_file(&mut self, name: &str) -> FileId {
-        todo!()
+        self.find_file(name).unwrap_or_else(|| {
+            let file = self.get_disk_mut().create_file(name);
+            self.emit_directory_change(StorageOperation::Create, file, name);
+            file
+        })
     }
+
     pub fn find_file(&self, name: &str) -> Option<FileId> {
-        todo!()
+        self.get_node().disk.find_file(name)
     }
+
     /// Ascending by name.
     pub fn list_files(&self) -> Vec<String> {
-        todo!()
+        self.get_node().disk.list_files()
     }
-    /// The whole content, unsynced writes included.
+
+    /// The whole content, unsynced writes included. A deleted file is empty.
+    #[inline]
     pub fn read_file(&self, file: FileId) -> &[u8] {
-        todo!()
+        let disk = &self.get_node().disk;
+        if disk.is_linked(file) {
+            disk.read_file(file)
+        } else {
+            &[]
+        }
     }
+
+    /// A gap before `offset` is filled with zeros. A file holds at most 1 GiB.
+    #[inline]
     pub fn write_file(&mut self, file: FileId, offset: u64, data: &[u8]) {
-        todo!()
+        if self.check_file(file, offset.saturating_add(data.len() as u64)) {
+            self.get_disk_mut().write_file(file, offset as usize, data);
+            self.emit_storage_change(
+                StorageOperation::Write,
+                file,
+                offset as u32,
+                data.len(),
+                xxh3_64(data),
+            );
+        }
     }
+
+    #[inline]
     pub fn append_file(&mut self, file: FileId, data: &[u8]) {
-        todo!()
+        self.write_file(file, self.read_file(file).len() as u64, data);
     }
+
     pub fn set_file_length(&mut self, file: FileId, length: u64) {
-        todo!()
+        if self.check_file(file, length) {
+            self.get_disk_mut().set_file_length(file, length as usize);
+            self.emit_storage_change(StorageOperation::Truncate, file, length as u32, 0, 0);
+        }
     }
+
+    /// Does nothing if there is no such file.
     pub fn delete_file(&mut self, name: &str) {
-        todo!()
+        if let Some(file) = self.find_file(name) {
+            self.get_disk_mut().delete_file(name);
+            self.emit_directory_change(StorageOperation::Delete, file, name);
+        }
     }
+
     /// Atomically replaces `to`.
     pub fn rename_file(&mut self, from: &str, to: &str) {
-        todo!()
+        let Some(file) = self.find_file(from) else {
+            return self.report_misuse(
+                "missing_file",
+                format_args!("renamed {from:?}, which does not exist"),
+            );
+        };
+        self.get_disk_mut().rename_file(from, to);
+        self.emit_directory_change(StorageOperation::Rename, file, to);
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
-        todo!()
+        self.get_node().disk.get_value(key)
     }
+
     /// The entries whose keys start with `prefix`, ascending.
     pub fn scan_prefix<'s>(
         &'s self,
         prefix: &'s [u8],
     ) -> impl Iterator<Item = (&'s [u8], &'s [u8])> {
-        std::iter::empty()
+        self.get_node().disk.scan_prefix(prefix)
     }
+
     pub fn put_value(&mut self, key: &[u8], value: &[u8]) {
-        todo!()
+        self.write_batch(&[(key, Some(value))]);
     }
+
     pub fn delete_value(&mut self, key: &[u8]) {
-        todo!()
+        self.write_batch(&[(key, None)]);
     }
+
     /// Atomically puts (`Some`) and deletes (`None`). A crash keeps a prefix of the batches.
     pub fn write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
-        todo!()
+        let world = &mut *self.world;
+        world.nodes[world.handler.node as usize]
+            .disk
+            .write_batch(batch, &mut world.scratch_buffer);
+        let (length, content_hash) = (world.scratch_buffer.len(), xxh3_64(&world.scratch_buffer));
+        let has_deletion = batch.iter().any(|(_, value)| value.is_none());
+        let operation = if has_deletion {
+            StorageOperation::WriteWithDeletion
+        } else {
+            StorageOperation::Write
+        };
+        self.emit_storage_change(operation, KEY_VALUE_FILE, 0, length, content_hash);
     }
 
     /// Starts a sync of the writes so far. `SyncCompleted` follows.
     pub fn start_sync(&mut self, scope: SyncScope) -> SyncId {
-        todo!()
-    }
-    /// Syncs like `fsync`: the node's later effects and events wait until the sync completes.
-    pub fn sync_blocking(&mut self, scope: SyncScope) {
-        todo!()
+        let node = &mut self.world.nodes[self.world.handler.node as usize];
+        node.sync_count += 1;
+        let sync_number = node.sync_count;
+        self.emit_sync(scope, Some(sync_number));
+        SyncId(sync_number.into())
     }
 
-    pub fn acknowledge_edit(&mut self, edit: EditId, level: AcknowledgementLevel) {
-        todo!()
+    /// Syncs like `fsync`: the node's later effects and events wait until the sync completes.
+    pub fn sync_blocking(&mut self, scope: SyncScope) {
+        self.emit_sync(scope, None);
     }
+
+    fn emit_sync(&mut self, scope: SyncScope, sync_number: Option<u32>) {
+        if !matches!(scope, SyncScope::File(file) if !self.check_file(file, 0)) {
+            let cause = self.world.derive_choice(Choice::Sync);
+            self.world
+                .emit_effect(Effect::StartSync { scope, sync_number }, cause);
+        }
+    }
+
+    #[inline]
+    fn get_disk_mut(&mut self) -> &mut Disk {
+        &mut self.world.nodes[self.world.handler.node as usize].disk
+    }
+
+    /// Returns whether `file` exists and may be `length` bytes long.
+    #[inline]
+    fn check_file(&mut self, file: FileId, length: u64) -> bool {
+        if !self.get_node().disk.is_linked(file) {
+            self.report_misuse(
+                "missing_file",
+                format_args!("used {file:?}, which is deleted or was never opened"),
+            );
+        } else if length > MAX_FILE_BYTES {
+            self.report_misuse(
+                "file_too_large",
+                format_args!("a file of {length} bytes exceeds the limit of {MAX_FILE_BYTES}"),
+            );
+        } else {
+            return true;
+        }
+        false
+    }
+
+    fn emit_directory_change(&mut self, operation: StorageOperation, file: FileId, name: &str) {
+        self.emit_storage_change(operation, file, 0, 0, xxh3_64(name.as_bytes()));
+    }
+
+    #[inline]
+    fn emit_storage_change(
+        &mut self,
+        operation: StorageOperation,
+        file: FileId,
+        offset: u32,
+        length: usize,
+        content_hash: u64,
+    ) {
+        let effect = StorageEffect {
+            operation,
+            file,
+            offset,
+            length: length as u32,
+            content_hash,
+        };
+        self.world
+            .emit_effect(Effect::Storage(effect), self.world.handler.cause);
+    }
+}
+
+/// What the oracles and reports learn from the engine.
+impl Context<'_> {
+    /// Promises that the edit is durable at `level`. Repeating it has no further effect.
+    pub fn acknowledge_edit(&mut self, edit: EditId, level: AcknowledgementLevel) {
+        self.world
+            .emit_effect(Effect::Acknowledge(edit, level), self.world.handler.cause);
+    }
+
+    /// Promises that the edit will be absent. The contract must set `rejects_edits`.
     pub fn reject_edit(&mut self, edit: EditId) {
-        todo!()
+        self.world
+            .emit_effect(Effect::Reject(edit), self.world.handler.cause);
     }
 
     /// Fails the `engine_error` oracle if `condition` is false.
+    #[inline]
     pub fn assert_always(&mut self, name: &str, condition: bool) {
-        todo!()
+        if !condition {
+            self.report_misuse(
+                &format!("assertion {name}"),
+                format_args!("the assertion {name:?} failed"),
+            );
+        }
     }
-    /// Counts in the campaign's coverage how often `condition` held.
+
+    /// Counts in the campaign's coverage how often `condition` held. An assertion that never held
+    /// is listed if the contract declares it.
+    #[inline]
     pub fn assert_sometimes(&mut self, name: &str, condition: bool) {
-        todo!()
+        if condition {
+            self.world.counters.count_sometimes(name);
+        }
     }
+
     /// Returns true if the plan injects the contract's fault point `name` at this call.
+    #[inline]
     pub fn should_inject_fault(&mut self, name: &str) -> bool {
-        todo!()
+        let Some(&probability) = self.world.fault_points.get(name) else {
+            return false;
+        };
+        let is_injected = self
+            .world
+            .derive_choice(Choice::FaultPoint)
+            .key
+            .draw_bool(probability);
+        if is_injected {
+            self.world.counters.count_fault_point(name);
+            self.world
+                .record_trace(self.world.handler.node, || TraceEvent::FaultPoint {
+                    name: Cow::Borrowed(name),
+                });
+        }
+        is_injected
     }
+
     /// Adds a line to the trace, but not to its hash. It is formatted only when tracing.
+    #[inline]
     pub fn log(&mut self, message: fmt::Arguments<'_>) {
-        todo!()
+        if self.world.interest.trace {
+            let node = self.get_node_id();
+            self.world.observer.record_log(
+                self.world.event_count - 1,
+                self.world.now,
+                node,
+                message,
+            );
+        }
     }
 }

@@ -1,18 +1,86 @@
 //! The simulator: executes one plan on one engine.
+//!
+//! `world` is the environment and knows no engine; `simulation` is the event loop that runs engine
+//! code against it; `settlement` and `evaluation` are what follows the barrier.
 
+mod clock;
 mod context;
+mod counters;
+mod edits;
+mod effect;
+mod evaluation;
+mod faults;
+mod network;
+mod node;
+mod pending;
+mod queue;
+mod settlement;
+mod simulation;
+mod storage;
+mod timers;
+mod world;
 
-pub use self::context::{Context, FileId, SyncScope};
+pub use self::context::Context;
+use self::simulation::{Abort, Simulation};
+pub use self::storage::{FileId, SyncScope};
 use crate::engine::Engine;
+use crate::id::TraceHash;
 use crate::plan::Plan;
-use crate::result::ExecutionResult;
+use crate::result::{Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
 use crate::trace::Observer;
 
 /// Executes `plan`, settles, and evaluates the oracles. A panic of the engine is not caught here.
 pub fn execute_plan<E: Engine>(
-    _engine: &E,
-    _plan: &Plan,
-    _observer: Box<dyn Observer>,
+    engine: &E,
+    plan: &Plan,
+    observer: Box<dyn Observer>,
 ) -> ExecutionResult {
-    todo!()
+    execute_and_dispose(engine, plan, observer, drop)
+}
+
+/// Like [`execute_plan`], but leaks the nodes and the observer, for a process that exits next.
+pub fn execute_plan_without_cleanup<E: Engine>(
+    engine: &E,
+    plan: &Plan,
+    observer: Box<dyn Observer>,
+) -> ExecutionResult {
+    execute_and_dispose(engine, plan, observer, std::mem::forget)
+}
+
+fn execute_and_dispose<'a, E: Engine>(
+    engine: &'a E,
+    plan: &'a Plan,
+    observer: Box<dyn Observer>,
+    dispose: fn(Simulation<'a, E>),
+) -> ExecutionResult {
+    if let Err(error) = plan.validate() {
+        let error = HarnessError {
+            reason: HarnessErrorReason::InvalidPlan,
+            message: error.to_string(),
+        };
+        return ExecutionResult {
+            outcome: Outcome::HarnessError(error),
+            trace_hash: TraceHash(0),
+            client_count: 0,
+            edit_count: 0,
+            event_count: 0,
+            coverage: Coverage::default(),
+        };
+    }
+    let mut simulation = Simulation::new(engine, plan, observer);
+    let outcome = match simulation.execute() {
+        Ok(()) => Outcome::Pass,
+        Err(Abort::Violation(violation)) => Outcome::Fail(violation),
+        Err(Abort::HarnessError(error)) => Outcome::HarnessError(*error),
+    };
+    let result = ExecutionResult {
+        outcome,
+        trace_hash: simulation.world.hasher.get_hash(),
+        client_count: plan.clients.len() as u32,
+        edit_count: simulation.executed_edit_count,
+        event_count: simulation.world.event_count,
+        coverage: simulation.world.counters.take_coverage(),
+    };
+    dispose(simulation);
+    result
 }

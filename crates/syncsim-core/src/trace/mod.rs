@@ -3,6 +3,7 @@
 //! The simulator allocates the same whatever the observer asks for, so tracing cannot move an
 //! engine's addresses. An observer that allocates must do so on a heap of its own.
 
+pub(crate) mod hasher;
 mod record;
 
 use std::fmt;

@@ -1,0 +1,23 @@
+//! The `engine_error` oracle for returned errors, failed assertions and misuse of the context.
+//! The runner reports panics, signals and exits.
+
+use crate::id::NodeId;
+use crate::result::{Oracle, Violation};
+use crate::time::VirtualTime;
+
+pub(crate) fn create_violation(
+    node: NodeId,
+    time: VirtualTime,
+    kind: &str,
+    message: &str,
+) -> Box<Violation> {
+    let mut violation = Violation::new(
+        Oracle::EngineError,
+        kind,
+        format!("{node} at {time}: {message}"),
+    );
+    if let NodeId::Client(client) = node {
+        violation.witness.clients = vec![client];
+    }
+    violation
+}

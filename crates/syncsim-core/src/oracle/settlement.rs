@@ -1,0 +1,71 @@
+//! The `settlement` oracle: after the timeout the state is constant, and messages come to an end.
+
+use super::difference::attach_difference;
+use super::digest::Observation;
+use crate::id::NodeId;
+use crate::ledger::Ledger;
+use crate::model::Model;
+use crate::result::{Oracle, Violation};
+use crate::time::VirtualTime;
+
+/// One kind for both limits, because shrinking changes which of them a loop reaches first.
+const ENDLESS_MESSAGES: &str = "endless_messages";
+
+/// Checks that each client in `later` shows what it showed in `earlier`, at the timeout.
+pub(crate) fn check_unchanged<M: Model>(
+    model: &M,
+    ledger: &Ledger,
+    earlier: &Observation<M>,
+    later: &Observation<M>,
+    timeout_time: VirtualTime,
+    describe_activity: impl Fn() -> String,
+) -> Result<(), Box<Violation>> {
+    for (notebook, variant) in later.list_variants() {
+        for &client in &variant.clients {
+            let Some(previous) = earlier
+                .find_variant(notebook, client)
+                .filter(|previous| previous.digest != variant.digest)
+            else {
+                continue;
+            };
+            let message = format!(
+                "{notebook} still changed on {client} after the settlement timeout at {timeout_time}; {}",
+                describe_activity()
+            );
+            let mut violation = Violation::new(Oracle::Settlement, "state_changed", message);
+            violation.witness.clients = vec![client];
+            attach_difference(
+                &mut violation,
+                model,
+                ledger,
+                notebook,
+                [(previous, "at the timeout"), (variant, "later")],
+            );
+            return Err(violation);
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn report_endless_drain(event_count: u64, activity: &str) -> Box<Violation> {
+    let message = format!(
+        "messages were still in flight {event_count} events after the timers had stopped; {activity}"
+    );
+    Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message)
+}
+
+pub(crate) fn report_endless_chain(
+    node: NodeId,
+    time: VirtualTime,
+    length: u32,
+    activity: &str,
+) -> Box<Violation> {
+    let message = format!(
+        "{node} is in a loop at {time}: {length} events each caused the next without a timer delay; {activity}"
+    );
+    let mut violation = Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message);
+    if let NodeId::Client(client) = node {
+        violation.witness.clients = vec![client];
+    }
+    violation
+}

@@ -1,0 +1,163 @@
+//! Handing edits to clients, and reading clients' visible state.
+
+use std::borrow::Cow;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::context::Context;
+use super::pending::Cause;
+use super::simulation::{Abort, Simulation};
+use super::world::World;
+use crate::engine::{Client, Engine, EngineResult};
+use crate::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
+use crate::ledger::{EditRecord, Requirement};
+use crate::model::{Model, NotebookState, StateReader};
+use crate::plan::Action;
+use crate::trace::{Handler, TraceEvent};
+
+/// One notebook of one running client.
+struct ClientReader<'a, C> {
+    world: &'a mut World,
+    instance: &'a mut C,
+    client: ClientId,
+    notebook: NotebookId,
+}
+
+impl<'a, C> ClientReader<'a, C> {
+    fn new(
+        world: &'a mut World,
+        clients: &'a mut [Option<C>],
+        client: ClientId,
+        notebook: NotebookId,
+    ) -> Self {
+        let instance = clients[client.0 as usize]
+            .as_mut()
+            .expect("only running clients are read");
+        Self {
+            world,
+            instance,
+            client,
+            notebook,
+        }
+    }
+
+    fn enter_read_handler(&mut self) {
+        let node = NodeId::Client(self.client).to_number();
+        let key = self
+            .world
+            .seed_key
+            .derive_named("read")
+            .derive(node.into())
+            .derive(self.world.now.0);
+        let read_number = self.world.nodes[node as usize].handled_event_count;
+        self.world.enter_handler(
+            node,
+            Handler::Read,
+            Cause::from_key(key.derive(read_number)),
+            self.notebook.0.into(),
+        );
+    }
+}
+
+impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
+    fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
+        self.enter_read_handler();
+        self.instance
+            .list_items(&mut Context { world: self.world }, self.notebook)
+    }
+
+    fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
+        self.enter_read_handler();
+        self.instance
+            .read_item(&mut Context { world: self.world }, self.notebook, item)
+    }
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    pub(super) fn apply_edit(&mut self, step_index: u32, cause: Cause) -> Result<(), Abort> {
+        let step = &self.plan.steps[step_index as usize];
+        let Action::Edit(intent) = &step.action else {
+            unreachable!("an edit input refers to an edit step")
+        };
+        let (id, client, notebook) = (EditId(step.id.0), intent.client, intent.notebook);
+        self.executed_edit_count += 1;
+        let mut reader = ClientReader::new(&mut self.world, &mut self.clients, client, notebook);
+        let prepared = self.model.prepare_edit(id, intent, &mut reader);
+        let Some(edit) = self.finish_handler(prepared)? else {
+            return Ok(());
+        };
+
+        let (world, node) = (&mut self.world, NodeId::Client(client).to_number());
+        world.insert_edit_record(id, client, notebook);
+        // The JSON is hashed as well as traced, so that tracing allocates nothing.
+        let mut json = std::mem::take(&mut world.scratch_buffer);
+        json.clear();
+        serde_json::to_writer(&mut json, &edit).expect("a model's edits serialize as JSON");
+        world.enter_handler(node, Handler::Edit, cause, xxh3_64(&json));
+        world.record_trace(node, || TraceEvent::Edit {
+            id,
+            notebook,
+            kind: Cow::Borrowed(&intent.kind),
+            target: intent.target,
+            edit: String::from_utf8_lossy(&json),
+        });
+        world.scratch_buffer = json;
+
+        let instance = self.clients[client.0 as usize]
+            .as_mut()
+            .expect("a ready node has an instance");
+        let result = instance.apply_edit(&mut Context { world }, notebook, id, &edit);
+        self.finish_handler(result)?;
+        if !self.has_visible_edit {
+            self.read_notebook(client, notebook)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_notebook(
+        &mut self,
+        client: ClientId,
+        notebook: NotebookId,
+    ) -> Result<NotebookState<E::Model>, Abort> {
+        let mut reader = ClientReader::new(&mut self.world, &mut self.clients, client, notebook);
+        reader.enter_read_handler();
+        let result = reader.instance.read_notebook(
+            &mut Context {
+                world: reader.world,
+            },
+            notebook,
+        );
+        let state = self.finish_handler(result)?;
+        self.has_visible_edit |= !state.is_empty();
+        Ok(state)
+    }
+}
+
+impl World {
+    fn insert_edit_record(&mut self, id: EditId, client: ClientId, notebook: NotebookId) {
+        let author = &self.nodes[NodeId::Client(client).to_number() as usize];
+        self.ledger.insert_record(EditRecord {
+            id,
+            client,
+            notebook,
+            time: self.now,
+            wall_clock_micros: author.clock.get_micros(self.now),
+            start_count: author.start_count,
+            disk_replacement_count: author.disk_replacement_count,
+            acknowledged_local_at: None,
+            acknowledged_backend_at: None,
+            rejected_at: None,
+            requirement: Requirement::Optional,
+        });
+    }
+
+    /// Decides for each edit whether it must be in the final state.
+    pub(super) fn classify_edits(&mut self) {
+        for record in self.ledger.get_records_mut() {
+            let author = &self.nodes[NodeId::Client(record.client).to_number() as usize];
+            record.classify(author.start_count, author.disk_replacement_count);
+            self.counters.coverage.required_edit_count +=
+                u64::from(record.requirement == Requirement::Required);
+        }
+    }
+}

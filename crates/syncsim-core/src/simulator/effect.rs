@@ -1,0 +1,286 @@
+//! The ordered effects of handlers.
+//!
+//! An effect applies at once, waits behind a blocking sync, or is discarded because the node
+//! crashed earlier in the handler. Discarded effects never happened.
+
+use std::borrow::Cow;
+
+use super::network::PayloadId;
+use super::node::RunningSync;
+use super::pending::{Cause, Input, Internal};
+use super::storage::{FileId, SyncScope};
+use super::world::World;
+use crate::contract::AcknowledgementLevel;
+use crate::engine::{CloseReason, ConnectionId};
+use crate::id::{EditId, NodeId};
+use crate::plan::EffectKind;
+use crate::time::VirtualDuration;
+use crate::trace::TraceEvent;
+use crate::trace::hasher::Tag;
+
+/// The duration of a sync unless a `SyncLatency` step says otherwise.
+const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
+
+#[derive(Clone, Copy)]
+pub(super) enum Effect {
+    Storage(StorageEffect),
+    /// `sync_number` is `None` for a blocking sync.
+    StartSync {
+        scope: SyncScope,
+        sync_number: Option<u32>,
+    },
+    Connect(ConnectionId),
+    Send(ConnectionId, PayloadId),
+    Close(ConnectionId),
+    Acknowledge(EditId, AcknowledgementLevel),
+    Reject(EditId),
+}
+
+/// One change of the disk, which reads already see.
+#[derive(Clone, Copy)]
+pub(super) struct StorageEffect {
+    pub(super) operation: StorageOperation,
+    pub(super) file: FileId,
+    pub(super) offset: u32,
+    pub(super) length: u32,
+    pub(super) content_hash: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum StorageOperation {
+    Create,
+    Write,
+    /// A batch that deletes a key.
+    WriteWithDeletion,
+    Truncate,
+    Delete,
+    Rename,
+}
+
+impl World {
+    /// Emits an effect of the running handler.
+    #[inline(always)]
+    pub(super) fn emit_effect(&mut self, effect: Effect, cause: Cause) {
+        let node = self.handler.node;
+        let state = &mut self.nodes[node as usize];
+        if state.is_blocked || state.triggered_crash.is_some() {
+            state.deferred_effects.push_back((effect, cause));
+        } else {
+            self.apply_effect(node, effect, cause);
+        }
+    }
+
+    #[inline(always)]
+    fn apply_effect(&mut self, node: u32, effect: Effect, cause: Cause) {
+        let kind = match effect {
+            Effect::Storage(effect) => self.issue_storage_change(node, effect),
+            Effect::StartSync { scope, sync_number } => {
+                self.start_sync(node, scope, sync_number, cause);
+                EffectKind::SyncStart
+            }
+            Effect::Connect(connection) => {
+                self.request_connection(node, connection, cause);
+                EffectKind::Connect
+            }
+            Effect::Send(connection, payload) => {
+                self.send_message(node, connection, payload, cause);
+                EffectKind::Send
+            }
+            Effect::Close(connection) => {
+                let peer = NodeId::from_number(self.get_ends(connection, node).1.node);
+                self.hasher.update(Tag::Close, connection.0.into(), 0);
+                self.record_trace(node, || TraceEvent::ConnectionClosed {
+                    connection,
+                    peer,
+                    reason: None,
+                });
+                self.send_close(node, connection, CloseReason::ClosedByPeer, cause);
+                EffectKind::Any
+            }
+            Effect::Acknowledge(edit, level) => {
+                self.record_answer(node, edit, Some(level));
+                EffectKind::Acknowledgement
+            }
+            Effect::Reject(edit) => {
+                self.record_answer(node, edit, None);
+                EffectKind::Acknowledgement
+            }
+        };
+        if !self.nodes[node as usize].armed_crashes.is_empty() && !self.handler.is_read {
+            self.advance_crash_triggers(node, kind);
+        }
+    }
+
+    /// Completes the oldest sync of `node`, and applies the effects that waited for it.
+    pub(super) fn complete_sync(&mut self, node: u32, cause: Cause) {
+        let state = &mut self.nodes[node as usize];
+        let Some(sync) = state.running_syncs.pop_front() else {
+            return;
+        };
+        state.disk.commit(sync.scope, sync.end_sequence);
+        match sync.sync_number {
+            Some(sync_number) => {
+                let start_count = state.start_count;
+                state.inbox.push_back((
+                    Input::SyncCompleted {
+                        start_count,
+                        sync_number,
+                    },
+                    cause,
+                ));
+            }
+            None => state.is_blocked = false,
+        }
+        self.record_trace(node, || TraceEvent::SyncCompleted);
+        self.advance_crash_triggers(node, EffectKind::SyncCompletion);
+        self.handler.is_read = false;
+        while let state = &mut self.nodes[node as usize]
+            && !state.is_blocked
+            && state.triggered_crash.is_none()
+            && let Some((effect, cause)) = state.deferred_effects.pop_front()
+        {
+            self.apply_effect(node, effect, cause);
+        }
+    }
+
+    /// Forgets the effects of a stopped node that never happened.
+    pub(super) fn discard_deferred_effects(&mut self, node: u32, cause: Cause) {
+        for (effect, _) in std::mem::take(&mut self.nodes[node as usize].deferred_effects) {
+            match effect {
+                Effect::Send(_, payload) => self.payloads.discard(payload),
+                // The engine has forgotten this connection, but its peer must still learn of the stop.
+                Effect::Close(connection) => {
+                    self.send_close(node, connection, CloseReason::Reset, cause)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    #[inline]
+    fn issue_storage_change(&mut self, node: u32, effect: StorageEffect) -> EffectKind {
+        let StorageEffect {
+            operation,
+            file,
+            offset,
+            length,
+            content_hash,
+        } = effect;
+        self.nodes[node as usize].disk.issued_count += 1;
+        let label = u64::from(offset) << 24 | u64::from(file.0 & 0x1f_ffff) << 3 | operation as u64;
+        self.hasher.update(Tag::Storage, label, content_hash);
+        let (operation, kind) = match operation {
+            StorageOperation::Create => ("create", EffectKind::Write),
+            StorageOperation::Write => ("write", EffectKind::Write),
+            StorageOperation::WriteWithDeletion => ("write", EffectKind::Delete),
+            StorageOperation::Truncate => ("truncate", EffectKind::Delete),
+            StorageOperation::Delete => ("delete", EffectKind::Delete),
+            StorageOperation::Rename => ("rename", EffectKind::Delete),
+        };
+        if self.interest.trace {
+            let event = TraceEvent::Storage {
+                operation: Cow::Borrowed(operation),
+                file: Cow::Borrowed(self.nodes[node as usize].disk.get_name(file)),
+                offset: offset.into(),
+                length: length.into(),
+                content_hash,
+            };
+            let record = self.create_record(Some(node), event);
+            self.observer.record_trace(&record);
+        }
+        kind
+    }
+
+    fn start_sync(&mut self, node: u32, scope: SyncScope, sync_number: Option<u32>, cause: Cause) {
+        let latency = self
+            .sync_latency
+            .as_ref()
+            .map_or(PROMPT_SYNC_LATENCY, |sampler| sampler.sample(cause.key));
+        let state = &mut self.nodes[node as usize];
+        let previous_completion = state.running_syncs.back().map(|sync| sync.completion_time);
+        let completion_time = previous_completion
+            .unwrap_or_default()
+            .max(self.now + latency);
+        let (end_sequence, start_count, is_blocking) = (
+            state.disk.issued_count,
+            state.start_count,
+            sync_number.is_none(),
+        );
+        state.running_syncs.push_back(RunningSync {
+            scope,
+            end_sequence,
+            sync_number,
+            completion_time,
+        });
+        state.is_blocked = is_blocking;
+        self.hasher
+            .update(Tag::Sync, is_blocking.into(), end_sequence);
+        self.record_trace(node, || TraceEvent::SyncStarted { is_blocking });
+        self.schedule_internal(
+            completion_time - self.now,
+            node,
+            cause,
+            Internal::CompleteSync { start_count },
+        );
+    }
+
+    /// Records an acknowledgement, or for `None` a rejection.
+    fn record_answer(&mut self, node: u32, edit: EditId, level: Option<AcknowledgementLevel>) {
+        match level {
+            Some(level) => {
+                self.hasher
+                    .update(Tag::Acknowledgement, edit.0.into(), level as u64);
+                self.record_trace(node, || TraceEvent::Acknowledged { edit, level });
+            }
+            None => {
+                self.hasher.update(Tag::Rejection, edit.0.into(), 0);
+                self.record_trace(node, || TraceEvent::Rejected { edit });
+            }
+        }
+        let Some(record) = self.ledger.get_record_mut(edit) else {
+            return self.report_engine_error(
+                node,
+                "unknown_edit",
+                &format!("answered {edit}, which no client made"),
+            );
+        };
+        match level {
+            Some(AcknowledgementLevel::Local) => &mut record.acknowledged_local_at,
+            Some(AcknowledgementLevel::Backend) => &mut record.acknowledged_backend_at,
+            None => &mut record.rejected_at,
+        }
+        .get_or_insert(self.now);
+        if record.rejected_at.is_some() && record.acknowledged_backend_at.is_some() {
+            let message = format!("{edit} was both rejected and acknowledged `backend`");
+            self.report_engine_error(node, "rejected_acknowledged_edit", &message);
+        } else if level.is_none() && !self.allows_rejections {
+            let message = format!("rejected {edit}, but the contract's `rejects_edits` is false");
+            self.report_engine_error(node, "undeclared_rejection", &message);
+        }
+    }
+
+    fn advance_crash_triggers(&mut self, node: u32, kind: EffectKind) {
+        let is_storage = matches!(
+            kind,
+            EffectKind::Write
+                | EffectKind::Delete
+                | EffectKind::SyncStart
+                | EffectKind::SyncCompletion
+        );
+        let state = &mut self.nodes[node as usize];
+        state.armed_crashes.retain_mut(|(trigger, crash)| {
+            let expected = trigger.after_effect;
+            if expected == kind
+                || expected == EffectKind::Any
+                || expected == EffectKind::Storage && is_storage
+            {
+                trigger.count = trigger.count.saturating_sub(1);
+                if trigger.count == 0 {
+                    state.triggered_crash.get_or_insert(*crash);
+                    return false;
+                }
+            }
+            true
+        });
+    }
+}

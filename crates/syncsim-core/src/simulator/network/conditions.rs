@@ -1,0 +1,272 @@
+//! Decides what happens to each message, from the plan's `Network` and `MessageFault` steps.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::contract::{Contract, FaultKind, TransportMode};
+use crate::distribution::Sampler;
+use crate::id::{MessageKey, NodeId, StepId};
+use crate::plan::{Action, MessageFault, MessageSelector, NetworkCondition, Plan};
+use crate::random::{Probability, RandomKey};
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// The latency of every message that no step delays, and of opening and closing connections.
+pub(in crate::simulator) const PROMPT_LATENCY: VirtualDuration = VirtualDuration::from_millis(10);
+const MIN_RETRANSMISSION_DELAY: VirtualDuration = VirtualDuration::from_millis(200);
+const MAX_RETRANSMISSION_JITTER: VirtualDuration = VirtualDuration::from_secs(3);
+/// In ordered mode, at least this share of losses resets the connection. The others stall it.
+const MIN_RESET_PROBABILITY: Probability = Probability(125_000_000);
+
+/// The node numbers of a sender and a receiver.
+pub(super) type Link = (u32, u32);
+
+/// What happens to one message.
+#[derive(Default)]
+pub(super) struct Delivery {
+    pub(super) is_dropped: bool,
+    /// `None` for prompt delivery.
+    pub(super) delay: Option<VirtualDuration>,
+    /// The fault that `delay` stands for, if it is more than latency.
+    pub(super) delay_fault: Option<FaultKind>,
+    pub(super) duplicate_delay: Option<VirtualDuration>,
+}
+
+struct Rule<T> {
+    step: StepId,
+    from: Option<u32>,
+    to: Option<u32>,
+    value: T,
+}
+
+/// The active steps of one condition kind, oldest first.
+struct Rules<T>(Vec<Rule<T>>);
+
+impl<T> Default for Rules<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T> Rules<T> {
+    #[inline]
+    fn find(&self, link: Link) -> Option<&T> {
+        let is_match = |rule: &&Rule<T>| {
+            rule.from.is_none_or(|from| from == link.0) && rule.to.is_none_or(|to| to == link.1)
+        };
+        self.0.iter().rev().find(is_match).map(|rule| &rule.value)
+    }
+
+    fn add(&mut self, step: StepId, from: Option<NodeId>, to: Option<NodeId>, value: T) {
+        self.0.push(Rule {
+            step,
+            from: from.map(NodeId::to_number),
+            to: to.map(NodeId::to_number),
+            value,
+        });
+    }
+
+    fn remove(&mut self, step: StepId) {
+        self.0.retain(|rule| rule.step != step);
+    }
+}
+
+struct PositionalFault {
+    at: VirtualTime,
+    skip_count: u32,
+    fault: MessageFault,
+}
+
+/// The default value has no faults.
+#[derive(Default)]
+pub(in crate::simulator) struct Conditions {
+    is_ordered: bool,
+    allows_resets: bool,
+    latency: Rules<Sampler<VirtualDuration>>,
+    loss: Rules<Probability>,
+    duplication: Rules<Probability>,
+    reordering: Rules<(Probability, Sampler<VirtualDuration>)>,
+    keyed_faults: BTreeMap<(Link, MessageKey), Vec<MessageFault>>,
+    /// Ascending by time.
+    positional_faults: BTreeMap<Link, VecDeque<PositionalFault>>,
+}
+
+impl Conditions {
+    pub(in crate::simulator) fn new(plan: &Plan, contract: &Contract) -> Self {
+        let mut conditions = Self {
+            is_ordered: contract.transport_mode == TransportMode::Ordered,
+            allows_resets: contract
+                .survived_faults
+                .contains(&FaultKind::ConnectionReset),
+            ..Self::default()
+        };
+        for step in &plan.steps {
+            let Action::MessageFault(action) = &step.action else {
+                continue;
+            };
+            let (link, fault) = (
+                (action.from.to_number(), action.to.to_number()),
+                action.fault,
+            );
+            match action.message {
+                MessageSelector::Key(key) => conditions
+                    .keyed_faults
+                    .entry((link, key))
+                    .or_default()
+                    .push(fault),
+                MessageSelector::Next { skip_count } => {
+                    let faults = conditions.positional_faults.entry(link).or_default();
+                    faults.push_back(PositionalFault {
+                        at: step.at,
+                        skip_count,
+                        fault,
+                    });
+                }
+            }
+        }
+        conditions
+    }
+
+    pub(in crate::simulator) fn activate(
+        &mut self,
+        step: StepId,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+        condition: &NetworkCondition,
+    ) {
+        match condition {
+            NetworkCondition::Latency(latency) => {
+                self.latency.add(step, from, to, Sampler::new(latency))
+            }
+            NetworkCondition::Loss(probability) => self.loss.add(step, from, to, *probability),
+            NetworkCondition::Duplication(probability) => {
+                self.duplication.add(step, from, to, *probability)
+            }
+            NetworkCondition::Reordering { probability, delay } => {
+                self.reordering
+                    .add(step, from, to, (*probability, Sampler::new(delay)));
+            }
+        }
+    }
+
+    pub(in crate::simulator) fn deactivate(&mut self, step: StepId) {
+        self.latency.remove(step);
+        self.loss.remove(step);
+        self.duplication.remove(step);
+        self.reordering.remove(step);
+    }
+
+    #[inline]
+    pub(super) fn decide_delivery(
+        &mut self,
+        link: Link,
+        key: RandomKey,
+        now: VirtualTime,
+    ) -> Delivery {
+        let mut delivery = self.draw_delivery(link, key);
+        if !self.keyed_faults.is_empty() || !self.positional_faults.is_empty() {
+            self.apply_explicit_faults(link, key, now, &mut delivery);
+        }
+        delivery
+    }
+
+    #[inline]
+    fn draw_delivery(&self, link: Link, key: RandomKey) -> Delivery {
+        let (latency, reordering) = (self.latency.find(link), self.reordering.find(link));
+        let draw_latency =
+            |purpose| latency.map(|sampler| sampler.sample(key.derive_named(purpose)));
+        let mut delivery = Delivery {
+            delay: draw_latency("latency"),
+            ..Delivery::default()
+        };
+        if let Some(&probability) = self.loss.find(link)
+            && key.derive_named("loss").draw_bool(probability)
+        {
+            let reset_probability = probability.max(MIN_RESET_PROBABILITY);
+            if !self.is_ordered
+                || self.allows_resets && key.derive_named("reset").draw_bool(reset_probability)
+            {
+                return Delivery {
+                    is_dropped: true,
+                    ..Delivery::default()
+                };
+            }
+            let jitter = key
+                .derive_named("retransmission")
+                .draw_below(MAX_RETRANSMISSION_JITTER.0);
+            delivery.add_delay(
+                MIN_RETRANSMISSION_DELAY + VirtualDuration(jitter),
+                FaultKind::MessageLoss,
+            );
+        }
+        if let Some((probability, delay)) = reordering
+            && key.derive_named("reordering").draw_bool(*probability)
+        {
+            delivery.add_delay(
+                delay.sample(key.derive_named("delay")),
+                FaultKind::MessageReordering,
+            );
+        }
+        if let Some(&probability) = self.duplication.find(link)
+            && !self.is_ordered
+            && key.derive_named("duplication").draw_bool(probability)
+        {
+            // Late copies are the ones that get past an engine's deduplication.
+            let late_key = key.derive_named("late copy");
+            let lateness = reordering
+                .filter(|_| late_key.draw_below(2) == 0)
+                .map(|(_, delay)| delay.sample(late_key.derive(0)));
+            delivery.duplicate_delay =
+                Some(draw_latency("copy").unwrap_or(PROMPT_LATENCY) + lateness.unwrap_or_default());
+        }
+        delivery
+    }
+
+    #[cold]
+    fn apply_explicit_faults(
+        &mut self,
+        link: Link,
+        key: RandomKey,
+        now: VirtualTime,
+        delivery: &mut Delivery,
+    ) {
+        let is_ordered = self.is_ordered;
+        let mut apply_fault = |fault| match fault {
+            MessageFault::Drop => delivery.is_dropped = true,
+            MessageFault::Duplicate(delay) => {
+                delivery.duplicate_delay = (!is_ordered).then_some(delay)
+            }
+            MessageFault::Delay(delay) => {
+                (delivery.delay, delivery.delay_fault) =
+                    (Some(delay), Some(FaultKind::MessageReordering));
+            }
+        };
+        for &fault in self
+            .keyed_faults
+            .get(&(link, MessageKey(key.0)))
+            .into_iter()
+            .flatten()
+        {
+            apply_fault(fault);
+        }
+        let Some(faults) = self.positional_faults.get_mut(&link) else {
+            return;
+        };
+        let mut index = 0;
+        while let Some(pending) = faults.get_mut(index).filter(|pending| pending.at <= now) {
+            if pending.skip_count == 0 {
+                apply_fault(pending.fault);
+                faults.remove(index);
+            } else {
+                pending.skip_count -= 1;
+                index += 1;
+            }
+        }
+    }
+}
+
+impl Delivery {
+    #[inline]
+    fn add_delay(&mut self, delay: VirtualDuration, fault: FaultKind) {
+        self.delay = Some(self.delay.unwrap_or(PROMPT_LATENCY) + delay);
+        self.delay_fault = Some(fault);
+    }
+}

@@ -1,0 +1,10 @@
+//! The network: connections between nodes and the messages on them.
+
+mod conditions;
+mod connection;
+mod message;
+mod payloads;
+
+pub(super) use self::conditions::{Conditions, PROMPT_LATENCY};
+pub(super) use self::connection::{Connection, EndState};
+pub(super) use self::payloads::{PayloadId, Payloads};

@@ -1,0 +1,228 @@
+//! The event queue: a two-level timing wheel with a heap for the far future.
+//!
+//! Items leave in the order of their times, and in insertion order for equal times.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use crate::time::VirtualTime;
+
+/// A tick is 1.024 ms.
+const TICK_BITS: u32 = 10;
+/// The near wheel spans 4.2 s and the far wheel 4.8 h.
+const SLOT_BITS: u32 = 12;
+const SLOT_COUNT: usize = 1 << SLOT_BITS;
+const NO_ENTRY: u32 = u32::MAX;
+
+struct Entry<T> {
+    time: u64,
+    sequence: u64,
+    /// The next entry of the same slot, or of the free list.
+    next: u32,
+    item: T,
+}
+
+/// The time, sequence and index of an entry.
+type SortKey = Reverse<(u64, u64, u32)>;
+
+struct Wheel {
+    /// Valid only for occupied slots.
+    heads: Box<[u32; SLOT_COUNT]>,
+    occupied_slots: [u64; SLOT_COUNT / 64],
+    /// One bit for each nonzero word of `occupied_slots`.
+    occupied_words: u64,
+}
+
+impl Wheel {
+    fn new() -> Self {
+        Self {
+            heads: Box::new([NO_ENTRY; SLOT_COUNT]),
+            occupied_slots: [0; SLOT_COUNT / 64],
+            occupied_words: 0,
+        }
+    }
+
+    /// Makes `index` the head of its slot and returns the previous head.
+    #[inline]
+    fn link(&mut self, position: u64, index: u32) -> u32 {
+        let slot = position as usize % SLOT_COUNT;
+        self.occupied_slots[slot / 64] |= 1 << (slot % 64);
+        self.occupied_words |= 1 << (slot / 64);
+        std::mem::replace(&mut self.heads[slot], index)
+    }
+
+    /// Empties the first occupied slot and returns its head.
+    #[inline]
+    fn take_first_slot(&mut self) -> Option<u32> {
+        let word_index = self.occupied_words.trailing_zeros() as usize;
+        let word = self.occupied_slots.get_mut(word_index)?;
+        let slot = (word_index * 64 + word.trailing_zeros() as usize) % SLOT_COUNT;
+        *word &= *word - 1;
+        self.occupied_words &= !(u64::from(*word == 0) << word_index);
+        Some(std::mem::replace(&mut self.heads[slot], NO_ENTRY))
+    }
+}
+
+pub(super) struct EventQueue<T> {
+    entries: Vec<Entry<T>>,
+    free_head: u32,
+    next_sequence: u64,
+    /// The tick of the entries in `due`. Both wheels are aligned to their spans around it.
+    tick: u64,
+    due: BinaryHeap<SortKey>,
+    near: Wheel,
+    far: Wheel,
+    overflow: BinaryHeap<SortKey>,
+}
+
+impl<T: Copy> EventQueue<T> {
+    pub(super) fn new() -> Self {
+        Self {
+            entries: Vec::new(),
+            free_head: NO_ENTRY,
+            next_sequence: 1,
+            tick: 0,
+            due: BinaryHeap::new(),
+            near: Wheel::new(),
+            far: Wheel::new(),
+            overflow: BinaryHeap::new(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn push(&mut self, time: VirtualTime, item: T) {
+        self.next_sequence += 1;
+        self.insert(time, self.next_sequence, item);
+    }
+
+    /// Adds an item that precedes all others of the same time. At most one may be queued.
+    pub(super) fn push_with_priority(&mut self, time: VirtualTime, item: T) {
+        self.insert(time, 0, item);
+    }
+
+    #[inline]
+    pub(super) fn pop(&mut self) -> Option<(VirtualTime, T)> {
+        let index = loop {
+            if let Some(Reverse((_, _, index))) = self.due.pop() {
+                break index;
+            }
+            let Some(head) = self.near.take_first_slot() else {
+                self.refill_near_wheel()?;
+                continue;
+            };
+            let entry = &self.entries[head as usize];
+            self.tick = entry.time >> TICK_BITS;
+            if entry.next == NO_ENTRY {
+                break head;
+            }
+            self.redistribute_slot(head);
+        };
+        let entry = &mut self.entries[index as usize];
+        entry.next = std::mem::replace(&mut self.free_head, index);
+        Some((VirtualTime(entry.time), entry.item))
+    }
+
+    /// Removes all items and returns them in order. Later items may have any time from `now` on.
+    pub(super) fn take_all(&mut self, now: VirtualTime) -> Vec<(VirtualTime, T)> {
+        let items = std::iter::from_fn(|| self.pop()).collect();
+        self.tick = now.0 >> TICK_BITS;
+        items
+    }
+
+    #[inline]
+    fn insert(&mut self, time: VirtualTime, sequence: u64, item: T) {
+        let entry = Entry {
+            time: time.0,
+            sequence,
+            next: NO_ENTRY,
+            item,
+        };
+        let mut index = self.free_head;
+        if let Some(free_entry) = self.entries.get_mut(index as usize) {
+            self.free_head = std::mem::replace(free_entry, entry).next;
+        } else {
+            index = self.entries.len() as u32;
+            self.entries.push(entry);
+        }
+        self.distribute_entry(index);
+    }
+
+    #[inline(always)]
+    fn distribute_entry(&mut self, index: u32) {
+        let entry = &mut self.entries[index as usize];
+        let tick = entry.time >> TICK_BITS;
+        let differing_bits = tick ^ self.tick;
+        if tick <= self.tick {
+            self.due.push(Reverse((entry.time, entry.sequence, index)));
+        } else if differing_bits >> SLOT_BITS == 0 {
+            entry.next = self.near.link(tick, index);
+        } else if differing_bits >> (2 * SLOT_BITS) == 0 {
+            entry.next = self.far.link(tick >> SLOT_BITS, index);
+        } else {
+            self.overflow
+                .push(Reverse((entry.time, entry.sequence, index)));
+        }
+    }
+
+    fn redistribute_slot(&mut self, mut index: u32) {
+        while let Some(entry) = self.entries.get(index as usize) {
+            let next = entry.next;
+            self.distribute_entry(index);
+            index = next;
+        }
+    }
+
+    /// Advances to the next span that has entries. Returns `None` if the queue is empty.
+    fn refill_near_wheel(&mut self) -> Option<()> {
+        if let Some(head) = self.far.take_first_slot() {
+            self.tick = self.entries[head as usize].time >> (TICK_BITS + SLOT_BITS) << SLOT_BITS;
+            self.redistribute_slot(head);
+            return Some(());
+        }
+        self.tick = self.overflow.peek()?.0.0 >> TICK_BITS;
+        while let Some(&Reverse((time, _, index))) = self.overflow.peek()
+            && (time >> TICK_BITS ^ self.tick) >> (2 * SLOT_BITS) == 0
+        {
+            self.overflow.pop();
+            self.distribute_entry(index);
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::RandomKey;
+
+    #[test]
+    fn order_equals_that_of_a_binary_heap() {
+        for seed in 0..50 {
+            let (mut queue, mut expected, mut now) = (EventQueue::new(), BinaryHeap::new(), 0);
+            for index in 0..4_000 {
+                let key = RandomKey(seed).derive(index);
+                if key.draw_below(100) < 52 {
+                    let delay = key.derive(0).draw_below(1 << key.derive(1).draw_below(42));
+                    queue.push(VirtualTime(now + delay), index);
+                    expected.push(Reverse((VirtualTime(now + delay), index)));
+                } else if key.draw_below(1000) == 999 {
+                    for (time, item) in queue.take_all(VirtualTime(now)) {
+                        queue.push(time, item);
+                    }
+                } else {
+                    let popped = queue.pop();
+                    assert_eq!(popped, expected.pop().map(|entry| entry.0), "seed {seed}");
+                    now = popped.map_or(now, |(time, _)| time.0);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn priority_item_precedes_equal_times() {
+        let mut queue = EventQueue::new();
+        queue.push(VirtualTime(5_000), 'b');
+        queue.push_with_priority(VirtualTime(5_000), 'a');
+        assert_eq!(queue.pop(), Some((VirtualTime(5_000), 'a')));
+    }
+}

@@ -1,0 +1,207 @@
+//! Letting the system settle after the barrier, in virtual time only.
+//!
+//! The harness adds no write, state sync, redelivery or reconnect, and never trusts an engine's own
+//! notion of being idle.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::fmt::Write;
+
+use super::pending::{Input, Pending, PendingKind};
+use super::simulation::{Abort, Simulation};
+use crate::engine::Engine;
+use crate::id::{ClientId, NodeId};
+use crate::oracle::digest::Observation;
+use crate::oracle::settlement;
+use crate::result::HarnessErrorReason;
+use crate::time::{VirtualDuration, VirtualTime};
+use crate::trace::TraceEvent;
+
+/// The drain may take this many events, plus `DRAIN_EVENTS_PER_CLIENT` for each client.
+const DRAIN_EVENT_COUNT: u64 = 200_000;
+const DRAIN_EVENTS_PER_CLIENT: u64 = 2_000;
+/// The percentages of the quiescence period at which the sampled clients are read. They are uneven,
+/// so that a state that oscillates does not look constant.
+const SAMPLE_PERCENTAGES: [u64; 3] = [13, 41, 73];
+const SAMPLED_CLIENT_COUNT: usize = 8;
+
+/// Event counts at one time, from which later activity is measured.
+#[derive(Default)]
+pub(super) struct ActivityBaseline {
+    node_event_counts: Vec<u64>,
+    timer_counts: Vec<(&'static str, u64)>,
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Stops the faults and settles. Returns the final state of all clients.
+    pub(super) fn settle(&mut self) -> Result<Observation<E::Model>, Abort> {
+        self.begin_phase("barrier");
+        let last_fault_time = self.world.stop_faults(self.plan);
+        for node in 0..self.world.nodes.len() as u32 {
+            self.advance_node(node)?;
+        }
+        self.run_until(last_fault_time + self.get_settlement_timeout())?;
+        let all_clients: Vec<_> = self.plan.clients.iter().map(|client| client.id).collect();
+        let at_timeout = self.observe_clients(&all_clients)?;
+        if self.is_idle() {
+            return Ok(at_timeout);
+        }
+
+        self.begin_phase("quiescence");
+        let baseline = self.measure_activity();
+        let (start, period) = (self.world.now, self.plan.settlement.quiescence_period);
+        let sampled_clients = self.sample_clients();
+        for percentage in SAMPLE_PERCENTAGES {
+            self.run_until(start + VirtualDuration(period.0 / 100 * percentage))?;
+            let sample = self.observe_clients(&sampled_clients)?;
+            self.check_unchanged(&at_timeout, &sample, start, &baseline)?;
+        }
+        self.run_until(start + period)?;
+        self.drain_events()?;
+        let after_drain = self.observe_clients(&all_clients)?;
+        self.check_unchanged(&at_timeout, &after_drain, start, &baseline)?;
+        Ok(after_drain)
+    }
+
+    pub(super) fn get_settlement_timeout(&self) -> VirtualDuration {
+        self.plan
+            .settlement
+            .timeout
+            .max(self.contract.max_convergence_time)
+    }
+
+    pub(super) fn begin_phase(&mut self, name: &'static str) {
+        self.world.record_trace(None, || TraceEvent::Phase {
+            name: Cow::Borrowed(name),
+        });
+    }
+
+    /// Returns up to 8 clients, ascending. A sampled client stays so when others leave the plan.
+    pub(super) fn sample_clients(&self) -> Vec<ClientId> {
+        let key = self.world.seed_key.derive_named("sampled clients");
+        let mut clients: Vec<_> = self.plan.clients.iter().map(|client| client.id).collect();
+        clients.sort_by_key(|client| key.derive(client.0.into()));
+        clients.truncate(SAMPLED_CLIENT_COUNT);
+        clients.sort();
+        clients
+    }
+
+    /// Stops firing timers and runs until all messages and syncs are done.
+    pub(super) fn drain_events(&mut self) -> Result<(), Abort> {
+        self.begin_phase("drain");
+        let is_timer = |(_, pending): &(_, Pending)| {
+            matches!(pending.kind, PendingKind::Input(Input::Timer(_)))
+        };
+        let (timers, others): (Vec<_>, Vec<_>) = self
+            .world
+            .queue
+            .take_all(self.world.now)
+            .into_iter()
+            .partition(is_timer);
+        others
+            .into_iter()
+            .for_each(|(time, pending)| self.world.queue.push(time, pending));
+        self.world.stopped_timers = Some(timers);
+
+        let baseline = self.measure_activity();
+        let event_count =
+            DRAIN_EVENT_COUNT + DRAIN_EVENTS_PER_CLIENT * self.plan.clients.len() as u64;
+        self.event_limit = self.world.event_count + event_count;
+        let result = self.run_events();
+        self.event_limit = self.plan.event_limit;
+        result.map_err(|abort| match abort {
+            Abort::HarnessError(error) if error.reason == HarnessErrorReason::EventLimit => {
+                settlement::report_endless_drain(event_count, &self.describe_activity(&baseline))
+                    .into()
+            }
+            abort => abort,
+        })
+    }
+
+    pub(super) fn resume_timers(&mut self) {
+        for (time, pending) in self.world.stopped_timers.take().unwrap_or_default() {
+            self.world.queue.push(time.max(self.world.now), pending);
+        }
+    }
+
+    fn is_idle(&mut self) -> bool {
+        let events = self.world.queue.take_all(self.world.now);
+        events
+            .iter()
+            .for_each(|&(time, pending)| self.world.queue.push(time, pending));
+        events.is_empty()
+    }
+
+    fn check_unchanged(
+        &self,
+        earlier: &Observation<E::Model>,
+        later: &Observation<E::Model>,
+        timeout_time: VirtualTime,
+        baseline: &ActivityBaseline,
+    ) -> Result<(), Abort> {
+        let describe_activity = || self.describe_activity(baseline);
+        Ok(settlement::check_unchanged(
+            &self.model,
+            &self.world.ledger,
+            earlier,
+            later,
+            timeout_time,
+            describe_activity,
+        )?)
+    }
+
+    fn measure_activity(&self) -> ActivityBaseline {
+        ActivityBaseline {
+            node_event_counts: self
+                .world
+                .nodes
+                .iter()
+                .map(|node| node.handled_event_count)
+                .collect(),
+            timer_counts: self.world.counters.timer_counts.clone(),
+        }
+    }
+
+    /// Names the busiest nodes and timers since `baseline`.
+    pub(super) fn describe_activity(&self, baseline: &ActivityBaseline) -> String {
+        let nodes = self.world.nodes.iter().enumerate().map(|(number, node)| {
+            let earlier_count = baseline.node_event_counts.get(number).unwrap_or(&0);
+            (
+                NodeId::from_number(number as u32).to_string(),
+                node.handled_event_count - earlier_count,
+            )
+        });
+        let timers =
+            self.world
+                .counters
+                .timer_counts
+                .iter()
+                .enumerate()
+                .map(|(index, (name, count))| {
+                    (
+                        format!("`{name}`"),
+                        count - baseline.timer_counts.get(index).map_or(0, |entry| entry.1),
+                    )
+                });
+        format!(
+            "busiest nodes: {}; busiest timers: {}",
+            list_busiest(nodes),
+            list_busiest(timers)
+        )
+    }
+}
+
+fn list_busiest(event_counts: impl Iterator<Item = (String, u64)>) -> String {
+    let mut event_counts: Vec<_> = event_counts.filter(|(_, count)| *count > 0).collect();
+    event_counts.sort_by_key(|(_, count)| Reverse(*count));
+    let mut text = String::new();
+    for (name, count) in event_counts.iter().take(3) {
+        let separator = if text.is_empty() { "" } else { ", " };
+        _ = write!(text, "{separator}{name} ({count} events)");
+    }
+    if text.is_empty() {
+        "none".to_owned()
+    } else {
+        text
+    }
+}

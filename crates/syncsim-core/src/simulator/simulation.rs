@@ -1,0 +1,399 @@
+//! The event loop: takes events from the world's queue and runs the engine's handlers.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use super::context::Context;
+use super::network::{EndState, PayloadId};
+use super::pending::{Cause, Input, Pending, PendingKind};
+use super::world::World;
+use crate::contract::Contract;
+use crate::engine::{
+    BackendConfig, ClientConfig, ConnectionId, Engine, EngineResult, Event, Node, SyncId,
+};
+use crate::id::{ClientId, MessageKey, NodeId, NotebookId};
+use crate::oracle::settlement;
+use crate::plan::{Action, Plan};
+use crate::result::{HarnessError, HarnessErrorReason, Violation};
+use crate::time::VirtualTime;
+use crate::trace::{DropCause, Handler, Observer, TraceEvent};
+
+/// The longest causal chain without a delayed timer, unless the plan has very many edits.
+const MAX_CAUSAL_DEPTH: u32 = 50_000;
+const MAX_CAUSAL_DEPTH_PER_EDIT: u32 = 10;
+
+/// Why an execution ends before it has passed.
+pub(super) enum Abort {
+    Violation(Box<Violation>),
+    HarnessError(Box<HarnessError>),
+}
+
+impl Abort {
+    pub(super) fn from_reason(reason: HarnessErrorReason, message: String) -> Self {
+        Self::HarnessError(Box::new(HarnessError { reason, message }))
+    }
+}
+
+impl From<Box<Violation>> for Abort {
+    fn from(violation: Box<Violation>) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+pub(super) struct Simulation<'a, E: Engine> {
+    engine: &'a E,
+    pub(super) plan: &'a Plan,
+    pub(super) contract: Contract,
+    pub(super) world: World,
+    pub(super) model: E::Model,
+    backend: Option<E::Backend>,
+    /// Indexed by client ID.
+    pub(super) clients: Vec<Option<E::Client>>,
+    /// The plan's clients in each notebook.
+    pub(super) groups: BTreeMap<NotebookId, Vec<ClientId>>,
+    /// The client that joins every notebook for the `recovery` oracle.
+    pub(super) new_client: ClientId,
+    pub(super) planned_edit_count: u32,
+    pub(super) executed_edit_count: u32,
+    /// Whether any client has shown any item.
+    pub(super) has_visible_edit: bool,
+    pub(super) event_limit: u64,
+    max_causal_depth: u32,
+}
+
+impl<'a, E: Engine> Simulation<'a, E> {
+    pub(super) fn new(engine: &'a E, plan: &'a Plan, observer: Box<dyn Observer>) -> Self {
+        let contract = engine.get_contract();
+        let new_client = ClientId(plan.clients.last().map_or(0, |client| client.id.0 + 1));
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for client in &plan.clients {
+            for &notebook in &client.notebooks {
+                groups.entry(notebook).or_default().push(client.id);
+            }
+        }
+        let planned_edit_count = plan
+            .steps
+            .iter()
+            .filter(|step| matches!(step.action, Action::Edit(_)))
+            .count() as u32;
+        Self {
+            engine,
+            plan,
+            world: World::new(plan, &contract, new_client.0 + 2, observer),
+            model: engine.create_model(plan, &contract),
+            contract,
+            backend: None,
+            clients: (0..=new_client.0).map(|_| None).collect(),
+            groups,
+            new_client,
+            planned_edit_count,
+            executed_edit_count: 0,
+            has_visible_edit: false,
+            event_limit: plan.event_limit,
+            max_causal_depth: MAX_CAUSAL_DEPTH.max(planned_edit_count * MAX_CAUSAL_DEPTH_PER_EDIT),
+        }
+    }
+
+    pub(super) fn run_until(&mut self, deadline: VirtualTime) -> Result<(), Abort> {
+        self.world.queue.push(
+            deadline,
+            Pending {
+                node: 0,
+                cause: Cause::default(),
+                kind: PendingKind::Deadline,
+            },
+        );
+        self.run_events()
+    }
+
+    /// Runs until a deadline is due or the queue is empty.
+    pub(super) fn run_events(&mut self) -> Result<(), Abort> {
+        while let Some((time, Pending { node, cause, kind })) = self.world.queue.pop() {
+            self.world.now = time;
+            match kind {
+                PendingKind::Input(input) if self.world.nodes[node as usize].is_ready() => {
+                    self.handle_input(node, input, cause)?;
+                    if self.world.nodes[node as usize].triggered_crash.is_some() {
+                        self.advance_node(node)?;
+                    }
+                }
+                PendingKind::Input(input) => self.world.nodes[node as usize]
+                    .inbox
+                    .push_back((input, cause)),
+                PendingKind::Internal(event) => {
+                    self.world
+                        .handle_internal_event(self.plan, node, event, cause);
+                    self.advance_node(node)?;
+                }
+                PendingKind::Deadline => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Crashes, drops, starts or feeds `node`, as its state demands, until it has nothing to do.
+    pub(super) fn advance_node(&mut self, node: u32) -> Result<(), Abort> {
+        self.finish_handler(Ok(()))?;
+        loop {
+            if let Some(crash) = self.world.nodes[node as usize].triggered_crash.take() {
+                self.world.crash_node(node, crash);
+            }
+            if !self.world.nodes[node as usize].is_running {
+                self.drop_instance(node);
+            }
+            let state = &mut self.world.nodes[node as usize];
+            if state.can_start() {
+                self.start_instance(node)?;
+            } else if state.is_ready()
+                && let Some((input, cause)) = state.inbox.pop_front()
+            {
+                self.handle_input(node, input, cause)?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn drop_instance(&mut self, node: u32) {
+        let instance = match NodeId::from_number(node) {
+            NodeId::Backend => (self.backend.take(), None),
+            NodeId::Client(client) => (None, self.clients[client.0 as usize].take()),
+        };
+        if instance.0.is_some() || instance.1.is_some() {
+            self.world
+                .enter_handler(node, Handler::Stop, Cause::default(), 0);
+        }
+    }
+
+    fn start_instance(&mut self, node: u32) -> Result<(), Abort> {
+        let state = &mut self.world.nodes[node as usize];
+        state.is_running = true;
+        state.start_count += 1;
+        let start_count = state.start_count.into();
+        let key = self
+            .world
+            .seed_key
+            .derive_named("start")
+            .derive(node.into())
+            .derive(start_count);
+        self.world
+            .enter_handler(node, Handler::Start, Cause::from_key(key), start_count);
+        self.world.record_trace(node, || TraceEvent::Started);
+        let result = match NodeId::from_number(node) {
+            NodeId::Backend => {
+                let mut members = self.groups.clone();
+                members
+                    .values_mut()
+                    .for_each(|clients| clients.push(self.new_client));
+                let backend = self.engine.start_backend(
+                    &mut Context {
+                        world: &mut self.world,
+                    },
+                    &BackendConfig { members },
+                );
+                backend.map(|backend| self.backend = Some(backend))
+            }
+            NodeId::Client(client) => {
+                let config = ClientConfig {
+                    client,
+                    notebooks: self.list_notebooks(client),
+                };
+                let instance = self.engine.start_client(
+                    &mut Context {
+                        world: &mut self.world,
+                    },
+                    &config,
+                );
+                instance.map(|instance| self.clients[client.0 as usize] = Some(instance))
+            }
+        };
+        self.finish_handler(result)
+    }
+
+    pub(super) fn list_notebooks(&self, client: ClientId) -> Vec<NotebookId> {
+        match self
+            .plan
+            .clients
+            .binary_search_by_key(&client, |client| client.id)
+        {
+            Ok(index) => self.plan.clients[index].notebooks.clone(),
+            Err(_) => self.groups.keys().copied().collect(),
+        }
+    }
+
+    /// Handles an input of a ready node, unless it was meant for an earlier start or a closed end.
+    #[inline(always)]
+    fn handle_input(&mut self, node: u32, input: Input, cause: Cause) -> Result<(), Abort> {
+        if cause.depth > self.max_causal_depth || self.world.event_count >= self.event_limit {
+            return Err(self.report_exceeded_limit(node, cause));
+        }
+        let world = &mut self.world;
+        let event = match input {
+            Input::Message {
+                connection,
+                payload,
+                is_copy,
+            } => return self.handle_message(node, connection, payload, is_copy, cause),
+            Input::Edit(step_index) => return self.apply_edit(step_index, cause),
+            Input::Timer(timer) => {
+                let removed = world.timers.remove(timer, node);
+                let Some(fired) = removed
+                    .filter(|fired| world.nodes[node as usize].start_count == fired.start_count)
+                else {
+                    return Ok(());
+                };
+                world.counters.count_timer(fired.name);
+                world.enter_handler(node, Handler::Timer, cause, cause.key.0);
+                world.record_trace(node, || TraceEvent::TimerFired {
+                    name: Cow::Borrowed(fired.name),
+                });
+                Event::Timer {
+                    timer,
+                    name: fired.name,
+                    token: fired.token,
+                }
+            }
+            Input::Opened(connection) => {
+                let (end, peer_end) = world.get_ends(connection, node);
+                if end.state != EndState::Opening {
+                    return Ok(());
+                }
+                end.state = EndState::Open;
+                let peer = NodeId::from_number(peer_end.node);
+                world.enter_handler(node, Handler::ConnectionOpened, cause, connection.0.into());
+                world.record_trace(node, || TraceEvent::ConnectionOpened { connection, peer });
+                Event::ConnectionOpened { connection, peer }
+            }
+            Input::Closed(connection, reason) => {
+                let Some(peer) = world.close_end(node, connection) else {
+                    return Ok(());
+                };
+                world.enter_handler(
+                    node,
+                    Handler::ConnectionClosed,
+                    cause,
+                    u64::from(connection.0) << 8 | reason as u64,
+                );
+                world.record_trace(node, || TraceEvent::ConnectionClosed {
+                    connection,
+                    peer,
+                    reason: Some(reason),
+                });
+                Event::ConnectionClosed { connection, reason }
+            }
+            Input::SyncCompleted { start_count, .. }
+            | Input::ConnectivityChanged { start_count, .. }
+                if start_count != world.nodes[node as usize].start_count =>
+            {
+                return Ok(());
+            }
+            Input::SyncCompleted { sync_number, .. } => {
+                world.enter_handler(node, Handler::SyncCompleted, cause, sync_number.into());
+                Event::SyncCompleted {
+                    sync: SyncId(sync_number.into()),
+                }
+            }
+            Input::ConnectivityChanged { is_online, .. } => {
+                world.enter_handler(node, Handler::ConnectivityChanged, cause, is_online.into());
+                Event::ConnectivityChanged { is_online }
+            }
+        };
+        self.call_handler(node, event)
+    }
+
+    #[inline(always)]
+    fn handle_message(
+        &mut self,
+        node: u32,
+        connection: ConnectionId,
+        payload: PayloadId,
+        is_copy: bool,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let (world, message) = (&mut self.world, MessageKey(cause.key.0));
+        let (end, peer_end) = world.get_ends(connection, node);
+        let (is_open, sender) = (end.state == EndState::Open, peer_end.node);
+        if !is_open {
+            world.drop_message((sender, node), message, payload, DropCause::Disconnected);
+            return Ok(());
+        }
+        let (peer, buffer) = (NodeId::from_number(sender), world.payloads.take(payload));
+        world.enter_handler(
+            node,
+            Handler::Message,
+            if is_copy { cause.derive(2) } else { cause },
+            message.0,
+        );
+        world.record_trace(node, || TraceEvent::MessageDelivered {
+            message,
+            connection,
+            from: peer,
+            payload: Cow::Borrowed(&buffer),
+        });
+        let result = self.call_handler(
+            node,
+            Event::Message {
+                connection,
+                peer,
+                payload: &buffer,
+            },
+        );
+        self.world.payloads.release(payload, buffer);
+        result
+    }
+
+    #[inline(always)]
+    fn call_handler(&mut self, node: u32, event: Event<'_>) -> Result<(), Abort> {
+        const EXPECTATION: &str = "a ready node has an instance";
+        let context = &mut Context {
+            world: &mut self.world,
+        };
+        let result = match NodeId::from_number(node) {
+            NodeId::Backend => self
+                .backend
+                .as_mut()
+                .expect(EXPECTATION)
+                .handle_event(context, event),
+            NodeId::Client(client) => self.clients[client.0 as usize]
+                .as_mut()
+                .expect(EXPECTATION)
+                .handle_event(context, event),
+        };
+        self.finish_handler(result)
+    }
+
+    /// Turns a handler's error, failed assertion or misuse of the context into a violation.
+    #[inline(always)]
+    pub(super) fn finish_handler<T>(&mut self, result: EngineResult<T>) -> Result<T, Abort> {
+        match result {
+            Ok(value) if self.world.violation.is_none() => return Ok(value),
+            Ok(_) => {}
+            Err(error) => self.world.report_engine_error(
+                self.world.handler.node,
+                error.get_kind(),
+                &error.to_string(),
+            ),
+        }
+        Err(self
+            .world
+            .violation
+            .take()
+            .expect("an error has been reported")
+            .into())
+    }
+
+    #[cold]
+    fn report_exceeded_limit(&self, node: u32, cause: Cause) -> Abort {
+        let (node, now) = (NodeId::from_number(node), self.world.now);
+        let activity = self.describe_activity(&Default::default());
+        if cause.depth > self.max_causal_depth {
+            return settlement::report_endless_chain(node, now, self.max_causal_depth, &activity)
+                .into();
+        }
+        let message = format!(
+            "the execution reached the event limit of {} at {now}; {activity}",
+            self.event_limit
+        );
+        Abort::from_reason(HarnessErrorReason::EventLimit, message)
+    }
+}

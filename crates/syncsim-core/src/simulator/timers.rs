@@ -1,0 +1,48 @@
+//! The pending timers of all nodes. A canceled timer stays queued and is skipped when it is due.
+
+use crate::engine::TimerId;
+
+#[derive(Clone, Copy)]
+pub(super) struct Timer {
+    pub(super) name: &'static str,
+    pub(super) token: u64,
+    pub(super) node: u32,
+    /// The start of the node that set the timer.
+    pub(super) start_count: u32,
+}
+
+/// A `TimerId` holds a slot's generation in its high half and the slot's index in its low half.
+#[derive(Default)]
+pub(super) struct Timers {
+    slots: Vec<(u32, Timer)>,
+    free_indexes: Vec<u32>,
+}
+
+impl Timers {
+    #[inline]
+    pub(super) fn insert(&mut self, timer: Timer) -> TimerId {
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.slots.push((1, timer));
+            self.slots.len() as u32 - 1
+        });
+        let slot = &mut self.slots[index as usize];
+        slot.1 = timer;
+        TimerId(u64::from(slot.0) << 32 | u64::from(index))
+    }
+
+    #[inline]
+    pub(super) fn get(&self, id: TimerId) -> Option<&Timer> {
+        let (generation, timer) = self.slots.get(id.0 as u32 as usize)?;
+        (u64::from(*generation) == id.0 >> 32).then_some(timer)
+    }
+
+    /// Removes the timer if it is pending on `node`.
+    #[inline]
+    pub(super) fn remove(&mut self, id: TimerId, node: u32) -> Option<Timer> {
+        let timer = *self.get(id).filter(|timer| timer.node == node)?;
+        let generation = &mut self.slots[id.0 as u32 as usize].0;
+        *generation = generation.wrapping_add(1);
+        self.free_indexes.push(id.0 as u32);
+        Some(timer)
+    }
+}
