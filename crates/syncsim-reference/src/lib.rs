@@ -1,1 +1,28 @@
-//! The reference sync engine of syncsim, with injectable bugs.
+//! A small offline-first sync engine for notebooks, written against the public `syncsim` API.
+//!
+//! Clients edit a CRDT and keep each operation in a durable outbox. The backend appends operations
+//! to one log per notebook and broadcasts them once they are synced. A client that missed some
+//! pulls them in pages, or gets a snapshot if the backend has compacted them.
+//!
+//! | Module | Job |
+//! | --- | --- |
+//! | `engine` | The [`syncsim::Engine`] implementation and its contract. Start here. |
+//! | `client`, `backend` | The two kinds of node. |
+//! | `protocol`, `operation` | What they send to each other. |
+//! | `document` | The CRDT. |
+//! | `log_file` | Crash-safe storage with compaction. |
+//! | `defects` | The [`Bug`]s and [`Leak`]s that engine options inject. |
+
+mod backend;
+mod client;
+mod defects;
+mod document;
+mod engine;
+mod log_file;
+mod operation;
+mod protocol;
+
+pub use self::backend::ReferenceBackend;
+pub use self::client::InjectingClient;
+pub use self::defects::{Bug, Leak};
+pub use self::engine::ReferenceEngine;

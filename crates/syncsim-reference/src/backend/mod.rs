@@ -1,0 +1,221 @@
+//! The backend: orders, stores and distributes the operations of every notebook.
+
+mod history;
+mod notebook_log;
+
+use std::collections::VecDeque;
+
+use syncsim::{
+    BackendConfig, ClientId, ConnectionId, Context, EngineError, EngineResult, Event, Node, NodeId,
+    NotebookId, SyncId,
+};
+
+use self::notebook_log::NotebookLog;
+use crate::defects::{Bug, Defects};
+use crate::engine::fault_point;
+use crate::protocol::{BackendMessage, ClientMessage, Content, Encoder, MAX_PAGE_LENGTH, Request};
+
+struct Notebook {
+    id: NotebookId,
+    /// Ascending.
+    members: Vec<ClientId>,
+    log: NotebookLog,
+}
+
+#[derive(Clone, Default)]
+struct Session {
+    /// The client's latest connection, which receives the broadcasts.
+    connection: Option<ConnectionId>,
+    /// The sum of the heads of the client's notebooks.
+    head_sum: u64,
+}
+
+/// A request that has not been answered yet.
+#[derive(Clone, Copy)]
+struct Requester {
+    connection: ConnectionId,
+    notebook_index: usize,
+    request_id: u32,
+    cursor: u64,
+}
+
+/// A push that waits for its sync.
+struct PendingCommit {
+    sync: SyncId,
+    head: u64,
+    requester: Requester,
+}
+
+pub struct ReferenceBackend {
+    /// Ascending by ID.
+    notebooks: Vec<Notebook>,
+    /// Indexed by client ID.
+    sessions: Vec<Session>,
+    /// Oldest first.
+    pending_commits: VecDeque<PendingCommit>,
+    encoder: Encoder,
+    defects: Defects,
+}
+
+impl ReferenceBackend {
+    pub(crate) fn start(
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+        defects: Defects,
+    ) -> EngineResult<Self> {
+        let mut backend = Self {
+            notebooks: Vec::with_capacity(config.members.len()),
+            sessions: Vec::new(),
+            pending_commits: VecDeque::new(),
+            encoder: Encoder::default(),
+            defects,
+        };
+        for (&id, members) in &config.members {
+            let log = NotebookLog::load(context, id, defects)?;
+            for &member in members {
+                backend.get_session(member).head_sum += log.get_head();
+            }
+            let members = members.clone();
+            backend.notebooks.push(Notebook { id, members, log });
+        }
+        Ok(backend)
+    }
+
+    fn get_session(&mut self, client: ClientId) -> &mut Session {
+        let index = client.0 as usize;
+        if index >= self.sessions.len() {
+            self.sessions.resize(index + 1, Session::default());
+        }
+        &mut self.sessions[index]
+    }
+
+    fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        client: ClientId,
+        payload: &[u8],
+    ) -> EngineResult<()> {
+        match postcard::from_bytes(payload)? {
+            ClientMessage::Heartbeat => {
+                let head_sum = self.get_session(client).head_sum;
+                let message = BackendMessage::Heartbeat { head_sum };
+                self.encoder.send_message(context, connection, &message)
+            }
+            ClientMessage::Request(_) if context.should_inject_fault(fault_point::SHED_REQUEST) => {
+                Ok(())
+            }
+            ClientMessage::Request(request) => self.handle_request(context, connection, &request),
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        request: &Request<'_>,
+    ) -> EngineResult<()> {
+        let notebook_index = (self.notebooks)
+            .binary_search_by_key(&request.notebook, |notebook| notebook.id)
+            .map_err(|_| EngineError::new(format!("{} does not exist", request.notebook)))?;
+        let log = &mut self.notebooks[notebook_index].log;
+        context.assert_always(
+            "no cursor exceeds the head",
+            request.cursor <= log.get_head(),
+        );
+        let requester = Requester {
+            connection,
+            notebook_index,
+            request_id: request.id,
+            cursor: request.cursor.min(log.get_head()),
+        };
+        let Some((sync, head)) = log.append_operations(context, request.operations)? else {
+            return self.send_response(context, requester);
+        };
+        let commit = PendingCommit {
+            sync,
+            head,
+            requester,
+        };
+        if self.defects.has_bug(Bug::BackendAckBeforeWrite) {
+            return self.publish_commit(context, &commit);
+        }
+        self.pending_commits.push_back(commit);
+        Ok(())
+    }
+
+    /// Broadcasts the operations of a synced push, and answers its request.
+    fn publish_commit(
+        &mut self,
+        context: &mut Context<'_>,
+        commit: &PendingCommit,
+    ) -> EngineResult<()> {
+        let requester = commit.requester;
+        let notebook = &mut self.notebooks[requester.notebook_index];
+        let page = notebook.log.commit_operations(commit.head);
+        (self.defects).leak_into_commit(context, notebook.id, page, requester.connection)?;
+        let broadcast = self.encoder.encode_value(&BackendMessage::Update {
+            notebook: notebook.id,
+            request_id: None,
+            head: commit.head,
+            content: Content::Page(page),
+        })?;
+        for member in &notebook.members {
+            let session = &mut self.sessions[member.0 as usize];
+            session.head_sum += page.end - page.start;
+            if let Some(connection) = session.connection.filter(|&id| id != requester.connection) {
+                context.send(connection, broadcast);
+            }
+        }
+        self.send_response(context, requester)?;
+        (self.notebooks[requester.notebook_index].log).compact_if_needed(context)
+    }
+
+    fn send_response(
+        &mut self,
+        context: &mut Context<'_>,
+        requester: Requester,
+    ) -> EngineResult<()> {
+        let notebook = &self.notebooks[requester.notebook_index];
+        let is_short = context.should_inject_fault(fault_point::SHORT_PAGE);
+        let max_length = if is_short { 1 } else { MAX_PAGE_LENGTH as u64 };
+        let response = self.encoder.encode_value(&BackendMessage::Update {
+            notebook: notebook.id,
+            request_id: Some(requester.request_id),
+            head: notebook.log.get_head(),
+            content: (notebook.log).read_content(context, requester.cursor, max_length)?,
+        })?;
+        context.send(requester.connection, response);
+        Ok(())
+    }
+}
+
+impl Node for ReferenceBackend {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        match event {
+            Event::ConnectionOpened {
+                connection,
+                peer: NodeId::Client(client),
+            } => self.get_session(client).connection = Some(connection),
+            Event::ConnectionClosed { connection, .. } => {
+                // The client may have a newer connection by now, which must stay.
+                for session in &mut self.sessions {
+                    session.connection.take_if(|id| *id == connection);
+                }
+            }
+            Event::Message {
+                connection,
+                peer: NodeId::Client(client),
+                payload,
+            } => self.handle_message(context, connection, client, payload)?,
+            Event::SyncCompleted { sync } => {
+                while let Some(commit) = self.pending_commits.pop_front_if(|next| next.sync <= sync)
+                {
+                    self.publish_commit(context, &commit)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

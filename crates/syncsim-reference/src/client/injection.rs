@@ -1,0 +1,258 @@
+//! Wraps the correct client and injects the enabled client bugs around its handlers. With no bug
+//! enabled it only forwards calls. An engine of your own needs nothing like it.
+
+use std::collections::BTreeSet;
+
+use syncsim::model::notebook::{Note, NoteEdit, NotebookModel, TextOffset};
+use syncsim::{
+    AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineResult, Event, ItemId, Node,
+    NotebookId,
+};
+
+use super::ReferenceClient;
+use super::subscription::Subscription;
+use crate::defects::{Bug, Defects};
+use crate::operation::{Change, Operation, OperationReader};
+use crate::protocol::{BackendMessage, Content, Page};
+
+/// The reference client, with the defects that the engine options select.
+pub struct InjectingClient {
+    client: ReferenceClient,
+    defects: Defects,
+    /// The notebooks that [`Bug::RetryLoop`] affects until the connection ends.
+    looping_notebooks: BTreeSet<NotebookId>,
+}
+
+impl InjectingClient {
+    pub(crate) fn start(
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+        defects: Defects,
+    ) -> EngineResult<Self> {
+        let seed = defects.leak_into_seed(context.generate_random_u64())?;
+        Ok(Self {
+            client: ReferenceClient::start(context, config, seed, defects)?,
+            defects,
+            looping_notebooks: BTreeSet::new(),
+        })
+    }
+
+    #[inline(never)]
+    fn handle_with_bugs(
+        &mut self,
+        context: &mut Context<'_>,
+        event: Event<'_>,
+    ) -> EngineResult<()> {
+        match event {
+            Event::Message { connection, .. } | Event::ConnectionClosed { connection, .. }
+                if !self.client.connection.is_current(connection) =>
+            {
+                self.client.handle_event(context, event)
+            }
+            Event::Message { payload, .. } => self.handle_message(context, payload),
+            Event::ConnectionClosed { .. } => self.handle_closed(context, event),
+            _ => self.client.handle_event(context, event),
+        }
+    }
+
+    fn handle_closed(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        self.looping_notebooks.clear();
+        let mut timers = Vec::new();
+        for subscription in &mut self.client.subscriptions {
+            timers.push(subscription.retry_timer);
+            if self.defects.has_bug(Bug::RetryAfterClose) {
+                subscription.retry_timer = None;
+            }
+        }
+        self.client.handle_event(context, event)?;
+        if self.defects.has_bug(Bug::StaleConnectionState) {
+            for (subscription, timer) in self.client.subscriptions.iter_mut().zip(timers) {
+                subscription.retry_timer = timer;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, context: &mut Context<'_>, payload: &[u8]) -> EngineResult<()> {
+        let BackendMessage::Update {
+            notebook,
+            request_id,
+            head,
+            content: Content::Page(page),
+        } = postcard::from_bytes(payload)?
+        else {
+            return self.client.handle_message(context, payload);
+        };
+        let index = self.client.find_index(notebook)?;
+        let subscription = &self.client.subscriptions[index];
+        if self.defects.has_bug(Bug::RetryLoop)
+            && subscription.retry_count > 0
+            && subscription.replica.has_unconfirmed_operations()
+        {
+            self.looping_notebooks.insert(notebook);
+        }
+        let resurrected_notes = self.find_resurrected_notes(subscription, page)?;
+        let operations = &self.rewrite_operations(subscription, page, request_id.is_some())?;
+        let message = postcard::to_stdvec(&BackendMessage::Update {
+            notebook,
+            request_id,
+            head,
+            content: Content::Page(Page { operations, ..page }),
+        })?;
+        self.client.handle_message(context, &message)?;
+
+        let subscription = &mut self.client.subscriptions[index];
+        for &note in &resurrected_notes {
+            let id = (subscription.replica.get_document()).get_next_id(self.client.author);
+            let change = Change::SetDeleted(false);
+            // A note has the number of the edit that created it.
+            (subscription.replica).apply_local(
+                context,
+                EditId(note.0),
+                &Operation { id, note, change },
+            )?;
+        }
+        if !resurrected_notes.is_empty() || self.looping_notebooks.contains(&notebook) {
+            subscription.start_request(context, &mut self.client.connection)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the locally deleted notes whose creation `page` echoes.
+    fn find_resurrected_notes(
+        &self,
+        subscription: &Subscription,
+        page: Page<'_>,
+    ) -> EngineResult<Vec<ItemId>> {
+        let replica = &subscription.replica;
+        let mut notes = Vec::new();
+        if !self.defects.has_bug(Bug::EchoResurrectsNote) || page.start > replica.get_cursor() {
+            return Ok(notes);
+        }
+        let mut reader = OperationReader::new(page.operations);
+        while let Some((operation, _)) = reader.read_operation()? {
+            if matches!(operation.change, Change::Create { .. })
+                && replica.is_unconfirmed(operation.id)
+                && replica.get_document().read_note(operation.note).is_none()
+            {
+                notes.push(operation.note);
+            }
+        }
+        Ok(notes)
+    }
+
+    /// Returns the operations of `page` as the enabled bugs make the client see them. A skipped
+    /// operation becomes one without effect, so that the cursor still passes it.
+    fn rewrite_operations(
+        &self,
+        subscription: &Subscription,
+        page: Page<'_>,
+        is_response: bool,
+    ) -> EngineResult<Vec<u8>> {
+        let replica = &subscription.replica;
+        let cursor = replica.get_cursor();
+        let first_new_timestamp = replica
+            .get_document()
+            .get_next_id(self.client.author)
+            .timestamp;
+        let mut next_timestamp = first_new_timestamp;
+        let (mut operations, mut position) = (Vec::new(), page.start);
+        let mut reader = OperationReader::new(page.operations);
+        while let Some((mut operation, _)) = reader.read_operation()? {
+            let is_old = is_response && operation.id.timestamp + 1 < first_new_timestamp;
+            let follows_overlap = position == cursor && page.start < cursor;
+            if (is_old && self.defects.has_bug(Bug::TimestampCursor))
+                || (follows_overlap && self.defects.has_bug(Bug::SkippedBatchItem))
+            {
+                operation.change = Change::Increment(0);
+            }
+            if self.defects.has_bug(Bug::ArrivalOrderTiebreak)
+                && matches!(operation.change, Change::SetTitle(_))
+                && !replica.is_unconfirmed(operation.id)
+            {
+                operation.id.timestamp = operation.id.timestamp.max(next_timestamp);
+            }
+            next_timestamp = next_timestamp.max(operation.id.timestamp + 1);
+            postcard::to_io(&operation, &mut operations)?;
+            position += 1;
+        }
+        Ok(operations)
+    }
+
+    /// Returns the offset of the character whose index is `offset.utf16`.
+    fn misread_offset(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        note: ItemId,
+        offset: TextOffset,
+    ) -> EngineResult<TextOffset> {
+        let note = self.client.read_item(context, notebook, note)?;
+        let body = note.unwrap_or_default().body;
+        let prefix: String = body.chars().take(offset.utf16).collect();
+        Ok(TextOffset::default().advance_over(&prefix))
+    }
+}
+
+impl Node for InjectingClient {
+    #[inline]
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        if self.defects.has_any_bug() {
+            return self.handle_with_bugs(context, event);
+        }
+        self.client.handle_event(context, event)
+    }
+}
+
+impl Client<NotebookModel> for InjectingClient {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &NoteEdit,
+    ) -> EngineResult<()> {
+        match edit {
+            NoteEdit::InsertText { note, offset, text }
+                if self.defects.has_bug(Bug::Utf16Index) =>
+            {
+                let edit = NoteEdit::InsertText {
+                    note: *note,
+                    offset: self.misread_offset(context, notebook, *note, *offset)?,
+                    text: text.clone(),
+                };
+                self.client.apply_edit(context, notebook, id, &edit)?;
+            }
+            _ => self.client.apply_edit(context, notebook, id, edit)?,
+        }
+        if self.defects.has_bug(Bug::AckBeforeSync) {
+            self.client.unsynced_edits.clear();
+            context.acknowledge_edit(id, AcknowledgementLevel::Local);
+        }
+        Ok(())
+    }
+
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        self.client.list_items(context, notebook)
+    }
+
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<Note>> {
+        let mut note = self.client.read_item(context, notebook, item)?;
+        if self.defects.has_bug(Bug::MoveCycle)
+            && let Some(note) = &mut note
+        {
+            let replica = &self.client.subscriptions[self.client.find_index(notebook)?].replica;
+            note.parent = replica.get_document().get_stored_parent(item);
+        }
+        Ok(note)
+    }
+}

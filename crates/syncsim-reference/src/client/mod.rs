@@ -1,0 +1,188 @@
+//! The client: routes edits and events to its connection and its notebooks.
+
+mod connection;
+mod injection;
+mod replica;
+mod subscription;
+
+use std::collections::VecDeque;
+
+use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
+use syncsim::{
+    AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineError, EngineResult, Event,
+    ItemId, Node, NotebookId, SyncId,
+};
+
+use self::connection::{Connection, HEARTBEAT_TIMER, RECONNECT_TIMER};
+pub use self::injection::InjectingClient;
+use self::subscription::Subscription;
+use crate::defects::Defects;
+use crate::engine::sometimes;
+use crate::operation::AuthorId;
+use crate::protocol::BackendMessage;
+
+struct ReferenceClient {
+    author: AuthorId,
+    connection: Connection,
+    /// Ascending by notebook.
+    subscriptions: Vec<Subscription>,
+    /// The edits to acknowledge as `Local` when their sync completes, oldest first.
+    unsynced_edits: VecDeque<(SyncId, EditId)>,
+}
+
+impl ReferenceClient {
+    /// `seed` is a fresh random number. It becomes the author ID and seeds the jitter.
+    fn start(
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+        seed: u64,
+        defects: Defects,
+    ) -> EngineResult<Self> {
+        let subscriptions = (config.notebooks.iter())
+            .map(|&notebook| Subscription::load(context, notebook, defects))
+            .collect::<EngineResult<_>>()?;
+        let mut connection = Connection::new(seed);
+        connection.connect(context);
+        Ok(Self {
+            author: AuthorId(seed.to_le_bytes()),
+            connection,
+            subscriptions,
+            unsynced_edits: VecDeque::new(),
+        })
+    }
+
+    fn find_index(&self, notebook: NotebookId) -> EngineResult<usize> {
+        (self.subscriptions)
+            .binary_search_by_key(&notebook, |subscription| subscription.notebook)
+            .map_err(|_| EngineError::new(format!("the client is no member of {notebook}")))
+    }
+
+    fn start_requests(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
+        (self.subscriptions.iter_mut())
+            .try_for_each(|subscription| subscription.start_request(context, &mut self.connection))
+    }
+
+    fn abandon_requests(&mut self, context: &mut Context<'_>) {
+        for subscription in &mut self.subscriptions {
+            subscription.finish_request(context);
+        }
+    }
+
+    fn handle_message(&mut self, context: &mut Context<'_>, payload: &[u8]) -> EngineResult<()> {
+        self.connection.record_message();
+        match postcard::from_bytes(payload)? {
+            BackendMessage::Heartbeat { head_sum } => {
+                let subscriptions = self.subscriptions.iter();
+                let cursors = subscriptions.map(|subscription| subscription.replica.get_cursor());
+                if cursors.sum::<u64>() >= head_sum {
+                    return Ok(());
+                }
+                context.assert_sometimes(sometimes::HEARTBEAT_FINDS_GAP, true);
+                self.start_requests(context)
+            }
+            BackendMessage::Update {
+                notebook,
+                request_id,
+                head,
+                content,
+            } => {
+                let index = self.find_index(notebook)?;
+                let connection = &mut self.connection;
+                self.subscriptions[index]
+                    .handle_update(context, connection, request_id, head, content)
+            }
+        }
+    }
+
+    fn handle_timer(
+        &mut self,
+        context: &mut Context<'_>,
+        name: &str,
+        token: u64,
+    ) -> EngineResult<()> {
+        match name {
+            HEARTBEAT_TIMER => {
+                self.connection.handle_heartbeat_timer(context)?;
+                if !self.connection.is_open() {
+                    self.abandon_requests(context);
+                }
+            }
+            RECONNECT_TIMER => self.connection.connect(context),
+            _ => {
+                let index = self.find_index(NotebookId(u32::try_from(token)?))?;
+                self.subscriptions[index].retry_request(context, &mut self.connection)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn acknowledge_synced_edits(&mut self, context: &mut Context<'_>, completed: SyncId) {
+        while let Some((_, edit)) = self
+            .unsynced_edits
+            .pop_front_if(|entry| entry.0 <= completed)
+        {
+            context.acknowledge_edit(edit, AcknowledgementLevel::Local);
+        }
+    }
+}
+
+impl Node for ReferenceClient {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        match event {
+            Event::ConnectionOpened { connection, .. }
+            | Event::ConnectionClosed { connection, .. }
+            | Event::Message { connection, .. }
+                if !self.connection.is_current(connection) => {}
+            Event::ConnectionOpened { connection, .. } => {
+                self.connection.handle_opened(context, connection);
+                self.start_requests(context)?;
+            }
+            Event::ConnectionClosed { .. } => {
+                self.connection.handle_closed(context);
+                self.abandon_requests(context);
+            }
+            Event::Message { payload, .. } => self.handle_message(context, payload)?,
+            Event::Timer { name, token, .. } => self.handle_timer(context, name, token)?,
+            Event::SyncCompleted { sync } => self.acknowledge_synced_edits(context, sync),
+            Event::ConnectivityChanged { .. } => self.connection.connect(context),
+        }
+        Ok(())
+    }
+}
+
+impl Client<NotebookModel> for ReferenceClient {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &NoteEdit,
+    ) -> EngineResult<()> {
+        let index = self.find_index(notebook)?;
+        let subscription = &mut self.subscriptions[index];
+        let operation =
+            (subscription.replica.get_document()).create_operation(self.author, edit)?;
+        let sync = subscription.replica.apply_local(context, id, &operation)?;
+        self.unsynced_edits.push_back((sync, id));
+        subscription.start_request(context, &mut self.connection)
+    }
+
+    fn list_items(
+        &mut self,
+        _: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        let replica = &self.subscriptions[self.find_index(notebook)?].replica;
+        Ok(replica.get_document().list_notes())
+    }
+
+    fn read_item(
+        &mut self,
+        _: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<Note>> {
+        let replica = &self.subscriptions[self.find_index(notebook)?].replica;
+        Ok(replica.get_document().read_note(item))
+    }
+}

@@ -1,0 +1,161 @@
+//! Keeps one replica in sync with the backend, with at most one request outstanding.
+
+use std::collections::BTreeMap;
+
+use syncsim::{Context, EngineResult, NotebookId, TimerId};
+
+use super::connection::Connection;
+use super::replica::Replica;
+use crate::defects::{Bug, Defects};
+use crate::engine::sometimes;
+use crate::protocol::{ClientMessage, Content, Page, Request};
+
+/// Its token is the notebook's ID.
+pub const RETRY_TIMER: &str = "retry";
+
+/// Further pages that arrive early are dropped, and pulled later.
+const MAX_PENDING_PAGE_COUNT: usize = 32;
+
+/// A broadcast that arrived before one of its predecessors.
+struct PendingPage {
+    end: u64,
+    operations: Vec<u8>,
+}
+
+pub struct Subscription {
+    pub notebook: NotebookId,
+    pub replica: Replica,
+    /// By start position, which is always after the cursor.
+    pending_pages: BTreeMap<u64, PendingPage>,
+    /// The ID of the latest request.
+    request_id: u32,
+    /// It is set while that request is outstanding.
+    pub retry_timer: Option<TimerId>,
+    pub retry_count: u32,
+    defects: Defects,
+}
+
+impl Subscription {
+    pub fn load(
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        defects: Defects,
+    ) -> EngineResult<Self> {
+        Ok(Self {
+            notebook,
+            replica: Replica::load(context, notebook, defects)?,
+            pending_pages: BTreeMap::new(),
+            request_id: 0,
+            retry_timer: None,
+            retry_count: 0,
+            defects,
+        })
+    }
+
+    /// Pushes and pulls, unless a request is outstanding: its response leads to the next one.
+    pub fn start_request(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: &mut Connection,
+    ) -> EngineResult<()> {
+        if self.retry_timer.is_some() || !connection.is_open() {
+            return Ok(());
+        }
+        self.request_id = self.request_id.wrapping_add(1);
+        self.send_request(context, connection)
+    }
+
+    pub fn retry_request(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: &mut Connection,
+    ) -> EngineResult<()> {
+        self.retry_count += 1;
+        self.send_request(context, connection)
+    }
+
+    /// Forgets the outstanding request, because it was answered or its connection ended.
+    pub fn finish_request(&mut self, context: &mut Context<'_>) {
+        self.retry_count = 0;
+        if let Some(timer) = self.retry_timer.take() {
+            context.cancel_timer(timer);
+        }
+    }
+
+    pub fn handle_update(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: &mut Connection,
+        request_id: Option<u32>,
+        head: u64,
+        content: Content<'_>,
+    ) -> EngineResult<()> {
+        match content {
+            Content::Page(page) if self.pending_pages.contains_key(&page.start) => return Ok(()),
+            Content::Page(page) if page.start > self.replica.get_cursor() => {
+                self.defer_page(context, page);
+                return Ok(());
+            }
+            Content::Page(page) => self.replica.apply_page(context, page)?,
+            Content::Snapshot(snapshot) => self.replica.apply_snapshot(context, snapshot)?,
+        }
+        self.apply_pending_pages(context)?;
+
+        // Only the first response to the latest request leads to another request. Otherwise every
+        // duplicate would start an exchange of its own.
+        if request_id != Some(self.request_id) || self.retry_timer.is_none() {
+            return Ok(());
+        }
+        self.finish_request(context);
+        let is_behind = self.replica.get_cursor() < head;
+        context.assert_sometimes(sometimes::CATCH_UP_PAGED, is_behind);
+        if is_behind || self.replica.has_unconfirmed_operations() {
+            self.start_request(context, connection)?;
+        }
+        Ok(())
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: &mut Connection,
+    ) -> EngineResult<()> {
+        let delay = connection.compute_backoff(self.retry_count);
+        self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
+        let request = Request {
+            notebook: self.notebook,
+            id: self.request_id,
+            cursor: self.replica.get_cursor(),
+            operations: &self.replica.encode_outbox(),
+        };
+        connection.send_message(context, &ClientMessage::Request(request))
+    }
+
+    /// If the predecessor was lost and not merely delayed, the next heartbeat reveals the gap.
+    fn defer_page(&mut self, context: &mut Context<'_>, page: Page<'_>) {
+        context.assert_sometimes(sometimes::PAGE_REORDERED, true);
+        if self.pending_pages.len() < MAX_PENDING_PAGE_COUNT {
+            let (end, operations) = (page.end, page.operations.to_vec());
+            (self.pending_pages).insert(page.start, PendingPage { end, operations });
+        }
+    }
+
+    fn apply_pending_pages(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
+        while let Some(entry) = self.pending_pages.first_entry()
+            && *entry.key() <= self.replica.get_cursor()
+        {
+            let (start, pending) = entry.remove_entry();
+            let is_next = start == self.replica.get_cursor();
+            let page = Page {
+                start,
+                end: pending.end,
+                operations: &pending.operations,
+            };
+            self.replica.apply_page(context, page)?;
+            if is_next && self.defects.has_bug(Bug::PendingUpdateStuck) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

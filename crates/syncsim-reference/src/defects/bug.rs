@@ -1,0 +1,46 @@
+//! The injectable bugs.
+
+use strum::{Display, EnumString, VariantArray, VariantNames};
+
+/// A value of the engine option `bug`. `Display` and `FromStr` use the name in snake case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumString, VariantArray, VariantNames)]
+#[strum(serialize_all = "snake_case")]
+pub enum Bug {
+    /// A client acknowledges an edit before its write is synced.
+    AckBeforeSync,
+    /// Of concurrent titles, each client keeps the one that arrives last.
+    ArrivalOrderTiebreak,
+    /// The backend confirms and broadcasts operations before they are synced.
+    BackendAckBeforeWrite,
+    /// A client acknowledges only the first of the edits that one page confirms.
+    BatchAcknowledgedOnce,
+    /// A client's compaction deletes the old snapshot before the new one is durable.
+    CompactionDeletesSnapshot,
+    /// The backend applies a retried push twice.
+    DuplicateApplied,
+    /// The echo of a note's creation undoes its local deletion, on all clients.
+    EchoResurrectsNote,
+    /// Clients do not break the cycle that concurrent moves form.
+    MoveCycle,
+    /// When a gap closes, a client applies only the first of the pages that waited for it.
+    PendingUpdateStuck,
+    /// A client's retry timer survives the end of its connection.
+    RetryAfterClose,
+    /// After a retried push, a client treats every response as a reason to retry again.
+    RetryLoop,
+    /// A client skips one operation too many in a page that overlaps what it has.
+    SkippedBatchItem,
+    /// The backend's compaction omits the operation that follows the previous snapshot.
+    SnapshotOmitsGap,
+    /// A request that was outstanding on an earlier connection blocks all later ones.
+    StaleConnectionState,
+    /// A pull skips operations with a timestamp older than the newest one that the client has.
+    TimestampCursor,
+    /// A client takes an insertion's offset in UTF-16 code units for an offset in characters.
+    #[strum(serialize = "utf16_index")]
+    Utf16Index,
+}
+
+impl Bug {
+    pub const ALL: &[Self] = <Self as VariantArray>::VARIANTS;
+}

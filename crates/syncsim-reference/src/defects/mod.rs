@@ -1,0 +1,96 @@
+//! The bugs and sources of nondeterminism that engine options inject.
+//!
+//! A bug depends on the engine's inputs only, never on the seed. Most client bugs live in
+//! `client::injection`; each of the others is one `has_bug` condition in the code that it breaks.
+
+mod bug;
+mod leak;
+
+use std::str::FromStr;
+
+use strum::VariantNames;
+use syncsim::{EngineError, EngineOptions, EngineResult};
+
+pub use self::bug::Bug;
+pub use self::leak::Leak;
+
+/// The enabled bugs and leaks, as bit sets.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Defects {
+    bugs: u32,
+    leaks: u32,
+}
+
+impl Defects {
+    pub fn parse_options(options: &EngineOptions) -> EngineResult<Self> {
+        let mut defects = Self::default();
+        for (key, names) in options {
+            match key.as_str() {
+                "bug" => defects.bugs = parse_names(key, names, |bug: Bug| bug as u32)?,
+                "leak" => defects.leaks = parse_names(key, names, |leak: Leak| leak as u32)?,
+                _ => {
+                    return Err(EngineError::new(format!(
+                        "unknown engine option {key:?}; the reference engine takes `bug` and `leak`"
+                    )));
+                }
+            }
+        }
+        Ok(defects)
+    }
+
+    #[inline]
+    pub fn has_bug(self, bug: Bug) -> bool {
+        self.bugs & (1 << bug as u32) != 0
+    }
+
+    #[inline]
+    pub fn has_any_bug(self) -> bool {
+        self.bugs != 0
+    }
+
+    fn has_leak(self, leak: Leak) -> bool {
+        self.leaks & (1 << leak as u32) != 0
+    }
+}
+
+/// Parses the comma-separated `names` of the option `key` into a bit set.
+fn parse_names<T: FromStr + VariantNames>(
+    key: &str,
+    names: &str,
+    get_bit_index: fn(T) -> u32,
+) -> EngineResult<u32> {
+    names.split(',').try_fold(0, |bits, name| {
+        let variant = name.trim().parse().map_err(|_| {
+            let known_names = T::VARIANTS.join(", ");
+            EngineError::new(format!("unknown {key} {name:?}; use one of {known_names}"))
+        })?;
+        Ok(bits | 1 << get_bit_index(variant))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_option(key: &str, value: &str) -> EngineResult<Defects> {
+        Defects::parse_options(&[(key.into(), value.into())].into())
+    }
+
+    #[test]
+    fn enables_exactly_the_named_bugs() {
+        let defects = parse_option("bug", "utf16_index, retry_loop").unwrap();
+        let enabled: Vec<_> = Bug::ALL
+            .iter()
+            .filter(|&&bug| defects.has_bug(bug))
+            .collect();
+        assert_eq!(enabled, [&Bug::RetryLoop, &Bug::Utf16Index]);
+    }
+
+    #[test]
+    fn rejects_unknown_names_and_options() {
+        let message = parse_option("leak", "clock").unwrap_err().to_string();
+        assert!(message.contains("\"clock\"") && message.contains("wall_clock"));
+        let message = parse_option("bugs", "retry_loop").unwrap_err().to_string();
+        assert!(message.contains("\"bugs\""));
+    }
+}

@@ -1,0 +1,140 @@
+//! The CRDT of one notebook. Operations commute if each arrives once and after those that its
+//! author had seen, which the backend's log guarantees.
+
+mod text;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use syncsim::model::notebook::{Note, NoteEdit, resolve_parent};
+use syncsim::{EngineError, EngineResult, ItemId};
+
+use self::text::Text;
+use crate::operation::{AuthorId, Change, Operation, OperationId};
+
+/// A value that the write with the greatest ID determines.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Register<T> {
+    value: T,
+    writer: OperationId,
+}
+
+impl<T> Register<T> {
+    fn write_value(&mut self, writer: OperationId, value: impl Into<T>) {
+        if writer > self.writer {
+            (self.value, self.writer) = (value.into(), writer);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct NoteState {
+    body: Text,
+    title: Register<String>,
+    parent: Register<Option<ItemId>>,
+    is_deleted: Register<bool>,
+    /// A tag is added once and removed only by those who saw it, so it needs no ID.
+    tags: Vec<String>,
+    counter: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Document {
+    notes: BTreeMap<ItemId, NoteState>,
+    /// The greatest timestamp of any applied operation.
+    timestamp: u32,
+}
+
+impl Document {
+    /// Translates a local edit into an operation, which is not yet applied.
+    pub fn create_operation<'a>(
+        &self,
+        author: AuthorId,
+        edit: &'a NoteEdit,
+    ) -> EngineResult<Operation<'a>> {
+        let note = edit.get_note_id();
+        let get_body = || match self.get_visible_note(note) {
+            Some(state) => Ok(&state.body),
+            None => Err(EngineError::new(format!("{note} is not visible"))),
+        };
+        let change = match edit {
+            NoteEdit::CreateNote { title, .. } => Change::Create { title },
+            NoteEdit::DeleteNote { .. } => Change::SetDeleted(true),
+            NoteEdit::MoveNote { parent, .. } => Change::SetParent(*parent),
+            NoteEdit::SetTitle { title, .. } => Change::SetTitle(title),
+            NoteEdit::AddTag { tag, .. } => Change::AddTag(tag),
+            NoteEdit::RemoveTag { tag, .. } => Change::RemoveTag(tag),
+            NoteEdit::IncrementCounter { amount, .. } => Change::Increment(*amount),
+            NoteEdit::InsertText { offset, text, .. } => {
+                let anchor = get_body()?.find_anchor(offset.bytes);
+                Change::InsertText { anchor, text }
+            }
+            NoteEdit::DeleteText { start, end, .. } => {
+                Change::DeleteText(get_body()?.find_ranges(start.bytes..end.bytes))
+            }
+        };
+        let id = self.get_next_id(author);
+        Ok(Operation { id, note, change })
+    }
+
+    pub fn get_next_id(&self, author: AuthorId) -> OperationId {
+        let timestamp = self.timestamp + 1;
+        OperationId { timestamp, author }
+    }
+
+    /// Does nothing to a note that is unknown.
+    pub fn apply_operation(&mut self, operation: &Operation<'_>) {
+        let id = operation.id;
+        self.timestamp = self.timestamp.max(id.timestamp);
+        if let Change::Create { .. } = operation.change {
+            self.notes.entry(operation.note).or_default();
+        }
+        let Some(note) = self.notes.get_mut(&operation.note) else {
+            return;
+        };
+        match &operation.change {
+            Change::Create { title } | Change::SetTitle(title) => {
+                note.title.write_value(id, *title);
+            }
+            Change::SetDeleted(is_deleted) => note.is_deleted.write_value(id, *is_deleted),
+            Change::SetParent(parent) => note.parent.write_value(id, *parent),
+            Change::AddTag(tag) => note.tags.push(tag.to_string()),
+            Change::RemoveTag(tag) => note.tags.retain(|other| other != tag),
+            Change::Increment(amount) => note.counter = note.counter.wrapping_add(*amount),
+            Change::InsertText { anchor, text } => note.body.insert_text(id, *anchor, text),
+            Change::DeleteText(ranges) => {
+                for &range in ranges {
+                    note.body.delete_range(range);
+                }
+            }
+        }
+    }
+
+    pub fn list_notes(&self) -> Vec<ItemId> {
+        let visible = self.notes.iter().filter(|(_, note)| !note.is_deleted.value);
+        visible.map(|(&id, _)| id).collect()
+    }
+
+    pub fn read_note(&self, id: ItemId) -> Option<Note> {
+        let note = self.get_visible_note(id)?;
+        Some(Note {
+            title: note.title.value.clone(),
+            tags: note.tags.iter().cloned().collect(),
+            counter: note.counter,
+            // Concurrent moves can form a cycle, which every replica breaks at the same note.
+            parent: resolve_parent(id, |id| self.get_stored_parent(id)),
+            body: note.body.read_string(),
+        })
+    }
+
+    pub fn get_stored_parent(&self, id: ItemId) -> Option<ItemId> {
+        self.get_visible_note(id)?.parent.value
+    }
+
+    fn get_visible_note(&self, id: ItemId) -> Option<&NoteState> {
+        self.notes.get(&id).filter(|note| !note.is_deleted.value)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,132 @@
+//! Crash-safe storage: an append-only file of checksummed records, the first of which is a snapshot
+//! once the file has been compacted.
+
+use serde::Serialize;
+use syncsim::{Context, EngineResult, FileId, NotebookId, SyncId, SyncScope};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::engine::{fault_point, sometimes};
+use crate::protocol::Encoder;
+
+/// A record's header: the length of its payload (4 bytes) and the payload's checksum (8 bytes).
+const HEADER_BYTES: usize = 12;
+/// A file is compacted when it has grown to this multiple of its snapshot, which bounds the total
+/// size of all snapshots by a multiple of the data.
+const COMPACTION_GROWTH_FACTOR: usize = 3;
+/// No smaller file is compacted. The value is low so that short scenarios reach compaction.
+const MIN_COMPACTION_BYTES: usize = 384;
+
+pub struct LogFile {
+    name: String,
+    file: FileId,
+    length: usize,
+    first_record_length: usize,
+}
+
+impl LogFile {
+    /// Opens or creates the file of `notebook`, and passes the payload of each intact record to
+    /// `replay_record`. Those records are durable afterwards.
+    pub fn open(
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        mut replay_record: impl FnMut(&[u8]) -> EngineResult<()>,
+    ) -> EngineResult<Self> {
+        let name = format!("notebook-{}.v1.log", notebook.0);
+        let file = context.open_file(&name);
+        let content = context.read_file(file);
+        let (mut length, mut first_record_length) = (0, 0);
+        while let Some(payload) = parse_record(&content[length..]) {
+            replay_record(payload)?;
+            if length == 0 {
+                first_record_length = HEADER_BYTES + payload.len();
+            }
+            length += HEADER_BYTES + payload.len();
+        }
+        let stored_length = content.len();
+        if length < stored_length {
+            // A crash may keep a later record without an earlier one. Cutting the file keeps the
+            // later record from reappearing behind new appends.
+            context.assert_sometimes(sometimes::LOG_TAIL_TORN, true);
+            context.set_file_length(file, length as u64);
+        }
+        if stored_length > 0 {
+            context.sync_blocking(SyncScope::File(file));
+        }
+        Ok(Self {
+            name,
+            file,
+            length,
+            first_record_length,
+        })
+    }
+
+    /// The record is durable once a later sync completes.
+    pub fn append_record(
+        &mut self,
+        context: &mut Context<'_>,
+        encoder: &mut Encoder,
+        record: &impl Serialize,
+    ) -> EngineResult<()> {
+        let bytes = encode_record(encoder, record)?;
+        context.append_file(self.file, bytes);
+        self.length += bytes.len();
+        Ok(())
+    }
+
+    pub fn start_sync(&self, context: &mut Context<'_>) -> SyncId {
+        context.start_sync(SyncScope::File(self.file))
+    }
+
+    /// Returns the payload of the first record.
+    pub fn read_first_record<'a>(&self, context: &'a Context<'_>) -> Option<&'a [u8]> {
+        parse_record(context.read_file(self.file))
+    }
+
+    pub fn should_compact(&self, context: &mut Context<'_>) -> bool {
+        let limit = MIN_COMPACTION_BYTES.max(self.first_record_length * COMPACTION_GROWTH_FACTOR);
+        self.length >= limit
+            || (self.length >= limit / 2 && context.should_inject_fault(fault_point::COMPACT_EARLY))
+    }
+
+    /// Atomically and durably replaces all records with `snapshot`.
+    pub fn replace_records(
+        &mut self,
+        context: &mut Context<'_>,
+        snapshot: &impl Serialize,
+    ) -> EngineResult<()> {
+        // A snapshot is far larger than a message, so its buffer is not kept.
+        let mut encoder = Encoder::with_capacity(self.length);
+        let bytes = encode_record(&mut encoder, snapshot)?;
+        let temporary_name = format!("{}.tmp", self.name);
+        let file = context.open_file(&temporary_name);
+        if !context.read_file(file).is_empty() {
+            context.set_file_length(file, 0);
+        }
+        context.append_file(file, bytes);
+        context.sync_blocking(SyncScope::File(file));
+        context.rename_file(&temporary_name, &self.name);
+        context.sync_blocking(SyncScope::File(file));
+        (self.file, self.length, self.first_record_length) = (file, bytes.len(), bytes.len());
+        Ok(())
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+}
+
+fn encode_record<'a>(encoder: &'a mut Encoder, record: &impl Serialize) -> EngineResult<&'a [u8]> {
+    let bytes = encoder.encode_value(&([0_u8; HEADER_BYTES], record))?;
+    let (header, payload) = bytes.split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&u32::try_from(payload.len())?.to_le_bytes());
+    header[4..].copy_from_slice(&xxh3_64(payload).to_le_bytes());
+    Ok(bytes)
+}
+
+/// Returns the payload of the record at the start of `bytes`, or `None` if it is torn or missing.
+fn parse_record(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, bytes) = bytes.split_first_chunk()?;
+    let (checksum, bytes) = bytes.split_first_chunk()?;
+    let payload = bytes.get(..u32::from_le_bytes(*length) as usize)?;
+    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some(payload)
+}

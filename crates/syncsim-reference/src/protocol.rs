@@ -1,0 +1,123 @@
+//! The messages between clients and the backend. Any of them may be lost, duplicated or reordered.
+//!
+//! A position is an index into a notebook's log at the backend. A client's cursor is the position of
+//! the first operation that it has not received, and the head is the length of the synced log.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use syncsim::{ConnectionId, Context, EngineResult, NotebookId};
+
+use crate::document::Document;
+use crate::operation::{AuthorId, OperationId};
+
+/// The most operations in one request or response.
+pub const MAX_PAGE_LENGTH: usize = 64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ClientMessage<'a> {
+    Heartbeat,
+    #[serde(borrow)]
+    Request(Request<'a>),
+}
+
+/// Pushes the start of the outbox and pulls the log from `cursor` on.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Request<'a> {
+    pub notebook: NotebookId,
+    /// The same in all retries of one request.
+    pub id: u32,
+    pub cursor: u64,
+    #[serde(with = "serde_bytes")]
+    pub operations: &'a [u8],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BackendMessage<'a> {
+    /// The sum of the heads of the client's notebooks. No cursor exceeds its head, so the client is
+    /// up to date exactly if its cursors have the same sum.
+    Heartbeat { head_sum: u64 },
+    Update {
+        notebook: NotebookId,
+        /// `None` in a broadcast.
+        request_id: Option<u32>,
+        head: u64,
+        #[serde(borrow)]
+        content: Content<'a>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Content<'a> {
+    #[serde(borrow)]
+    Page(Page<'a>),
+    /// An encoded [`Snapshot`], for a cursor that precedes the retained log.
+    Snapshot(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// The operations at the positions `start..end`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Page<'a> {
+    pub start: u64,
+    pub end: u64,
+    #[serde(with = "serde_bytes")]
+    pub operations: &'a [u8],
+}
+
+/// The result of all operations before `position`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub position: u64,
+    pub versions: VersionVector,
+    pub document: Document,
+}
+
+/// The latest timestamp of each author in a log.
+///
+/// Every push starts at the oldest unconfirmed operation, so the log holds a prefix of each
+/// author's operations and one timestamp per author describes it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VersionVector(BTreeMap<AuthorId, u32>);
+
+impl VersionVector {
+    pub fn contains(&self, id: OperationId) -> bool {
+        let latest = self.0.get(&id.author);
+        latest.is_some_and(|&timestamp| id.timestamp <= timestamp)
+    }
+
+    pub fn insert(&mut self, id: OperationId) {
+        let latest = self.0.entry(id.author).or_default();
+        *latest = id.timestamp.max(*latest);
+    }
+}
+
+/// Encodes messages and records into a reused buffer.
+#[derive(Default)]
+pub struct Encoder {
+    buffer: Vec<u8>,
+}
+
+impl Encoder {
+    pub fn with_capacity(capacity_bytes: usize) -> Self {
+        let buffer = Vec::with_capacity(capacity_bytes);
+        Self { buffer }
+    }
+
+    #[inline]
+    pub fn encode_value(&mut self, value: &impl Serialize) -> EngineResult<&mut [u8]> {
+        self.buffer.clear();
+        postcard::to_io(value, &mut self.buffer)?;
+        Ok(&mut self.buffer)
+    }
+
+    #[inline]
+    pub fn send_message(
+        &mut self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        message: &impl Serialize,
+    ) -> EngineResult<()> {
+        context.send(connection, self.encode_value(message)?);
+        Ok(())
+    }
+}
