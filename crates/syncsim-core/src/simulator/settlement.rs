@@ -20,9 +20,9 @@ use crate::trace::TraceEvent;
 /// The drain may take this many events, plus `DRAIN_EVENTS_PER_CLIENT` for each client.
 const DRAIN_EVENT_COUNT: u64 = 200_000;
 const DRAIN_EVENTS_PER_CLIENT: u64 = 2_000;
-/// The percentages of the quiescence period at which the sampled clients are read. They are uneven,
-/// so that a state that oscillates does not look constant.
-const SAMPLE_PERCENTAGES: [u64; 3] = [13, 41, 73];
+/// The number of times in the quiescence period at which one of the sampled clients is read. The
+/// times are random, so that a state that oscillates with any period does not look constant.
+const PROBE_COUNT: u64 = 16;
 const SAMPLED_CLIENT_COUNT: usize = 8;
 
 /// Event counts at one time, from which later activity is measured.
@@ -51,9 +51,11 @@ impl<E: Engine> Simulation<'_, E> {
         let baseline = self.measure_activity();
         let (start, period) = (self.world.now, self.plan.settlement.quiescence_period);
         let sampled_clients = self.sample_clients();
-        for percentage in SAMPLE_PERCENTAGES {
-            self.run_until(start + VirtualDuration(period.0 / 100 * percentage))?;
-            let sample = self.observe_clients(&sampled_clients)?;
+        let interval = period.0 / PROBE_COUNT;
+        for (index, &client) in (0..PROBE_COUNT).zip(sampled_clients.iter().cycle()) {
+            let key = self.world.seed_key.derive_named("probe").derive(index);
+            self.run_until(start + VirtualDuration(interval * index + key.draw_below(interval)))?;
+            let sample = self.observe_clients(&[client])?;
             self.check_unchanged(&at_timeout, &sample, start, &baseline)?;
         }
         self.run_until(start + period)?;

@@ -1,0 +1,161 @@
+//! Each oracle and each harness error can occur.
+
+use syncsim_core::contract::AcknowledgementLevel;
+use syncsim_core::engine::{Context, Event};
+use syncsim_core::id::{EditId, NodeId};
+
+use crate::plans::*;
+use crate::scripted_engine::*;
+
+/// Runs the correct engine, except for the calls that `intercept` handles by returning true.
+fn execute_with_bug(
+    intercept: impl Fn(&mut State, &mut Context<'_>, Call<'_>) -> bool + 'static,
+) -> Execution {
+    execute_script(&create_one_edit_plan(), move |state, context, call| {
+        if !intercept(state, context, call) {
+            run_correct_engine(state, context, call);
+        }
+    })
+}
+
+#[test]
+fn misuse_of_the_context_is_an_engine_error() {
+    type Misuse = fn(&mut Context<'_>);
+    let cases: [(Misuse, &str); 7] = [
+        (
+            |context| context.assert_always("sorted", false),
+            "assertion sorted",
+        ),
+        (
+            |context| context.acknowledge_edit(EditId(99), AcknowledgementLevel::Local),
+            "unknown_edit",
+        ),
+        (
+            |context| context.reject_edit(EditId(0)),
+            "undeclared_rejection",
+        ),
+        (|context| _ = context.connect(AUTHOR_NODE), "invalid_peer"),
+        (
+            |context| context.rename_file("absent", "other"),
+            "missing_file",
+        ),
+        (
+            |context| {
+                let connection = context.connect(NodeId::Backend);
+                context.send(connection, b"early");
+            },
+            "send_before_open",
+        ),
+        (
+            |context| {
+                let file = context.open_file("file");
+                context.write_file(file, u64::MAX, b"far");
+            },
+            "file_too_large",
+        ),
+    ];
+    for (misuse, kind) in cases {
+        let execution = execute_bug_on_edit(misuse);
+        assert_eq!(execution.describe_outcome(), format!("engine_error/{kind}"));
+    }
+}
+
+fn execute_bug_on_edit(on_edit: fn(&mut Context<'_>)) -> Execution {
+    execute_with_bug(move |_, context, call| {
+        let is_edit = matches!(call, Call::Edit(_));
+        if is_edit {
+            on_edit(context);
+        }
+        is_edit
+    })
+}
+
+#[test]
+fn convergence_names_the_edit_and_the_clients() {
+    let execution = execute_with_bug(|_, context, call| {
+        context.get_node_id() == READER_NODE && matches!(call, Call::Event(Event::Message { .. }))
+    });
+    assert_eq!(execution.describe_outcome(), "convergence/different_states");
+    let violation = execution.get_violation();
+    assert_eq!(
+        (violation.witness.edit, &violation.witness.clients[..]),
+        (Some(EditId(0)), &[AUTHOR, READER][..])
+    );
+    assert!(
+        violation.details[0].contains("acknowledged `local` at 1s 5ms"),
+        "{:?}",
+        violation.details
+    );
+}
+
+#[test]
+fn ignored_edit_fails_durability_although_clients_agree() {
+    assert_eq!(
+        execute_bug_on_edit(|_| {}).describe_outcome(),
+        "durability/missing"
+    );
+}
+
+#[test]
+fn invented_item_fails_the_model() {
+    let execution = execute_script(&create_one_edit_plan(), |state, _, _| {
+        state.items.extend([0, 77])
+    });
+    assert_eq!(execution.describe_outcome(), "model/unknown");
+}
+
+#[test]
+fn unanswered_edit_fails_acknowledgement() {
+    let execution = execute_script(&create_one_edit_plan(), |state, _, _| {
+        _ = state.items.insert(0)
+    });
+    assert_eq!(
+        execution.describe_outcome(),
+        "acknowledgement/unacknowledged_edit"
+    );
+}
+
+#[test]
+fn recovery_checks_new_and_restarted_clients() {
+    for (is_new_client, expected) in [
+        (true, "recovery/new_client_differs"),
+        (false, "recovery/restarted_client_differs"),
+    ] {
+        let execution = execute_with_bug(move |_, context, _| {
+            let is_affected = if is_new_client {
+                context.get_node_id().to_number() == 3
+            } else {
+                context.get_node_id() == READER_NODE
+            };
+            is_affected && context.get_monotonic_time().as_secs() > 700
+        });
+        assert_eq!(execution.describe_outcome(), expected);
+    }
+}
+
+#[test]
+fn execution_without_a_visible_edit_is_not_a_pass() {
+    let mut contract = create_contract(syncsim_core::contract::TransportMode::Ordered);
+    contract.rejects_edits = true;
+    let execution = execute_with_contract(&create_one_edit_plan(), contract, |_, context, call| {
+        if let Call::Edit(edit) = call {
+            context.reject_edit(edit);
+        }
+    });
+    assert_eq!(execution.describe_outcome(), "vacuous_execution");
+}
+
+#[test]
+fn event_limit_and_invalid_plan_are_harness_errors() {
+    let mut plan = create_one_edit_plan();
+    plan.event_limit = 5;
+    assert_eq!(
+        execute_script(&plan, run_correct_engine).describe_outcome(),
+        "event_limit"
+    );
+    plan.clients.remove(0);
+    assert_eq!(
+        execute_script(&plan, run_correct_engine).describe_outcome(),
+        "invalid_plan"
+    );
+}

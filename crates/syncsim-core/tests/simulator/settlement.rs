@@ -1,0 +1,170 @@
+//! The barrier is at 100 s, the settlement timeout ends at 700 s and quiescence at 1,300 s.
+
+use std::time::Duration;
+
+use syncsim_core::contract::TransportMode;
+use syncsim_core::engine::{Context, Event};
+use syncsim_core::id::NodeId;
+use syncsim_core::plan::{Action, MessageFault, MessageFaultPlan, MessageSelector};
+use syncsim_core::time::VirtualDuration;
+use syncsim_core::trace::TraceEvent;
+
+use crate::plans::*;
+use crate::scripted_engine::*;
+
+/// Runs the correct engine, and `on_tick` on every client with the given period.
+fn execute_with_ticks(period_seconds: u64, on_tick: fn(&mut State, &mut Context<'_>)) -> Execution {
+    execute_script(&create_one_edit_plan(), move |state, context, call| {
+        run_correct_engine(state, context, call);
+        let is_tick = matches!(call, Call::Event(Event::Timer { name: "tick", .. }));
+        if is_tick {
+            on_tick(state, context);
+        }
+        if is_tick || matches!(call, Call::Start) && context.get_node_id() != NodeId::Backend {
+            context.set_timer("tick", 0, Duration::from_secs(period_seconds));
+        }
+    })
+}
+
+#[test]
+fn idle_engine_passes_without_a_quiescence_period() {
+    let execution = execute_script(&create_one_edit_plan(), run_correct_engine);
+    assert_eq!(execution.describe_outcome(), "pass");
+    let mut records = execution.recording.records.iter();
+    assert!(
+        !records.any(
+            |record| matches!(&record.event, TraceEvent::Phase { name } if name == "quiescence")
+        )
+    );
+}
+
+#[test]
+fn heartbeats_and_polling_pass() {
+    assert_eq!(execute_with_ticks(30, |_, _| {}).describe_outcome(), "pass");
+    assert_eq!(
+        execute_with_ticks(1, |state, context| broadcast_items(state, context)).describe_outcome(),
+        "pass"
+    );
+    assert_eq!(
+        execute_with_ticks(86_400, |_, _| {}).describe_outcome(),
+        "pass"
+    );
+}
+
+#[test]
+fn backoff_passes_only_within_the_convergence_time() {
+    for (backoff_seconds, convergence_seconds, expected) in [
+        (650, 600, "pass"),
+        (900, 600, "settlement/state_changed"),
+        (3_000, 600, "convergence/different_states"),
+        (3_000, 3_600, "pass"),
+    ] {
+        let mut contract = create_contract(TransportMode::Ordered);
+        contract.max_convergence_time = VirtualDuration::from_secs(convergence_seconds);
+        let plan = create_plan([
+            (500, Action::ResetConnections { client: READER }),
+            (1_000, create_edit(AUTHOR)),
+        ]);
+        let execution =
+            execute_with_contract(&plan, contract, move |state, context, call| match call {
+                Call::Event(Event::ConnectionClosed { .. })
+                    if context.get_node_id() == READER_NODE =>
+                {
+                    context.set_timer("reconnect", 0, Duration::from_secs(backoff_seconds));
+                }
+                _ => run_correct_engine(state, context, call),
+            });
+        assert_eq!(
+            execution.describe_outcome(),
+            expected,
+            "backoff of {backoff_seconds} s"
+        );
+    }
+}
+
+#[test]
+fn late_timer_that_destroys_data_is_not_hidden_by_an_early_pass() {
+    assert_eq!(
+        execute_with_ticks(690, |state, _| state.items.clear()).describe_outcome(),
+        "durability/missing"
+    );
+    assert_eq!(
+        execute_with_ticks(1_290, |state, _| state.items.clear()).describe_outcome(),
+        "settlement/state_changed"
+    );
+}
+
+#[test]
+fn oscillating_state_fails_and_names_the_timer() {
+    // The state is the same at both ends of the quiescence period.
+    let execution = execute_with_ticks(30, |state, _| {
+        _ = state.items.remove(&9) || state.items.insert(9)
+    });
+    assert_eq!(execution.describe_outcome(), "settlement/state_changed");
+    assert!(
+        execution.get_violation().message.contains("`tick`"),
+        "{}",
+        execution.get_violation().message
+    );
+}
+
+#[test]
+fn endless_messages_fail_however_slow_or_wide_the_loop_is() {
+    // One reply each is a long chain. Two replies each, once timers have stopped, is a flood.
+    for (start_seconds, reply_count) in [(5, 1), (1_299, 1), (1_300, 2)] {
+        let execution =
+            execute_script(
+                &create_one_edit_plan(),
+                move |state, context, call| match call {
+                    Call::Edit(_) => {
+                        context.set_timer("loop", 0, Duration::from_secs(start_seconds - 1));
+                        run_correct_engine(state, context, call);
+                    }
+                    Call::Event(Event::Timer { name: "loop", .. }) => state
+                        .connections
+                        .iter()
+                        .for_each(|&connection| context.send(connection, b"loop")),
+                    Call::Event(Event::Message {
+                        connection,
+                        payload: b"loop",
+                        ..
+                    }) => (0..reply_count).for_each(|_| context.send(connection, b"loop")),
+                    _ => run_correct_engine(state, context, call),
+                },
+            );
+        assert_eq!(execution.describe_outcome(), "settlement/endless_messages");
+        assert!(
+            execution
+                .get_violation()
+                .message
+                .contains("busiest nodes: ")
+        );
+    }
+}
+
+#[test]
+fn timer_loop_without_delay_fails() {
+    assert_eq!(
+        execute_with_ticks(0, |_, _| {}).describe_outcome(),
+        "settlement/endless_messages"
+    );
+}
+
+#[test]
+fn timeout_starts_when_the_last_delayed_message_has_arrived() {
+    let (message, fault) = (
+        MessageSelector::Next { skip_count: 0 },
+        MessageFault::Delay(to_duration(7_200_000)),
+    );
+    let delay = Action::MessageFault(MessageFaultPlan {
+        from: AUTHOR_NODE,
+        to: NodeId::Backend,
+        message,
+        fault,
+    });
+    let execution = execute_script(
+        &create_plan([(1_000, delay), (1_000, create_edit(AUTHOR))]),
+        run_correct_engine,
+    );
+    assert_eq!(execution.describe_outcome(), "pass");
+}
