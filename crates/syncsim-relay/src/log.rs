@@ -1,0 +1,79 @@
+//! The backend's log of one notebook.
+
+use std::collections::BTreeMap;
+
+use syncsim::{Context, EngineResult, NotebookId};
+
+use crate::message::{Sequence, Snapshot, Table, Update};
+use crate::{Replica, ReplicaId};
+
+/// The smallest number of entries for which a new client gets a snapshot.
+const MIN_SNAPSHOT_COUNT: usize = 16;
+
+pub struct Log {
+    notebook: NotebookId,
+    pub entries: Vec<Update>,
+    /// The number of entries of each replica, which detects a repeated push.
+    update_counts: BTreeMap<ReplicaId, u64>,
+    snapshot: Option<Snapshot>,
+}
+
+impl Log {
+    pub fn load(context: &Context<'_>, notebook: NotebookId) -> EngineResult<Self> {
+        let records = Table::Log.read_records::<Update>(context, notebook)?;
+        let entries: Vec<Update> = records.into_iter().map(|record| record.1).collect();
+        let mut update_counts = BTreeMap::new();
+        for update in &entries {
+            update_counts.insert(update.id.replica, update.id.counter + 1);
+        }
+        Ok(Self {
+            notebook,
+            entries,
+            update_counts,
+            snapshot: None,
+        })
+    }
+
+    pub fn get_entry_count(&self) -> Sequence {
+        self.entries.len() as Sequence
+    }
+
+    /// Stores `update`, unless the log has it. The caller syncs.
+    pub fn append_update(&mut self, context: &mut Context<'_>, update: Update) -> EngineResult<()> {
+        let key = Table::Log.encode_key(self.notebook, self.get_entry_count());
+        let count = self.update_counts.entry(update.id.replica).or_default();
+        context.assert_always("a push leaves no gap", update.id.counter <= *count);
+        if update.id.counter == *count {
+            *count += 1;
+            context.put_value(&key, &postcard::to_allocvec(&update)?);
+            self.entries.push(update);
+        }
+        Ok(())
+    }
+
+    /// Returns a snapshot that lacks few entries, or `None` if the log is short.
+    pub fn prepare_snapshot<R: Replica>(
+        &mut self,
+        id: ReplicaId,
+    ) -> EngineResult<Option<&Snapshot>> {
+        let covered_count = self
+            .snapshot
+            .as_ref()
+            .map_or(0, |snapshot| snapshot.entry_count);
+        let new_entries = &self.entries[covered_count as usize..];
+        if new_entries.len() >= MIN_SNAPSHOT_COUNT {
+            let mut replica = R::create(id)?;
+            if let Some(snapshot) = &self.snapshot {
+                replica.load_snapshot(&snapshot.payload)?;
+            }
+            for update in new_entries {
+                replica.apply_update(&update.payload)?;
+            }
+            self.snapshot = Some(Snapshot {
+                entry_count: self.get_entry_count(),
+                payload: replica.save_snapshot()?,
+            });
+        }
+        Ok(self.snapshot.as_ref())
+    }
+}
