@@ -127,7 +127,7 @@ impl fmt::Display for LogId {
     }
 }
 
-/// A BLAKE3 digest. A build is identified by the digest of its file.
+/// A BLAKE3 digest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest(pub [u8; 32]);
 

@@ -2,7 +2,10 @@
 //!
 //! docs/farm-protocol.md describes the protocol for readers who do not use this crate.
 
+pub mod client;
+pub mod config;
 pub mod document;
+pub mod http;
 pub mod id;
 pub mod identity;
 pub mod limits;

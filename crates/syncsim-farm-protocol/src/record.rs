@@ -1,8 +1,10 @@
 //! What workers report and the store saves: results, failed attempts and shrunk failures.
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::{Coverage, Oracle, Outcome};
+use syncsim_core::result::{Coverage, Outcome};
+use syncsim_core::runner::{AttemptFailureCause, Checkpoints};
 
 use crate::document::Document;
 use crate::id::{CampaignId, ExecutionId, MachineId};
@@ -10,7 +12,7 @@ use crate::id::{CampaignId, ExecutionId, MachineId};
 /// Records of one campaign from one worker. A resend is identical to the original.
 ///
 /// The store ignores records of a campaign that is unknown, deleted or canceled, and of seeds
-/// outside the campaign. It adds `coverage` and `cpu_microseconds` to the campaign's totals only
+/// outside the campaign. It adds `coverage` and `cpu_micros` to the campaign's totals only
 /// if at least one record is new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordBatch {
@@ -22,7 +24,7 @@ pub struct RecordBatch {
     /// The sum over those results that were leased as their seed's first execution.
     pub coverage: Coverage,
     /// The CPU time of the executions in `results`.
-    pub cpu_microseconds: u64,
+    pub cpu_micros: u64,
 }
 
 impl RecordBatch {
@@ -34,7 +36,7 @@ impl RecordBatch {
             attempts: Vec::new(),
             shrinks: Vec::new(),
             coverage: Coverage::default(),
-            cpu_microseconds: 0,
+            cpu_micros: 0,
         }
     }
 
@@ -53,18 +55,8 @@ pub struct ResultRecord {
     pub client_count: u32,
     pub edit_count: u32,
     pub event_count: u64,
-    pub checkpoints: CoarseCheckpoints,
-}
-
-/// Truncated trace hashes at regular event counts. They locate a mismatch that does not recur.
-///
-/// The store may reset them to the default once two equal results of the seed are saved.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CoarseCheckpoints {
-    /// `hashes[i]` was taken after `(i + 1) * event_interval` events. 0 means no checkpoints.
-    pub event_interval: u64,
-    /// One byte of each hash; 0 past the end of the execution.
-    pub hashes: [u8; 32],
+    /// The store may reset them to the default once two equal results of the seed are saved.
+    pub checkpoints: Checkpoints,
 }
 
 /// The two kinds of leased work.
@@ -81,19 +73,9 @@ pub struct AttemptRecord {
     pub seed: Seed,
     pub execution_id: ExecutionId,
     pub task: TaskKind,
-    pub cause: AttemptCause,
+    pub cause: AttemptFailureCause,
     /// The cause in words, with the node and handler where they are known.
     pub message: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AttemptCause {
-    CpuTimeout,
-    /// The process was killed from outside, for example by the kernel's out-of-memory killer.
-    Killed,
-    /// The worker stopped renewing its lease while it ran this task alone.
-    WorkerLost,
 }
 
 /// The end of a shrink task. The first record of a seed is kept.
@@ -101,12 +83,12 @@ pub enum AttemptCause {
 pub struct ShrinkRecord {
     pub seed: Seed,
     pub execution_id: ExecutionId,
-    pub outcome: ShrinkOutcome,
+    pub result: ShrinkResult,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum ShrinkOutcome {
+pub enum ShrinkResult {
     Shrunk {
         group: FailureGroupKey,
         step_count: u32,
@@ -115,13 +97,4 @@ pub enum ShrinkOutcome {
     },
     /// Two executions of one plan differed. The seed's verdict changes to `nondeterminism`.
     Nondeterminism { message: String },
-}
-
-/// What the failures of one group have in common.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FailureGroupKey {
-    pub oracle: Oracle,
-    pub kind: String,
-    /// The sorted kinds of the steps left after shrinking. Empty if the failure is not shrunk.
-    pub step_kinds: Vec<String>,
 }

@@ -1,1 +1,3 @@
 //! The replicated result store and scheduler of the syncsim farm.
+
+pub mod scheduler;

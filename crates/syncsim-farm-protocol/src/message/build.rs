@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use syncsim_core::runner::BuildDigest;
 
 use super::FarmError;
 use crate::id::Digest;
@@ -13,7 +14,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuildManifest {
     /// The digest of the whole file.
-    pub digest: Digest,
+    pub digest: BuildDigest,
     pub size_bytes: u64,
     /// The digest of each uncompressed chunk.
     pub chunk_digests: Vec<Digest>,
@@ -22,7 +23,7 @@ pub struct BuildManifest {
 impl BuildManifest {
     pub fn from_content(content: &[u8]) -> Self {
         Self {
-            digest: Digest::from_content(content),
+            digest: BuildDigest(Digest::from_content(content).0),
             size_bytes: content.len() as u64,
             chunk_digests: content
                 .chunks(BUILD_CHUNK_BYTES)

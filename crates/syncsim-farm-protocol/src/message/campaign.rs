@@ -1,22 +1,25 @@
 //! The specification and status of a campaign.
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, HarnessErrorReason};
+use syncsim_core::runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 
 use super::FarmError;
 use crate::document::Document;
 use crate::id::{CampaignId, Digest, SeedRange};
 use crate::identity::TeamName;
-use crate::limits::{MAX_NAME_BYTES, MAX_SCENARIO_BYTES, MAX_SEED_COUNT};
-use crate::record::FailureGroupKey;
+use crate::limits::{MAX_DOCUMENT_BYTES, MAX_NAME_BYTES, MAX_SEED_COUNT};
 
 /// What a campaign runs. It is fixed at submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CampaignSpec {
     /// A label for people. It need not be unique.
     pub name: String,
-    pub build: Digest,
+    pub build: BuildDigest,
+    /// The submitter's `EngineDescription` of the build, for reports.
+    pub engine: Document,
     /// A `syncsim_core::scenario::Scenario`.
     pub scenario: Document,
     pub seeds: SeedRange,
@@ -26,26 +29,31 @@ pub struct CampaignSpec {
     pub max_shrink_count: Option<u64>,
     /// Only workers on which the build starts with this environment get the campaign's leases.
     pub environment: Environment,
-    /// The CPU time limit of a seed's first attempt. Each timeout doubles it.
-    pub cpu_timeout_milliseconds: u64,
+    /// The limits of a seed's first attempt. Each CPU timeout doubles the next one.
+    pub limits: ExecutionLimits,
 }
 
 /// The properties of a host that a build's trace hashes may depend on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Environment {
     pub platform: String,
-    pub containment: String,
+    pub containment_level: ContainmentLevel,
+}
+
+impl From<&EngineDescription> for Environment {
+    fn from(description: &EngineDescription) -> Self {
+        Self {
+            platform: description.platform.clone(),
+            containment_level: description.containment_level,
+        }
+    }
 }
 
 impl CampaignSpec {
     pub fn validate(&self) -> Result<(), FarmError> {
         let SeedRange { first, count } = self.seeds;
-        let scenario_bytes = self.scenario.as_str().len();
-        let names = [
-            &self.name,
-            &self.environment.platform,
-            &self.environment.containment,
-        ];
+        let document_bytes = self.scenario.as_str().len().max(self.engine.as_str().len());
+        let names = [&self.name, &self.environment.platform];
         let message = if !(1..=MAX_SEED_COUNT).contains(&count) {
             format!("the seed count is {count}, but must be 1 to {MAX_SEED_COUNT}")
         } else if self.seeds.get_last().is_none() {
@@ -58,10 +66,12 @@ impl CampaignSpec {
                 "the execution count is {}, but must be 1 or 2",
                 self.execution_count
             )
-        } else if self.cpu_timeout_milliseconds == 0 {
+        } else if self.limits.cpu_timeout_millis == 0 {
             "the CPU timeout is 0, but must be positive".to_owned()
-        } else if scenario_bytes > MAX_SCENARIO_BYTES {
-            format!("the scenario has {scenario_bytes} bytes; the limit is {MAX_SCENARIO_BYTES}")
+        } else if document_bytes > MAX_DOCUMENT_BYTES {
+            format!(
+                "the scenario or engine description has {document_bytes} bytes; the limit is {MAX_DOCUMENT_BYTES}"
+            )
         } else if let Some(name) = names.iter().find(|name| name.len() > MAX_NAME_BYTES) {
             format!(
                 "a name has {} bytes; the limit is {MAX_NAME_BYTES}",
@@ -76,7 +86,12 @@ impl CampaignSpec {
     /// Returns the digest of everything but the seed that a result depends on. Campaigns with equal
     /// input digests must have equal results.
     pub fn compute_input_digest(&self) -> Digest {
-        let input = (&self.build, &self.scenario, &self.environment);
+        let input = (
+            &self.build,
+            &self.scenario,
+            &self.environment,
+            self.limits.memory_limit_bytes,
+        );
         Digest::from_content(&postcard::to_stdvec(&input).expect("postcard encodes strings"))
     }
 }
@@ -127,7 +142,7 @@ pub struct CampaignOverview {
     /// Starts at 0, and is incremented whenever a saved verdict changes to `nondeterminism`.
     pub revision: u64,
     pub counts: CampaignCounts,
-    pub submitted_at_unix_milliseconds: u64,
+    pub submitted_at_unix_millis: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! The one request that a worker sends: it reports records, renews leases and takes new ones.
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::runner::BuildDigest;
 
 use super::{BuildManifest, CampaignSpec, Environment, FarmError};
-use crate::id::{CampaignId, Digest, LeaseId, MachineId, SeedRange, WorkerId};
+use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
 use crate::limits::{MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_NAME_BYTES};
 use crate::record::RecordBatch;
 
@@ -35,7 +36,7 @@ pub struct WorkerState {
     /// How many short leases it can queue beyond those.
     pub prefetch_count: u32,
     /// How long the leader may hold the request if it has nothing for the worker.
-    pub wait_milliseconds: u32,
+    pub wait_millis: u32,
 }
 
 impl ExchangeRequest {
@@ -85,7 +86,8 @@ pub struct HeldLease {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldBuild {
-    pub digest: Digest,
+    pub digest: BuildDigest,
+    pub environment: Environment,
     pub state: BuildState,
 }
 
@@ -94,8 +96,8 @@ pub struct HeldBuild {
 pub enum BuildState {
     /// The build is being downloaded or started.
     Preparing,
-    Ready(Environment),
-    /// The build does not start here, for this reason. The worker forgets it after a while.
+    Ready,
+    /// The build does not start here in this environment, for this reason. The worker forgets it after a while.
     Rejected(String),
 }
 
@@ -141,6 +143,7 @@ impl ExchangeResponse {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuildOffer {
     pub manifest: BuildManifest,
+    pub environment: Environment,
     /// Workers to download from, in order of preference. The store nodes come after them.
     pub peer_addresses: Vec<String>,
 }

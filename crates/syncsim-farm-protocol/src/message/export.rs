@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::{Seed, TraceHash};
 
-use crate::record::{AttemptRecord, ResultRecord, ShrinkOutcome};
+use crate::record::{AttemptRecord, ResultRecord, ShrinkResult};
 use crate::verdict::Verdict;
 
 /// Entries in ascending order of seeds. A page may be shorter than requested, to bound its size.
@@ -51,6 +51,6 @@ pub enum ShrinkState {
     /// The verdict is not `fail`, or `max_shrink_count` was reached.
     NotRequested,
     Pending,
-    Ended(ShrinkOutcome),
+    Ended(ShrinkResult),
     AttemptsExhausted,
 }

@@ -9,16 +9,20 @@ mod exchange;
 mod export;
 mod farm;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
+use syncsim_core::runner::BuildDigest;
 
 pub use self::build::*;
 pub use self::campaign::*;
 pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;
-use crate::id::{CampaignId, ClusterId, Digest, LogId, StoreId};
+use crate::id::{CampaignId, ClusterId, LogId, StoreId};
 use crate::identity::Identity;
+use crate::limits::MAX_WAIT;
 
 pub const RPC_PATH: &str = "/v1/rpc";
 
@@ -29,10 +33,10 @@ pub enum Request {
     /// Saves the records, then renews and takes leases. Answer: `Exchange`.
     Exchange(Box<ExchangeRequest>),
     /// Answer: `Build`, which is `None` unless the manifest is committed.
-    GetBuild { build: Digest },
+    GetBuild { build: BuildDigest },
     /// Stages one chunk of an upload on the leader. Answer: `Done`.
     PutBuildChunk {
-        build: Digest,
+        build: BuildDigest,
         index: u32,
         chunk: BuildChunk,
     },
@@ -40,17 +44,17 @@ pub enum Request {
     /// Answer: `Done`, or the error `UploadIncomplete`, upon which the client uploads again.
     CommitBuild(BuildManifest),
     /// Any store node or worker that has the chunk answers. Answer: `BuildChunk`.
-    GetBuildChunk { build: Digest, index: u32 },
+    GetBuildChunk { build: BuildDigest, index: u32 },
     /// A team that repeats an `idempotency_key` gets the existing campaign, or `InvalidRequest` if
     /// the specification differs. Answer: `Campaign`.
     SubmitCampaign {
         idempotency_key: String,
         spec: Box<CampaignSpec>,
     },
-    /// Answers once the campaign has ended, or after `wait_milliseconds`. Answer: `Campaign`.
+    /// Answers once the campaign has ended, or after `wait_millis`. Answer: `Campaign`.
     GetCampaign {
         campaign: CampaignId,
-        wait_milliseconds: u32,
+        wait_millis: u32,
     },
     /// Lists one page of the team's campaigns from `first` on. Answer: `Campaigns`.
     ListCampaigns { first: CampaignId },
@@ -78,6 +82,16 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns how long the node may hold the request before it answers.
+    pub fn get_wait(&self) -> Duration {
+        let wait_millis = match self {
+            Self::Exchange(request) => request.worker.wait_millis,
+            Self::GetCampaign { wait_millis, .. } => *wait_millis,
+            _ => 0,
+        };
+        Duration::from_millis(wait_millis.into()).min(MAX_WAIT)
+    }
+
     /// Returns whether the role of `identity` may send this request. The store also checks that a
     /// campaign belongs to the client's team.
     pub fn is_permitted(&self, identity: &Identity) -> bool {

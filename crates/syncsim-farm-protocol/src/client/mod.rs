@@ -1,0 +1,277 @@
+//! The farm client: leader discovery, retries, and detection of a farm that lost confirmed data.
+//!
+//! It uses only `tokio::time` and a [`Transport`], so it runs deterministically under paused time.
+
+mod build;
+mod campaign;
+mod watermark;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+pub use futures_util::future::BoxFuture;
+use futures_util::future::select_ok;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::campaign::CampaignExport;
+use self::watermark::Watermark;
+use crate::config::{ClientConfig, ConfigError};
+use crate::http::{HttpTransport, TlsContext};
+use crate::id::{ClusterId, LogId, StoreId};
+use crate::message::{FarmError, NodeRole, NodeStatus, Reply, Request, Response};
+
+/// How long a call is retried by default.
+pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How late a reply may be before the other nodes are asked whether one of them leads.
+const PROBE_DELAY: Duration = Duration::from_millis(750);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// How late a reply may be before the request is sent again.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+/// The leader copies the build to a majority before it answers `CommitBuild`.
+const BUILD_COMMIT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Sends one request to one store node.
+pub trait Transport: Send + Sync {
+    /// The future may never complete; the client drops it after a timeout.
+    fn send_request<'a>(
+        &'a self,
+        store: StoreId,
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, TransportError>>;
+}
+
+/// The request or its reply was lost. The request may or may not have been carried out.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct TransportError(pub String);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The farm answered with an error that a retry does not change.
+    #[error(transparent)]
+    Farm(#[from] FarmError),
+    #[error("the farm is unreachable or has no leader; the last error was: {0}")]
+    Unreachable(String),
+    #[error("the store node belongs to farm {actual}, but the configuration names farm {expected}")]
+    WrongCluster {
+        expected: ClusterId,
+        actual: ClusterId,
+    },
+    #[error(
+        "the farm has lost confirmed data: it had confirmed {confirmed}, but is now at {actual}; \
+         after a deliberate restore from a backup, delete the client's state file"
+    )]
+    LogRegression { confirmed: LogId, actual: LogId },
+    #[error("the farm sent an invalid response: {0}")]
+    InvalidResponse(String),
+}
+
+/// Clones share the connections, the known leader and the highest confirmed log ID.
+#[derive(Clone)]
+pub struct FarmClient {
+    shared: Arc<SharedState>,
+    retry_timeout: Duration,
+}
+
+struct SharedState {
+    transport: Arc<dyn Transport>,
+    cluster_id: ClusterId,
+    store_count: u64,
+    presumed_leader: AtomicU64,
+    watermark: Watermark,
+}
+
+impl FarmClient {
+    /// Reads the credentials. Connections are opened by the first calls.
+    pub fn from_config(config: &ClientConfig) -> Result<Self, ConfigError> {
+        let farm = &config.farm;
+        let transport = HttpTransport::new(farm, &TlsContext::load(farm)?);
+        let watermark = Watermark::load(farm.cluster_id, config.state_file.clone());
+        Ok(Self::create(
+            transport,
+            farm.cluster_id,
+            farm.store_addresses.len() as u64,
+            watermark,
+        ))
+    }
+
+    pub fn new(transport: Arc<dyn Transport>, cluster_id: ClusterId, store_count: u64) -> Self {
+        Self::create(
+            transport,
+            cluster_id,
+            store_count,
+            Watermark::load(cluster_id, None),
+        )
+    }
+
+    fn create(
+        transport: Arc<dyn Transport>,
+        cluster_id: ClusterId,
+        store_count: u64,
+        watermark: Watermark,
+    ) -> Self {
+        let presumed_leader = AtomicU64::new(1);
+        let shared = SharedState {
+            transport,
+            cluster_id,
+            store_count,
+            presumed_leader,
+            watermark,
+        };
+        Self {
+            shared: Arc::new(shared),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+        }
+    }
+
+    /// Sets how long a call is retried before it fails with [`ClientError::Unreachable`].
+    #[must_use]
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self {
+            retry_timeout,
+            ..self
+        }
+    }
+
+    pub fn get_store_count(&self) -> u64 {
+        self.shared.store_count
+    }
+
+    /// Returns the highest log ID that the farm has confirmed to this client.
+    pub fn get_confirmed_log_id(&self) -> LogId {
+        self.shared.watermark.get_log_id()
+    }
+
+    /// Sends `request` to the leader, and resends it until it is answered or the retry timeout ends.
+    pub async fn call_leader(&self, request: &Request) -> Result<Response, ClientError> {
+        let start = Instant::now();
+        let mut retry_count = 0;
+        loop {
+            let error = match self.try_call_leader(request).await {
+                Err(error @ ClientError::Unreachable(_)) => error,
+                result => return result,
+            };
+            if start.elapsed() >= self.retry_timeout {
+                return Err(error);
+            }
+            sleep(compute_retry_delay(retry_count)).await;
+            retry_count += 1;
+        }
+    }
+
+    /// Sends `request` once to the presumed leader. On [`ClientError::Unreachable`], the next call
+    /// goes to a better guess.
+    pub async fn try_call_leader(&self, request: &Request) -> Result<Response, ClientError> {
+        let store = self.shared.presumed_leader.load(Ordering::Relaxed);
+        let wait = request.get_wait();
+        let (result, mut leader_hint) = tokio::select! {
+            biased;
+            result = self.call_store(store, request) => (result, None),
+            leader = self.find_other_leader(store, wait + PROBE_DELAY) => {
+                let message = format!("store node {leader} has replaced node {store} as the leader");
+                (Err(ClientError::Unreachable(message)), Some(leader))
+            }
+        };
+        let message = match result {
+            Err(ClientError::Unreachable(message)) => message,
+            Err(ClientError::Farm(FarmError::Unavailable(reason))) => {
+                format!("store node {store} is unavailable: {reason}")
+            }
+            Err(ClientError::Farm(FarmError::NotLeader { leader })) => {
+                leader_hint = leader.filter(|&id| id != store && self.is_store(id));
+                format!("store node {store} is not the leader")
+            }
+            result => return result,
+        };
+        let next = leader_hint.unwrap_or(store % self.shared.store_count + 1);
+        // A concurrent call may already have found the leader.
+        let leader = &self.shared.presumed_leader;
+        _ = leader.compare_exchange(store, next, Ordering::Relaxed, Ordering::Relaxed);
+        Err(ClientError::Unreachable(message))
+    }
+
+    /// Sends `request` once to `store`.
+    pub async fn call_store(
+        &self,
+        store: StoreId,
+        request: &Request,
+    ) -> Result<Response, ClientError> {
+        if !self.is_store(store) {
+            return Err(FarmError::NotFound(format!("store node {store}")).into());
+        }
+        let reply_timeout = match request {
+            Request::CommitBuild(_) => BUILD_COMMIT_TIMEOUT,
+            _ => request.get_wait() + REPLY_TIMEOUT.min(self.retry_timeout),
+        };
+        // Replies to concurrent requests may overtake each other, so only earlier ones are compared.
+        let confirmed = self.get_confirmed_log_id();
+        let reply = timeout(
+            reply_timeout,
+            self.shared.transport.send_request(store, request),
+        )
+        .await
+        .map_err(|_| format!("store node {store} did not answer within {reply_timeout:?}"))
+        .and_then(|result| result.map_err(|error| error.0))
+        .map_err(ClientError::Unreachable)?;
+        let (expected, actual) = (self.shared.cluster_id, reply.cluster_id);
+        if actual != expected {
+            return Err(ClientError::WrongCluster { expected, actual });
+        }
+        if let Some(actual) = reply.log_id {
+            if actual.index < confirmed.index || actual.term < confirmed.term {
+                return Err(ClientError::LogRegression { confirmed, actual });
+            }
+            self.shared.watermark.advance(actual);
+        }
+        Ok(reply.result?)
+    }
+
+    /// Asks one node, once, for its own view.
+    pub async fn get_node_status(&self, store: StoreId) -> Result<NodeStatus, ClientError> {
+        match self.call_store(store, &Request::GetNodeStatus).await? {
+            Response::Node(status) => Ok(status),
+            _ => Err(create_mismatch_error()),
+        }
+    }
+
+    /// Completes when, after `delay`, a node other than `store` says that it leads.
+    ///
+    /// A leader that lost power sends nothing. Asking the others notices that quickly, without the
+    /// short timeout that would make every client resend to a leader that is merely slow.
+    async fn find_other_leader(&self, store: StoreId, delay: Duration) -> StoreId {
+        sleep(delay).await;
+        let probe = async |id| {
+            loop {
+                let status = self.get_node_status(id).await;
+                if status.is_ok_and(|status| status.role == NodeRole::Leader) {
+                    return Ok::<_, ()>(id);
+                }
+                sleep(PROBE_INTERVAL).await;
+            }
+        };
+        let other_stores = (1..=self.shared.store_count).filter(|&id| id != store);
+        let probes: Vec<_> = other_stores.map(|id| Box::pin(probe(id))).collect();
+        if !probes.is_empty()
+            && let Ok((leader, _)) = select_ok(probes).await
+        {
+            return leader;
+        }
+        std::future::pending().await
+    }
+
+    fn is_store(&self, id: StoreId) -> bool {
+        (1..=self.shared.store_count).contains(&id)
+    }
+}
+
+/// Grows slowly at first, so that a farm that is just starting is found within milliseconds.
+pub fn compute_retry_delay(retry_count: u32) -> Duration {
+    (MIN_RETRY_DELAY * (1 << (retry_count / 3).min(16))).min(MAX_RETRY_DELAY)
+}
+
+fn create_mismatch_error() -> ClientError {
+    ClientError::InvalidResponse("its kind does not match the request".to_owned())
+}

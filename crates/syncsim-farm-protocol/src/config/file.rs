@@ -1,0 +1,96 @@
+//! Reading and writing of configuration files.
+
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot {operation} {}: {error}", path.display())]
+    Io {
+        operation: &'static str,
+        path: PathBuf,
+        error: io::Error,
+    },
+    #[error("invalid file {}: {message}", path.display())]
+    Invalid { path: PathBuf, message: String },
+    #[error(
+        "private key {} has mode {mode:o}, so other users can access it; run chmod 600 on it",
+        path.display()
+    )]
+    ExposedKey { path: PathBuf, mode: u32 },
+    #[error("cannot create a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+}
+
+impl ConfigError {
+    pub(crate) fn from_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::Io {
+            operation,
+            path: path.to_owned(),
+            error,
+        }
+    }
+
+    pub(crate) fn from_message(path: &Path, message: impl ToString) -> Self {
+        Self::Invalid {
+            path: path.to_owned(),
+            message: message.to_string(),
+        }
+    }
+}
+
+pub trait ConfigFile: Serialize + DeserializeOwned {
+    /// Returns a message that names the first invalid value.
+    fn validate(&self) -> Result<(), String>;
+
+    /// Makes relative paths relative to `directory`.
+    fn resolve_paths(&mut self, directory: &Path);
+
+    /// Reads and validates the file, and makes its paths absolute.
+    fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = read_toml(path)?;
+        config
+            .validate()
+            .map_err(|message| ConfigError::from_message(path, message))?;
+        let path = std::path::absolute(path).map_err(ConfigError::from_io("resolve", path))?;
+        config.resolve_paths(path.parent().unwrap_or(&path));
+        Ok(config)
+    }
+
+    fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        self.validate()
+            .map_err(|message| ConfigError::from_message(path, message))?;
+        let text = toml::to_string(self).map_err(|error| ConfigError::from_message(path, error))?;
+        write_file(path, &text, PUBLIC_MODE)
+    }
+}
+
+pub(super) const PUBLIC_MODE: u32 = 0o644;
+pub(super) const PRIVATE_MODE: u32 = 0o600;
+
+pub(super) fn read_text(path: &Path) -> Result<String, ConfigError> {
+    std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
+}
+
+pub(super) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    toml::from_str(&read_text(path)?).map_err(|error| ConfigError::from_message(path, error))
+}
+
+/// Replaces the file atomically. No other user can open it before it has its `mode`.
+pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+    let write = || {
+        let directory = path.parent().unwrap_or(path);
+        std::fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file()
+            .set_permissions(PermissionsExt::from_mode(mode))?;
+        file.persist(path)?;
+        Ok(())
+    };
+    write().map_err(ConfigError::from_io("write", path))
+}

@@ -1,0 +1,221 @@
+//! The configuration files of store nodes, workers and clients.
+//!
+//! A relative path in a file is relative to the file's directory, so a generated directory can be
+//! copied to another machine.
+
+mod file;
+mod generate;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::file::{ConfigError, ConfigFile};
+pub use self::generate::{FarmDirectory, FarmOptions};
+use crate::id::{ClusterId, StoreId};
+use crate::limits::MAX_JOB_COUNT;
+
+pub const CONFIG_VERSION: u32 = 1;
+
+/// Which farm to connect to, and as whom. Every configuration file has this table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FarmAccess {
+    pub cluster_id: ClusterId,
+    /// The `host:port` of each store node. The node with ID `i` is at index `i - 1`.
+    pub store_addresses: Vec<String>,
+    pub authority_certificate_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+impl FarmAccess {
+    /// Returns the ID and address of each store node.
+    pub fn list_stores(&self) -> impl Iterator<Item = (StoreId, &str)> {
+        (1..).zip(self.store_addresses.iter().map(String::as_str))
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        for path in [
+            &mut self.authority_certificate_file,
+            &mut self.certificate_file,
+            &mut self.private_key_file,
+        ] {
+            *path = directory.join(&*path);
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    pub version: u32,
+    pub node_id: StoreId,
+    pub listen_address: String,
+    pub data_directory: PathBuf,
+    pub farm: FarmAccess,
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+    #[serde(default)]
+    pub scheduler: SchedulerConfig,
+}
+
+/// The bounds beyond which the leader refuses campaigns and builds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdmissionConfig {
+    /// The most campaigns that have not ended, in all.
+    pub max_campaign_count: u64,
+    pub max_campaign_count_per_team: u64,
+    /// The disk space that reservations must leave free.
+    pub min_free_disk_bytes: u64,
+}
+
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        Self {
+            max_campaign_count: 5000,
+            max_campaign_count_per_team: 100,
+            min_free_disk_bytes: 256 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SchedulerConfig {
+    /// A worker that sends no request for this long loses its leases.
+    #[serde(with = "humantime_serde")]
+    pub lease_timeout: Duration,
+    /// How many workers download a build from each worker. 0 makes all of them download from the
+    /// store nodes, which suits workers that cannot reach each other; it is slower in a large fleet
+    /// (journal/build-distribution.md).
+    pub chunk_tree_fanout: u32,
+}
+
+impl Default for SchedulerConfig {
+    fn default() -> Self {
+        Self {
+            lease_timeout: Duration::from_secs(6),
+            chunk_tree_fanout: 3,
+        }
+    }
+}
+
+/// Any number of workers on any number of machines can share one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerConfig {
+    pub version: u32,
+    /// The number of concurrent executions. The default is the number of available cores.
+    pub job_count: Option<u32>,
+    /// Where downloaded builds are kept. Workers may share it, and it may be deleted at any time.
+    pub cache_directory: PathBuf,
+    /// Where the worker serves build chunks and metrics; port 0 picks a free port. Without it, the
+    /// worker serves neither.
+    pub listen_address: Option<String>,
+    /// The host at which other workers reach this one. The default is the local address of the
+    /// route to the store nodes.
+    pub advertised_host: Option<String>,
+    /// Workers with the same name count as one machine. The default is the host name and boot ID.
+    pub machine_name: Option<String>,
+    /// Appends each batch of records that is sent, and each confirmation, as JSON Lines.
+    pub history_file: Option<PathBuf>,
+    pub farm: FarmAccess,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    pub version: u32,
+    /// Remembers the highest confirmed log ID between commands, to detect a farm that lost data.
+    pub state_file: Option<PathBuf>,
+    pub farm: FarmAccess,
+}
+
+fn validate_access(version: u32, farm: &FarmAccess) -> Result<(), String> {
+    let store_count = farm.store_addresses.len();
+    if version != CONFIG_VERSION {
+        return Err(format!(
+            "version is {version}, but this program reads {CONFIG_VERSION}"
+        ));
+    }
+    if ![1, 3, 5].contains(&store_count) {
+        return Err(format!(
+            "there are {store_count} store addresses, but must be 1, 3 or 5"
+        ));
+    }
+    for (index, address) in farm.store_addresses.iter().enumerate() {
+        if split_address(address).is_none() {
+            return Err(format!(
+                "store address {address:?} is not of the form host:port"
+            ));
+        }
+        if farm.store_addresses[..index].contains(address) {
+            return Err(format!("store address {address:?} is listed twice"));
+        }
+    }
+    Ok(())
+}
+
+/// Splits `host:port`.
+pub fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address
+        .rsplit_once(':')
+        .filter(|(host, _)| !host.is_empty())?;
+    Some((host, port.parse().ok()?))
+}
+
+impl ConfigFile for StoreConfig {
+    fn validate(&self) -> Result<(), String> {
+        validate_access(self.version, &self.farm)?;
+        let (node_id, store_count) = (self.node_id, self.farm.store_addresses.len() as u64);
+        let lease_timeout = self.scheduler.lease_timeout;
+        if !(1..=store_count).contains(&node_id) {
+            return Err(format!(
+                "node_id is {node_id}, but must be 1 to {store_count}"
+            ));
+        }
+        if !(3..=3600).contains(&lease_timeout.as_secs()) {
+            return Err(format!(
+                "lease_timeout is {lease_timeout:?}, but must be 3s to 1h"
+            ));
+        }
+        Ok(())
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        self.farm.resolve_paths(directory);
+        self.data_directory = directory.join(&self.data_directory);
+    }
+}
+
+impl ConfigFile for WorkerConfig {
+    fn validate(&self) -> Result<(), String> {
+        validate_access(self.version, &self.farm)?;
+        match self.job_count {
+            Some(count) if !(1..=MAX_JOB_COUNT).contains(&count) => Err(format!(
+                "job_count is {count}, but must be 1 to {MAX_JOB_COUNT}"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        self.farm.resolve_paths(directory);
+        self.cache_directory = directory.join(&self.cache_directory);
+        self.history_file = self.history_file.take().map(|path| directory.join(path));
+    }
+}
+
+impl ConfigFile for ClientConfig {
+    fn validate(&self) -> Result<(), String> {
+        validate_access(self.version, &self.farm)
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        self.farm.resolve_paths(directory);
+        self.state_file = self.state_file.take().map(|path| directory.join(path));
+    }
+}

@@ -1,0 +1,176 @@
+//! The client side: one HTTP/2 connection to one node, reopened on demand.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::client::conn::http2::{self, SendRequest};
+use hyper::{StatusCode, header};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use super::{POSTCARD_CONTENT_TYPE, TlsContext, WINDOW_BYTES};
+use crate::client::{Transport, TransportError};
+use crate::config::FarmAccess;
+use crate::id::StoreId;
+use crate::identity::Identity;
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::message::{RPC_PATH, Reply, Request};
+
+/// Short enough that a healed network is noticed despite the kernel's exponential SYN backoff.
+const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// Long enough for a node that shakes hands with a whole fleet at once.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection with an open request is closed if it stays silent for the sum of these two.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Sender = SendRequest<Full<Bytes>>;
+type Handshake = Shared<BoxFuture<'static, Result<Sender, TransportError>>>;
+
+/// A connection to one node. Concurrent requests share it. Callers apply their own timeouts.
+pub struct Connection {
+    address: String,
+    peer: Identity,
+    tls: TlsContext,
+    /// The latest handshake. It runs in its own task, so a canceled request does not restart it.
+    handshake: Mutex<Option<Handshake>>,
+}
+
+impl Connection {
+    /// The node at `address` must present a certificate for `peer`.
+    pub fn new(tls: &TlsContext, address: &str, peer: Identity) -> Self {
+        Self {
+            address: address.to_owned(),
+            peer,
+            tls: tls.clone(),
+            handshake: Mutex::new(None),
+        }
+    }
+
+    /// Sends a postcard body to `path` and returns the response's status and body.
+    pub async fn post(
+        &self,
+        path: &str,
+        body: Bytes,
+    ) -> Result<(StatusCode, Bytes), TransportError> {
+        let mut sender = self.get_handshake().await?;
+        let exchange = async {
+            let request = hyper::Request::post(format!("https://syncsim.invalid{path}"))
+                .header(header::CONTENT_TYPE, POSTCARD_CONTENT_TYPE)
+                .body(Full::new(body))?;
+            let response = sender.send_request(request).await?;
+            let status = response.status();
+            let body = Limited::new(response.into_body(), MAX_MESSAGE_BYTES)
+                .collect()
+                .await?;
+            Ok((status, body.to_bytes()))
+        };
+        exchange
+            .await
+            .map_err(|error| describe_error(&self.address, error))
+    }
+
+    pub async fn send_request(&self, request: &Request) -> Result<Reply, TransportError> {
+        let body = postcard::to_stdvec(request).expect("postcard encodes every request");
+        let (status, body) = self.post(RPC_PATH, body.into()).await?;
+        postcard::from_bytes(&body).map_err(|error| {
+            TransportError(format!(
+                "{}: invalid reply with status {status}: {error}",
+                self.address
+            ))
+        })
+    }
+
+    /// Starts to connect in the background, unless the connection is open or being opened.
+    pub fn start_connecting(&self) {
+        drop(self.get_handshake());
+    }
+
+    /// Makes the next request open a new connection.
+    pub fn reset(&self) {
+        *self.handshake.lock().expect("no holder of the lock panics") = None;
+    }
+
+    fn get_handshake(&self) -> Handshake {
+        let mut latest = self.handshake.lock().expect("no holder of the lock panics");
+        if let Some(handshake) = &*latest {
+            match handshake.peek() {
+                None => return handshake.clone(),
+                Some(Ok(sender)) if !sender.is_closed() => return handshake.clone(),
+                Some(_) => {}
+            }
+        }
+        let (tls, address, peer) = (self.tls.clone(), self.address.clone(), self.peer.clone());
+        let handshake = async move {
+            connect(tls, &address, peer)
+                .await
+                .map_err(|error| describe_error(&address, error))
+        };
+        let handshake = handshake.boxed().shared();
+        tokio::spawn(handshake.clone());
+        latest.insert(handshake).clone()
+    }
+}
+
+type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+async fn connect(tls: TlsContext, address: &str, peer: Identity) -> Result<Sender, BoxError> {
+    let stream = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    stream.set_nodelay(true)?;
+    let server_name = ServerName::try_from(peer.to_dns_name())?;
+    let tls_handshake = TlsConnector::from(tls.client).connect(server_name, stream);
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls_handshake).await??;
+    let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .handshake(TokioIo::new(stream))
+        .await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+/// Appends the chain of sources, because hyper's own messages omit the cause.
+fn describe_error(address: &str, error: BoxError) -> TransportError {
+    let error: &dyn std::error::Error = &*error;
+    let chain = std::iter::successors(Some(error), |error| error.source());
+    TransportError(chain.fold(address.to_owned(), |text, error| format!("{text}: {error}")))
+}
+
+/// One [`Connection`] to each store node.
+pub struct HttpTransport {
+    connections: Vec<Connection>,
+}
+
+impl HttpTransport {
+    pub fn new(farm: &FarmAccess, tls: &TlsContext) -> Arc<Self> {
+        let create = |(id, address)| Connection::new(tls, address, Identity::Store(id));
+        Arc::new(Self {
+            connections: farm.list_stores().map(create).collect(),
+        })
+    }
+
+    pub fn get_connections(&self) -> &[Connection] {
+        &self.connections
+    }
+}
+
+impl Transport for HttpTransport {
+    fn send_request<'a>(
+        &'a self,
+        store: StoreId,
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, TransportError>> {
+        self.connections[store as usize - 1]
+            .send_request(request)
+            .boxed()
+    }
+}

@@ -1,0 +1,177 @@
+//! The server side: accepts mutual TLS connections and decodes requests.
+
+use std::io;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::IntoResponse;
+use axum::{Extension, Router};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+use super::tls::read_identity;
+use super::{JSON_CONTENT_TYPE, POSTCARD_CONTENT_TYPE, TlsContext, WINDOW_BYTES};
+use crate::id::ClusterId;
+use crate::identity::Identity;
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::message::{FarmError, RPC_PATH, Reply, Request};
+
+/// Room for a whole fleet that connects at once. The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Binds to `host:port`, also while connections of an earlier process are still closing.
+pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next();
+    let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Serves `router` until the future is dropped, which closes every connection. Each request has the
+/// peer's verified [`Identity`] as an extension.
+pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router) {
+    let acceptor = TlsAcceptor::from(tls.server);
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((stream, peer_address)) => {
+                let connection = serve_connection(stream, acceptor.clone(), router.clone());
+                connections.spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%peer_address, %error, "connection ended");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: TlsAcceptor,
+    router: Router,
+) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    stream.set_nodelay(true)?;
+    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let certificate = stream
+        .get_ref()
+        .1
+        .peer_certificates()
+        .and_then(<[_]>::first);
+    let identity = certificate
+        .and_then(read_identity)
+        .ok_or("the certificate names no role")?;
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(identity.clone());
+        router.call(request)
+    });
+    auto::Builder::new(TokioExecutor::new())
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
+        .await
+}
+
+/// Returns a router for [`RPC_PATH`]. It bounds and decodes each request and checks the sender's
+/// role before it calls `handle_request`. The reply has the encoding of the request.
+pub fn create_rpc_router<H, F>(cluster_id: ClusterId, handle_request: H) -> Router
+where
+    H: Fn(Identity, Request) -> F + Clone + Send + Sync + 'static,
+    F: Future<Output = Reply> + Send,
+{
+    let handler = move |Extension(identity), headers: HeaderMap, body: Body| async move {
+        let content_type = headers
+            .get(header::CONTENT_TYPE)
+            .map(|value| value.as_bytes());
+        let is_json = content_type != Some(POSTCARD_CONTENT_TYPE.as_bytes());
+        let reply = match read_request(&identity, body, is_json).await {
+            Ok(request) => handle_request(identity, request).await,
+            Err(error) => Reply {
+                cluster_id,
+                log_id: None,
+                result: Err(error),
+            },
+        };
+        encode_reply(&reply, is_json)
+    };
+    Router::new().route(RPC_PATH, axum::routing::post(handler))
+}
+
+async fn read_request(
+    identity: &Identity,
+    body: Body,
+    is_json: bool,
+) -> Result<Request, FarmError> {
+    let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES)
+        .await
+        .map_err(|error| {
+            FarmError::InvalidRequest(format!(
+                "{error}; a request has at most {MAX_MESSAGE_BYTES} bytes"
+            ))
+        })?;
+    let request: Request = if is_json {
+        serde_json::from_slice(&body).map_err(|error| error.to_string())
+    } else {
+        postcard::from_bytes(&body).map_err(|error| error.to_string())
+    }
+    .map_err(FarmError::InvalidRequest)?;
+    if !request.is_permitted(identity) {
+        return Err(FarmError::PermissionDenied(format!(
+            "{identity} may not send this request"
+        )));
+    }
+    Ok(request)
+}
+
+fn encode_reply(reply: &Reply, is_json: bool) -> impl IntoResponse + use<> {
+    let status = match &reply.result {
+        Ok(_) => StatusCode::OK,
+        Err(FarmError::NotLeader { .. }) => StatusCode::MISDIRECTED_REQUEST,
+        Err(FarmError::Unavailable(_)) => StatusCode::SERVICE_UNAVAILABLE,
+        Err(FarmError::Refused(_)) => StatusCode::TOO_MANY_REQUESTS,
+        Err(FarmError::InvalidRequest(_)) => StatusCode::BAD_REQUEST,
+        Err(FarmError::PermissionDenied(_)) => StatusCode::FORBIDDEN,
+        Err(FarmError::NotFound(_)) => StatusCode::NOT_FOUND,
+        Err(FarmError::UploadIncomplete) => StatusCode::CONFLICT,
+    };
+    let (content_type, body) = if is_json {
+        (
+            JSON_CONTENT_TYPE,
+            serde_json::to_vec(reply).expect("replies have string keys only"),
+        )
+    } else {
+        (
+            POSTCARD_CONTENT_TYPE,
+            postcard::to_stdvec(reply).expect("postcard encodes every reply"),
+        )
+    };
+    (
+        status,
+        [(header::CONTENT_TYPE, content_type)],
+        Bytes::from(body),
+    )
+}

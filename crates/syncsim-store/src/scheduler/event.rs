@@ -1,0 +1,76 @@
+//! What the scheduler learns from the committed state.
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
+use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange};
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::message::{BuildManifest, CampaignSpec};
+
+/// A change of the committed state. Events state absolute values, so repeating one has no effect.
+///
+/// A new leader sends `CampaignAdded` for each campaign that has not ended, then one event for each
+/// range of seeds with a verdict, each pending seed with a record and each pending shrink task.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SchedulerEvent {
+    /// Every seed starts as pending, without records.
+    CampaignAdded {
+        campaign: CampaignId,
+        definition: Box<CampaignDefinition>,
+    },
+    /// The campaign is complete, canceled or deleted.
+    CampaignRemoved {
+        campaign: CampaignId,
+    },
+    /// These seeds have a verdict.
+    SeedsDecided {
+        campaign: CampaignId,
+        seeds: SeedRange,
+    },
+    /// The seed has a new result or failed attempt and is still pending.
+    SeedProgressed {
+        campaign: CampaignId,
+        seed: Seed,
+        progress: SeedProgress,
+    },
+    /// A shrink task was created, or has a new failed attempt and is still pending.
+    ShrinkPending {
+        campaign: CampaignId,
+        seed: Seed,
+        task: PendingShrink,
+    },
+    ShrinkEnded {
+        campaign: CampaignId,
+        seed: Seed,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CampaignDefinition {
+    pub team: TeamName,
+    pub spec: CampaignSpec,
+    pub manifest: BuildManifest,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SeedProgress {
+    /// From `count_missing_results`; at least 1.
+    pub missing_result_count: u8,
+    /// The machine of the saved result, if there is one.
+    pub result_machine: Option<MachineId>,
+    pub attempts: AttemptCounts,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingShrink {
+    pub oracle: Oracle,
+    /// The violation's failure kind.
+    pub kind: String,
+    pub attempts: AttemptCounts,
+}
+
+/// The saved failed attempts of one task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AttemptCounts {
+    pub total_count: u8,
+    pub cpu_timeout_count: u8,
+}
