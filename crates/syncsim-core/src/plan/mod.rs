@@ -4,21 +4,21 @@
 //! prompt and clocks are exact. Every step is self-contained (a crash includes its restart), so any
 //! subsequence of a plan is a valid plan.
 
+mod action;
+mod description;
+mod generator;
 mod step;
+mod validation;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::generator::{DisabledFeatures, generate_plan, list_disabled_features};
 pub use self::step::*;
-use crate::contract::Contract;
+pub use self::validation::*;
 use crate::id::{ClientId, NotebookId, Seed};
-use crate::scenario::Scenario;
 use crate::time::{VirtualDuration, VirtualTime};
 
 pub const PLAN_VERSION: u32 = 1;
-/// The exclusive upper bound of client IDs.
-pub const MAX_CLIENT_COUNT: u32 = 10_000;
-/// The exclusive upper bound of step IDs.
-pub const MAX_STEP_COUNT: u32 = 1 << 24;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,17 +59,13 @@ pub struct SettlementPlan {
 pub struct PlanError(pub String);
 
 impl Plan {
-    /// Checks the version, the limits, the order of steps and every reference to a client.
-    pub fn validate(&self) -> Result<(), PlanError> {
-        Ok(())
+    pub fn find_client(&self, client: ClientId) -> Option<&ClientPlan> {
+        let index = self.clients.binary_search_by_key(&client, |plan| plan.id);
+        index.ok().map(|index| &self.clients[index])
     }
-}
 
-/// Returns the plan of `seed`, with only the edits and faults that `contract` allows.
-pub fn generate_plan(
-    _scenario: &Scenario,
-    _contract: &Contract,
-    _seed: Seed,
-) -> Result<Plan, PlanError> {
-    todo!()
+    pub fn is_member(&self, client: ClientId, notebook: NotebookId) -> bool {
+        self.find_client(client)
+            .is_some_and(|plan| plan.notebooks.binary_search(&notebook).is_ok())
+    }
 }

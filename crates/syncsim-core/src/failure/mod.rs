@@ -1,9 +1,12 @@
 //! The failure file, `failures/SEED.json`, and the grouping of failures.
 
+mod file;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
 use crate::id::{Seed, TraceHash};
 use crate::plan::Plan;
 use crate::result::{Oracle, Violation};
@@ -51,22 +54,30 @@ pub struct FailureGroupKey {
     pub step_kinds: BTreeSet<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct FailureFileError(pub String);
-
 impl ShrunkFailure {
     pub fn get_group_key(&self) -> FailureGroupKey {
-        todo!()
+        let step_kinds = self
+            .plan
+            .steps
+            .iter()
+            .map(|step| step.action.get_kind_name());
+        FailureGroupKey {
+            oracle: self.violation.oracle,
+            kind: self.violation.kind.clone(),
+            step_kinds: step_kinds.map(str::to_owned).collect(),
+        }
     }
 }
 
 impl Failure {
-    pub fn to_json(&self) -> String {
-        todo!()
-    }
-
-    pub fn from_json(_text: &str) -> Result<Self, FailureFileError> {
-        todo!()
+    pub fn get_group_key(&self) -> FailureGroupKey {
+        match &self.shrunk_failure {
+            Some(shrunk_failure) => shrunk_failure.get_group_key(),
+            None => FailureGroupKey {
+                oracle: self.violation.oracle,
+                kind: self.violation.kind.clone(),
+                step_kinds: BTreeSet::new(),
+            },
+        }
     }
 }

@@ -1,0 +1,141 @@
+//! The choice of a time and a client for a fault.
+//!
+//! A fault at a uniformly random time almost always finds an idle client. An aimed fault falls on
+//! an edit, on a peer that receives it, or on a client's return from an earlier fault.
+
+use super::choose_value;
+use super::notebooks::Notebooks;
+use crate::distribution::{Distribution, Sampler};
+use crate::id::{ClientId, NotebookId};
+use crate::plan::Step;
+use crate::random::{Probability, RandomKey};
+use crate::scenario::Scenario;
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// From within a sync to a few round trips.
+const REACTION_DELAY: Distribution<VirtualDuration> =
+    Distribution::LogUniform(VirtualDuration(500), VirtualDuration::from_secs(2));
+
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    /// When the client's activity begins. A fault that waits for an effect is armed at this time.
+    pub start: VirtualTime,
+    /// A time within that activity.
+    pub time: VirtualTime,
+    pub client: ClientId,
+    pub is_aimed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct EditMoment {
+    time: VirtualTime,
+    client: ClientId,
+    notebook: NotebookId,
+}
+
+pub(super) struct Moments<'a> {
+    notebooks: &'a Notebooks,
+    edits: Vec<EditMoment>,
+    /// The last edit of each notebook and of each client. No later traffic repairs what a fault
+    /// does to these.
+    last_edits: Vec<EditMoment>,
+    /// When a client returns from a fault, and reconnects or recovers.
+    returns: Vec<(VirtualTime, ClientId)>,
+    /// The moments that already have a fault. A second one there tests the handling of the first.
+    faults: Vec<(VirtualTime, ClientId)>,
+    aimed_probability: Probability,
+    reaction_delays: Sampler<VirtualDuration>,
+    client_count: u32,
+    end: VirtualTime,
+}
+
+impl<'a> Moments<'a> {
+    pub fn new(
+        scenario: &Scenario,
+        steps: &[Step],
+        notebooks: &'a Notebooks,
+        client_count: u32,
+        end: VirtualTime,
+        key: RandomKey,
+    ) -> Self {
+        let edits: Vec<_> = steps
+            .iter()
+            .filter_map(|step| {
+                let edit = step.action.get_edit()?;
+                Some(EditMoment {
+                    time: step.at,
+                    client: edit.client,
+                    notebook: edit.notebook,
+                })
+            })
+            .collect();
+        let mut last_edits = vec![None; notebooks.get_notebook_count() + client_count as usize];
+        for edit in &edits {
+            last_edits[edit.client.0 as usize] = Some(*edit);
+            last_edits[(client_count + edit.notebook.0) as usize] = Some(*edit);
+        }
+        Self {
+            notebooks,
+            edits,
+            last_edits: last_edits.into_iter().flatten().collect(),
+            returns: Vec::new(),
+            faults: Vec::new(),
+            aimed_probability: scenario
+                .aimed_fault_probability
+                .sample(key.derive_named("aimed")),
+            reaction_delays: Sampler::new(&REACTION_DELAY),
+            client_count,
+            end,
+        }
+    }
+
+    pub fn record_return(&mut self, time: VirtualTime, client: ClientId) {
+        if time < self.end {
+            self.returns.push((time, client));
+        }
+    }
+
+    pub fn draw_moment(&mut self, key: RandomKey) -> Moment {
+        let key = key.derive_named("moment");
+        if !key.draw_bool(self.aimed_probability) {
+            let time = VirtualTime(key.derive_named("time").draw_below(self.end.0));
+            let client = ClientId(
+                key.derive_named("client")
+                    .draw_below(self.client_count.into()) as u32,
+            );
+            return Moment {
+                start: time,
+                time,
+                client,
+                is_aimed: false,
+            };
+        }
+        let index_key = key.derive_named("index");
+        let (start, client) = match key.derive_named("target").draw_below(20) {
+            0..5 if !self.returns.is_empty() => choose_value(index_key, &self.returns),
+            5..9 if !self.faults.is_empty() => choose_value(index_key, &self.faults),
+            9..12 => self.draw_participant(choose_value(index_key, &self.last_edits), key),
+            _ => self.draw_participant(choose_value(index_key, &self.edits), key),
+        };
+        self.faults.push((start, client));
+        let time = start + self.reaction_delays.sample(key.derive_named("delay"));
+        Moment {
+            start,
+            time: time.min(self.end),
+            client,
+            is_aimed: true,
+        }
+    }
+
+    /// Returns the author of `edit`, or a peer that receives it.
+    fn draw_participant(&self, edit: EditMoment, key: RandomKey) -> (VirtualTime, ClientId) {
+        let key = key.derive_named("participant");
+        match key.draw_below(3) {
+            0 => (
+                edit.time,
+                choose_value(key.derive(0), self.notebooks.get_members(edit.notebook)),
+            ),
+            _ => (edit.time, edit.client),
+        }
+    }
+}

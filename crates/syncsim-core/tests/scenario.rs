@@ -1,0 +1,123 @@
+//! Parsing, limits and digests of scenario files.
+
+use syncsim_core::scenario::{MAX_SCENARIO_BYTES, Scenario};
+
+const FULL_SCALE: &str = include_str!("../../../scenarios/full_scale.toml");
+const SMALL: &str = include_str!("../../../scenarios/small.toml");
+
+fn compute_digest(text: &str) -> [u8; 32] {
+    Scenario::parse(text).unwrap().compute_digest()
+}
+
+#[test]
+fn scenarios_round_trip_through_json_and_postcard() {
+    let presets = Scenario::PRESET_NAMES.map(|name| Scenario::get_preset_text(name).unwrap());
+    for text in [FULL_SCALE, SMALL, ""].into_iter().chain(presets) {
+        let scenario = Scenario::parse(text).unwrap();
+        let json = serde_json::to_string(&scenario).unwrap();
+        assert_eq!(serde_json::from_str::<Scenario>(&json).unwrap(), scenario);
+        let bytes = postcard::to_stdvec(&scenario).unwrap();
+        assert_eq!(postcard::from_bytes::<Scenario>(&bytes).unwrap(), scenario);
+    }
+}
+
+#[test]
+fn digest_depends_on_values_only() {
+    let variants = [
+        format!("\u{feff}{SMALL}"),
+        SMALL.replace('\n', "\r\n"),
+        SMALL.replace("[0.0,", "[0,"),
+        SMALL.replace("\"1h\"", "\"1 hour\""),
+        SMALL.replace("\"2h\"", "\"120m\""),
+        SMALL.replace("version = 1", "swarm = false"),
+    ];
+    for variant in variants {
+        assert_ne!(variant, SMALL);
+        assert_eq!(compute_digest(&variant), compute_digest(SMALL), "{variant}");
+    }
+    assert_ne!(
+        compute_digest(&SMALL.replace("60", "61")),
+        compute_digest(SMALL)
+    );
+}
+
+#[test]
+fn errors_name_the_line_and_the_value() {
+    let cases = [
+        ("\nclient_cuont = 3", 2, "unknown field `client_cuont`"),
+        (
+            "\u{feff}\r\n\r\nclient_count = 0\r\n",
+            3,
+            "0 is not between 1 and 10000",
+        ),
+        ("client_count = -1", 1, "-1"),
+        ("client_count = { uniform = [4, 2] }", 1, "uniform(4, 2)"),
+        (
+            "client_count = { uniform = [1, 2, 3] }",
+            1,
+            "invalid length 3",
+        ),
+        ("client_count = { choice = [] }", 1, "0 values"),
+        ("client_count = { normal = [1, 2] }", 1, "`normal`"),
+        (
+            "edit_count = 2000000",
+            1,
+            "2000000 is not between 1 and 1000000",
+        ),
+        ("duration = \"soon\"", 1, "\"soon\""),
+        ("duration = \"100y\"", 1, "3650d"),
+        ("future_key = 1\nversion = 2", 2, "2 is not supported"),
+        ("[network]\nloss_probability = 1.5", 2, "1.5"),
+        ("[network]\nloss_probability = nan", 2, "NaN"),
+        (
+            "[network]\nlatency = { log_normal = { median = \"0s\", p99 = \"1s\" } }",
+            2,
+            "above 0",
+        ),
+        (
+            "[[notebooks]]\n[[notebooks]]\nmember_count = 0",
+            3,
+            "notebooks.1.member_count",
+        ),
+        ("[[notebooks]]\nedit_weight = 0", 2, "weight 0"),
+        (
+            "client_count = 9000\n[[notebooks]]\nnotebook_count = 9000",
+            3,
+            "81000000 memberships",
+        ),
+        ("[workload.edit_weights]\ninsert_txt = 1", 2, "insert_txt"),
+        ("[workload.edit_weights]\ninsert_text = 0", 1, "above 0"),
+        ("[connectivity]\nonline_duration = \"1h\"", 2, "both"),
+        (
+            "duration = \"900d\"\n[connectivity]\nonline_duration = \"1s\"\noffline_duration = \"1s\"",
+            3,
+            "offline periods",
+        ),
+        (
+            "[[phases]]\nstart = \"2h\"\nduration = \"1m\"",
+            2,
+            "2h is not between 0s and 1h",
+        ),
+        (
+            "[[phases]]\nstart = \"1m\"\nduration = \"1m\"\n[phases.network]\nlatency = \"2d\"",
+            5,
+            "2d",
+        ),
+        ("client_count = ", 1, "client_count"),
+    ];
+    for (text, line, expected) in cases {
+        let error = Scenario::parse(text).unwrap_err();
+        assert!(
+            error.message.starts_with(&format!("line {line} ")),
+            "{text:?}: {error}"
+        );
+        assert!(error.message.contains(expected), "{text:?}: {error}");
+        assert!(text.get(error.span.unwrap()).is_some());
+    }
+}
+
+#[test]
+fn oversized_file_is_refused() {
+    let error = Scenario::parse(&" ".repeat(MAX_SCENARIO_BYTES + 1)).unwrap_err();
+    assert!(error.message.contains("the limit is 1048576"), "{error}");
+}
