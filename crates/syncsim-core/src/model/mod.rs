@@ -47,6 +47,12 @@ pub trait Model: Sized + 'static {
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<Self::Edit>>;
 
+    /// Returns true if `state` shows that an edit took effect. An execution in which no state does
+    /// is a harness error.
+    fn shows_any_edit(&self, _notebook: NotebookId, state: &NotebookState<Self>) -> bool {
+        !state.is_empty()
+    }
+
     /// The `durability` oracle for one notebook. It adds to `coverage.checked_edit_count`.
     fn check_durability(
         &mut self,

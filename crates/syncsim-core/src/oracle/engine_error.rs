@@ -11,11 +11,10 @@ pub(crate) fn create_violation(
     kind: &str,
     message: &str,
 ) -> Box<Violation> {
-    let mut violation = Violation::new(
-        Oracle::EngineError,
-        kind,
-        format!("{node} at {time}: {message}"),
-    );
+    let mut lines = message.lines();
+    let summary = format!("{node} at {time}: {}", lines.next().unwrap_or_default());
+    let mut violation = Violation::new(Oracle::EngineError, kind, summary);
+    violation.details = lines.map(str::to_owned).collect();
     if let NodeId::Client(client) = node {
         violation.witness.clients = vec![client];
     }

@@ -128,7 +128,7 @@ impl<E: Engine> Simulation<'_, E> {
             notebook,
         );
         let state = self.finish_handler(result)?;
-        self.has_visible_edit |= !state.is_empty();
+        self.has_visible_edit |= self.model.shows_any_edit(notebook, &state);
         Ok(state)
     }
 }
