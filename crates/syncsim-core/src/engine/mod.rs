@@ -49,7 +49,7 @@ pub trait Engine: Sized + 'static {
 
     /// Returns true if the model checks nothing beyond convergence. Every output then says so.
     fn checks_convergence_only(&self) -> bool {
-        false
+        Self::Model::CHECKS_CONVERGENCE_ONLY
     }
 
     /// Creates the model of one execution. Override it for a model that needs the engine.

@@ -1,6 +1,7 @@
 //! Reference models. A model turns edit intents into edits and judges the state that all clients
 //! agreed on. It shares no merge code with any engine.
 
+pub mod convergence;
 mod history;
 pub mod notebook;
 pub mod rows;
@@ -30,6 +31,8 @@ pub trait StateReader<M: Model> {
 pub trait Model: Sized + 'static {
     /// The name in reports, such as `notebook`.
     const NAME: &'static str;
+    /// Whether `check_durability` and `check_state` accept every state.
+    const CHECKS_CONVERGENCE_ONLY: bool = false;
     /// An edit as the engine receives it.
     type Edit: Clone + Debug + Serialize + DeserializeOwned;
     /// The visible state of a note or row. Its postcard encoding is the canonical view that the

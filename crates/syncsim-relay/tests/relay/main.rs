@@ -1,0 +1,70 @@
+//! The relay must survive every fault with a correct library, and expose a defective one.
+
+mod table;
+
+use std::collections::BTreeSet;
+
+use syncsim::{Engine, EngineOptions, FaultKind, Seed};
+use syncsim_core::plan::generate_plan;
+use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::NullObserver;
+use syncsim_relay::RelayEngine;
+
+use crate::table::{DROPS_EARLY_UPDATES, NO_BUG, SNAPSHOT_OMITS_DELETIONS, Table};
+
+fn execute_seeds<const BUG: u8>(scenario: &Scenario, seed_count: u64) -> Vec<ExecutionResult> {
+    let engine = RelayEngine::<Table<BUG>>::configure(&EngineOptions::new()).unwrap();
+    let execute_seed = |seed| {
+        let plan = generate_plan(scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        execute_plan(&engine, &plan, Box::new(NullObserver))
+    };
+    (0..seed_count).map(execute_seed).collect()
+}
+
+fn list_failed_oracles<const BUG: u8>() -> BTreeSet<Oracle> {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/small.toml")).unwrap();
+    let results = execute_seeds::<BUG>(&scenario, 100).into_iter();
+    let oracles = results.filter_map(|result| match result.outcome {
+        Outcome::Fail(violation) => Some(violation.oracle),
+        _ => None,
+    });
+    oracles.collect()
+}
+
+#[test]
+fn a_correct_library_passes_under_every_fault() {
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let mut coverage = Coverage::default();
+    for (seed, result) in execute_seeds::<NO_BUG>(&scenario, 300).iter().enumerate() {
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        coverage.merge(&result.coverage);
+    }
+    for fault in FaultKind::ALL {
+        assert!(
+            coverage.fault_counts.get(&fault.to_string()) > Some(&0),
+            "{fault} never fired"
+        );
+    }
+}
+
+#[test]
+fn updates_reach_the_library_out_of_order_and_are_not_repaired() {
+    assert!(list_failed_oracles::<DROPS_EARLY_UPDATES>().contains(&Oracle::Convergence));
+}
+
+#[test]
+fn snapshots_are_loaded_by_restarted_and_by_new_clients() {
+    let oracles = list_failed_oracles::<SNAPSHOT_OMITS_DELETIONS>();
+    assert!(oracles.contains(&Oracle::Convergence) && oracles.contains(&Oracle::Recovery));
+}
+
+#[test]
+fn an_unknown_option_is_an_error() {
+    let options = EngineOptions::from([("bug".into(), "x".into())]);
+    let error = RelayEngine::<Table<NO_BUG>>::configure(&options)
+        .err()
+        .unwrap();
+    assert!(error.to_string().contains("\"bug\""));
+}
