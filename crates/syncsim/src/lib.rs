@@ -1,5 +1,8 @@
 //! Deterministic simulation testing for offline-first sync engines.
 
+pub mod ambient;
+pub mod runtime;
+
 pub use syncsim_core::contract::{
     AcknowledgementLevel, ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind,
     FaultKind, RegisterPolicy, TransportMode,

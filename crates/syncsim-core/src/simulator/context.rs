@@ -33,6 +33,12 @@ pub struct Context<'a> {
 
 /// The device.
 impl Context<'_> {
+    /// Returns the same context with a shorter lifetime, for code that must store it by value.
+    #[inline]
+    pub fn reborrow(&mut self) -> Context<'_> {
+        Context { world: self.world }
+    }
+
     #[inline]
     pub fn get_node_id(&self) -> NodeId {
         NodeId::from_number(self.world.handler.node)

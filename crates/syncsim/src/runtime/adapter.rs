@@ -1,0 +1,226 @@
+//! The traits of an async engine, and their adapter to the sans-I/O boundary.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+
+use super::executor::AsyncNode;
+use super::spawn_checked;
+use crate::model::{Model, NotebookState};
+use crate::{
+    BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine, EngineError,
+    EngineOptions, EngineResult, Event, ItemId, Node, NotebookId,
+};
+
+/// The async counterpart of [`Engine`]. No future needs to be `Send`.
+pub trait AsyncEngine: Sized + 'static {
+    type Model: Model;
+    type Client: AsyncClient<Self::Model>;
+
+    /// Creates the engine. An unknown option should be an error.
+    fn configure(options: &EngineOptions) -> EngineResult<Self>;
+
+    fn get_contract(&self) -> Contract;
+
+    /// Starts a client from whatever its storage holds, and spawns its background tasks. Until the
+    /// future completes, the client shows no items and its edits wait. It must not wait for the
+    /// network, because the device may be offline.
+    fn start_client(
+        &self,
+        config: ClientConfig,
+    ) -> impl Future<Output = EngineResult<Self::Client>>;
+
+    /// Runs the backend on whatever its storage holds. Tasks that it spawned outlive the future.
+    fn run_backend(&self, config: BackendConfig) -> impl Future<Output = EngineResult<()>>;
+}
+
+/// The async counterpart of [`Client`].
+///
+/// A read may wait for other tasks, but not for a timer, a message or a sync.
+pub trait AsyncClient<M: Model>: 'static {
+    /// Applies a user's edit in a task of its own. The edit refers to the visible state at the time
+    /// of the call, so apply it before waiting for a timer, a message or a sync.
+    fn apply_edit(
+        &self,
+        notebook: NotebookId,
+        id: EditId,
+        edit: M::Edit,
+    ) -> impl Future<Output = EngineResult<()>>;
+
+    /// Returns the visible notes or rows, in any order.
+    fn list_items(&self, notebook: NotebookId) -> impl Future<Output = EngineResult<Vec<ItemId>>>;
+
+    /// Returns `None` for an item that is unknown or deleted.
+    fn read_item(
+        &self,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> impl Future<Output = EngineResult<Option<M::Item>>>;
+
+    /// Returns every visible item. Override it where one call is cheaper than many.
+    fn read_notebook(
+        &self,
+        notebook: NotebookId,
+    ) -> impl Future<Output = EngineResult<NotebookState<M>>> {
+        async move {
+            let mut state = NotebookState::<M>::new();
+            for id in self.list_items(notebook).await? {
+                if let Some(item) = self.read_item(notebook, id).await? {
+                    state.insert(id, item);
+                }
+            }
+            Ok(state)
+        }
+    }
+}
+
+/// Makes an [`AsyncEngine`] an [`Engine`]: `syncsim::define_main!(AsyncAdapter<MyEngine>);`.
+pub struct AsyncAdapter<E>(Rc<E>);
+
+impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
+    type Model = E::Model;
+    type Client = AsyncClientNode<E>;
+    type Backend = AsyncNode;
+
+    fn configure(options: &EngineOptions) -> EngineResult<Self> {
+        Ok(Self(Rc::new(E::configure(options)?)))
+    }
+
+    fn get_contract(&self) -> Contract {
+        self.0.get_contract()
+    }
+
+    fn start_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<Self::Client> {
+        let slot = Rc::new(ClientSlot {
+            client: OnceCell::new(),
+            waiting_edits: RefCell::default(),
+        });
+        let (engine, config, task_slot) = (Rc::clone(&self.0), config.clone(), Rc::clone(&slot));
+        let node = AsyncNode::new();
+        node.run_task(context, async move {
+            let client = Rc::new(engine.start_client(config).await?);
+            task_slot.client.get_or_init(|| client);
+            task_slot.spawn_waiting_edits();
+            Ok(())
+        })?;
+        Ok(AsyncClientNode { node, slot })
+    }
+
+    fn start_backend(
+        &self,
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+    ) -> EngineResult<AsyncNode> {
+        let (engine, config, node) = (Rc::clone(&self.0), config.clone(), AsyncNode::new());
+        node.run_task(context, async move { engine.run_backend(config).await })?;
+        Ok(node)
+    }
+}
+
+type WaitingEdit<M> = (NotebookId, EditId, <M as Model>::Edit);
+
+struct ClientSlot<E: AsyncEngine> {
+    /// Empty until `start_client` completes.
+    client: OnceCell<Rc<E::Client>>,
+    waiting_edits: RefCell<Vec<WaitingEdit<E::Model>>>,
+}
+
+impl<E: AsyncEngine> ClientSlot<E> {
+    fn spawn_waiting_edits(&self) {
+        let Some(client) = self.client.get() else {
+            return;
+        };
+        for (notebook, id, edit) in self.waiting_edits.take() {
+            let client = Rc::clone(client);
+            spawn_checked(async move { client.apply_edit(notebook, id, edit).await });
+        }
+    }
+}
+
+/// One start of an [`AsyncClient`].
+pub struct AsyncClientNode<E: AsyncEngine> {
+    node: AsyncNode,
+    slot: Rc<ClientSlot<E>>,
+}
+
+impl<E: AsyncEngine> AsyncClientNode<E> {
+    fn run_read<T: Default + 'static>(
+        &self,
+        context: &mut Context<'_>,
+        read: impl AsyncFnOnce(&E::Client) -> EngineResult<T> + 'static,
+    ) -> EngineResult<T> {
+        let Some(client) = self.slot.client.get().cloned() else {
+            return Ok(T::default());
+        };
+        let output = Rc::new(Cell::new(None));
+        let task_output = Rc::clone(&output);
+        self.node.run_task(context, async move {
+            task_output.set(Some(read(&client).await?));
+            Ok(())
+        })?;
+        output.take().ok_or_else(|| {
+            EngineError::with_kind(
+                "read_stalled",
+                "a read of the visible state waited for a timer, a message or a sync, perhaps \
+                 behind a lock; it must complete from the client's memory and storage",
+            )
+        })
+    }
+}
+
+impl<E: AsyncEngine> Node for AsyncClientNode<E> {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        self.node.handle_event(context, event)
+    }
+}
+
+impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &<E::Model as Model>::Edit,
+    ) -> EngineResult<()> {
+        let slot = Rc::clone(&self.slot);
+        (slot.waiting_edits.borrow_mut()).push((notebook, id, edit.clone()));
+        self.node.run_task(context, async move {
+            slot.spawn_waiting_edits();
+            Ok(())
+        })
+    }
+
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        self.run_read(context, async move |client| {
+            client.list_items(notebook).await
+        })
+    }
+
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<<E::Model as Model>::Item>> {
+        self.run_read(context, async move |client| {
+            client.read_item(notebook, item).await
+        })
+    }
+
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<NotebookState<E::Model>> {
+        self.run_read(context, async move |client| {
+            client.read_notebook(notebook).await
+        })
+    }
+}

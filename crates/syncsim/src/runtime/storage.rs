@@ -1,0 +1,102 @@
+//! Files and the key-value store as futures.
+//!
+//! Reads and writes complete at their first poll, as they do from a page cache. Only a sync takes
+//! virtual time, and other tasks run meanwhile. Only synced data is sure to survive a crash.
+
+use super::reactor::poll_reactor;
+use crate::SyncScope;
+use crate::ambient::with_context;
+
+/// Returns `None` if there is no such file.
+pub async fn read_file(name: &str) -> Option<Vec<u8>> {
+    with_context(|context| Some(context.read_file(context.find_file(name)?).to_vec()))
+}
+
+/// Creates the file if needed. A gap before `offset` is filled with zeros.
+pub async fn write_file(name: &str, offset: u64, data: &[u8]) {
+    with_context(|context| {
+        let file = context.open_file(name);
+        context.write_file(file, offset, data);
+    });
+}
+
+/// Creates the file if needed.
+pub async fn append_file(name: &str, data: &[u8]) {
+    with_context(|context| {
+        let file = context.open_file(name);
+        context.append_file(file, data);
+    });
+}
+
+/// Creates the file if needed.
+pub async fn set_file_length(name: &str, length: u64) {
+    with_context(|context| {
+        let file = context.open_file(name);
+        context.set_file_length(file, length);
+    });
+}
+
+/// Atomically replaces `to`.
+pub async fn rename_file(from: &str, to: &str) {
+    with_context(|context| context.rename_file(from, to));
+}
+
+/// Does nothing if there is no such file.
+pub async fn delete_file(name: &str) {
+    with_context(|context| context.delete_file(name));
+}
+
+/// Ascending by name.
+pub async fn list_files() -> Vec<String> {
+    with_context(|context| context.list_files())
+}
+
+pub async fn get_value(key: &[u8]) -> Option<Vec<u8>> {
+    with_context(|context| context.get_value(key).map(Vec::from))
+}
+
+/// Returns the entries whose keys start with `prefix`, ascending.
+pub async fn scan_prefix(prefix: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    with_context(|context| {
+        let entries = context.scan_prefix(prefix);
+        entries
+            .map(|(key, value)| (key.into(), value.into()))
+            .collect()
+    })
+}
+
+pub async fn put_value(key: &[u8], value: &[u8]) {
+    with_context(|context| context.put_value(key, value));
+}
+
+pub async fn delete_value(key: &[u8]) {
+    with_context(|context| context.delete_value(key));
+}
+
+/// Atomically puts (`Some`) and deletes (`None`). A crash keeps a prefix of the batches.
+pub async fn write_batch(batch: &[(&[u8], Option<&[u8]>)]) {
+    with_context(|context| context.write_batch(batch));
+}
+
+/// Makes the earlier writes to one file durable, and all earlier creations, renames and deletions.
+/// It creates the file if needed.
+pub async fn sync_file(name: &str) {
+    sync_scope(SyncScope::File(with_context(|context| {
+        context.open_file(name)
+    })))
+    .await;
+}
+
+/// Makes all earlier changes to files and to the key-value store durable.
+pub async fn sync_all() {
+    sync_scope(SyncScope::All).await;
+}
+
+async fn sync_scope(scope: SyncScope) {
+    let sync = with_context(|context| context.start_sync(scope));
+    poll_reactor(|reactor, waker| {
+        let is_completed = reactor.completed_sync.get() >= Some(sync);
+        (reactor.sync_waiters).register_unless_ready(is_completed.then_some(()), waker)
+    })
+    .await;
+}
