@@ -10,10 +10,11 @@ fn compute_digest(text: &str) -> [u8; 32] {
 }
 
 #[test]
-fn scenarios_round_trip_through_json_and_postcard() {
+fn scenarios_round_trip_through_toml_json_and_postcard() {
     let presets = Scenario::PRESET_NAMES.map(|name| Scenario::get_preset_text(name).unwrap());
     for text in [FULL_SCALE, SMALL, ""].into_iter().chain(presets) {
         let scenario = Scenario::parse(text).unwrap();
+        assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario);
         let json = serde_json::to_string(&scenario).unwrap();
         assert_eq!(serde_json::from_str::<Scenario>(&json).unwrap(), scenario);
         let bytes = postcard::to_stdvec(&scenario).unwrap();

@@ -111,6 +111,11 @@ impl Scenario {
         Self::get_preset_text(name).map(|text| Self::parse(text).expect("every preset is valid"))
     }
 
+    /// Returns a scenario file that states every key and parses to an equal scenario.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a valid scenario has a TOML encoding")
+    }
+
     /// Returns the BLAKE3 digest of the parsed values.
     pub fn compute_digest(&self) -> [u8; 32] {
         let bytes = postcard::to_stdvec(self).expect("a scenario has a postcard encoding");

@@ -43,6 +43,12 @@ impl<'a> FeatureSelection<'a> {
         is_fault_allowed(self.contract, kind)
     }
 
+    /// A latency that varies reorders unordered messages, so it needs the contract's permission.
+    pub fn may_vary_latency(&self) -> bool {
+        self.contract.transport_mode == TransportMode::Ordered
+            || self.is_fault_allowed(FaultKind::MessageReordering)
+    }
+
     /// Returns whether the feature `name`, which injects faults of `kind`, is on in this seed.
     pub fn is_fault_enabled(&self, name: &str, kind: FaultKind) -> bool {
         self.is_fault_allowed(kind) && self.is_selected(name)

@@ -52,7 +52,10 @@ impl Generator<'_> {
             .as_ref()
             .map(|_| &network.reorder_probability));
         let conditions = [
-            conditions.latency.clone().map(NetworkCondition::Latency),
+            conditions
+                .latency
+                .as_ref()
+                .map(|latency| self.create_latency_condition(latency, key)),
             draw_rate(
                 "loss",
                 FaultKind::MessageLoss,
@@ -87,6 +90,22 @@ impl Generator<'_> {
                 },
             );
         }
+    }
+
+    fn create_latency_condition(
+        &self,
+        latency: &Distribution<VirtualDuration>,
+        key: RandomKey,
+    ) -> NetworkCondition {
+        NetworkCondition::Latency(if self.features.may_vary_latency() {
+            latency.clone()
+        } else {
+            Distribution::Constant(
+                latency
+                    .sample(key.derive_named("latency"))
+                    .min(MAX_MESSAGE_DELAY),
+            )
+        })
     }
 
     /// Adds periods of heavy loss on both directions of a client's links, and of total loss on one.
