@@ -1,0 +1,272 @@
+//! Builds: content-addressed files beside the database. Only their manifests go through Raft.
+
+pub(crate) mod file;
+pub(crate) mod replication;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::message::{BuildChunk, BuildManifest};
+use tokio::time::Instant;
+
+use self::file::Slot;
+use crate::disk::{Disk, DiskExecutor};
+use crate::error::StoreError;
+
+const BUILD_PREFIX: &str = "build-";
+const UPLOAD_PREFIX: &str = "upload-";
+const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a file is kept for a manifest that may still be committed.
+const UNCOMMITTED_RETENTION: Duration = Duration::from_secs(600);
+/// An upload is synced after this many chunks, so that no single fsync stalls the log's.
+const SYNC_INTERVAL_CHUNK_COUNT: u32 = 8;
+
+fn get_file_name(build: BuildDigest) -> String {
+    format!("{BUILD_PREFIX}{build}")
+}
+
+/// A build that is being received from a team's clients or, without a team, from other nodes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct UploadId {
+    pub team: Option<TeamName>,
+    pub build: BuildDigest,
+}
+
+impl UploadId {
+    fn get_file_name(&self) -> String {
+        let team = self.team.as_ref().map_or("", TeamName::as_str);
+        format!("{UPLOAD_PREFIX}{}-{team}", self.build)
+    }
+}
+
+struct Upload {
+    /// Held during each operation on the file, so that none follows its verification.
+    file_lock: Arc<Mutex<()>>,
+    last_use: Instant,
+}
+
+/// Why a file that the applied state does not list must stay.
+#[derive(Default)]
+struct Retention {
+    until_time: Option<Instant>,
+    until_applied_index: u64,
+}
+
+#[derive(Default)]
+struct Inventory {
+    saved: BTreeSet<BuildDigest>,
+    /// The manifests that this process has verified saved files against.
+    verified: BTreeMap<BuildDigest, BuildManifest>,
+    uploads: BTreeMap<UploadId, Upload>,
+    retentions: BTreeMap<BuildDigest, Retention>,
+}
+
+impl Inventory {
+    fn remove_build(&mut self, disk: &dyn Disk, build: BuildDigest) -> Result<(), StoreError> {
+        self.saved.remove(&build);
+        self.verified.remove(&build);
+        Ok(disk.remove_file(&get_file_name(build))?)
+    }
+
+    fn remove_damaged_build(
+        &mut self,
+        disk: &dyn Disk,
+        build: BuildDigest,
+    ) -> Result<(), StoreError> {
+        tracing::error!("the file of build {build} is damaged; copying it from another node");
+        self.remove_build(disk, build)
+    }
+}
+
+pub(crate) struct BuildFiles {
+    disk: DiskExecutor,
+    inventory: Arc<Mutex<Inventory>>,
+}
+
+impl BuildFiles {
+    pub async fn open(disk: DiskExecutor) -> Result<Self, StoreError> {
+        let load = |disk: &dyn Disk| {
+            let mut inventory = Inventory::default();
+            for name in disk.list_files()? {
+                if name.starts_with(UPLOAD_PREFIX) {
+                    disk.remove_file(&name)?;
+                } else if let Some(Ok(build)) = name.strip_prefix(BUILD_PREFIX).map(str::parse) {
+                    inventory.saved.insert(build);
+                }
+            }
+            Ok(Arc::new(Mutex::new(inventory)))
+        };
+        let inventory = disk.run(load).await?;
+        Ok(Self { disk, inventory })
+    }
+
+    pub fn contains(&self, build: BuildDigest) -> bool {
+        self.inventory.lock().unwrap().saved.contains(&build)
+    }
+
+    /// Returns how many uploads the team has in progress besides `upload`.
+    pub fn count_other_uploads(&self, upload: &UploadId) -> usize {
+        let inventory = self.inventory.lock().unwrap();
+        (inventory.uploads.keys())
+            .filter(|other| other.team == upload.team && other.build != upload.build)
+            .count()
+    }
+
+    /// Keeps the file until the entry at `committed_index` is applied, or for a while without one.
+    pub fn retain_build(&self, build: BuildDigest, committed_index: Option<u64>) {
+        let mut inventory = self.inventory.lock().unwrap();
+        let retention = inventory.retentions.entry(build).or_default();
+        retention.until_applied_index =
+            (retention.until_applied_index).max(committed_index.unwrap_or(0));
+        retention.until_time =
+            (committed_index.is_none()).then(|| Instant::now() + UNCOMMITTED_RETENTION);
+    }
+
+    fn use_upload(&self, id: &UploadId) -> Arc<Mutex<()>> {
+        let last_use = Instant::now();
+        let mut inventory = self.inventory.lock().unwrap();
+        let upload = inventory.uploads.entry(id.clone()).or_insert(Upload {
+            file_lock: Arc::default(),
+            last_use,
+        });
+        upload.last_use = last_use;
+        upload.file_lock.clone()
+    }
+
+    pub async fn write_chunk(
+        &self,
+        upload: &UploadId,
+        index: u32,
+        chunk: BuildChunk,
+    ) -> Result<(), StoreError> {
+        let (file_lock, name) = (self.use_upload(upload), upload.get_file_name());
+        let write = move |disk: &dyn Disk| {
+            let guard = file_lock.lock().unwrap();
+            let file = disk.create_file(&name)?;
+            file::write_chunk(&*file, index, &chunk)?;
+            drop(guard);
+            if (index + 1).is_multiple_of(SYNC_INTERVAL_CHUNK_COUNT) {
+                file.sync()?;
+            }
+            Ok(())
+        };
+        self.disk.run(write).await
+    }
+
+    /// Verifies an upload and makes it a durable build. Returns `false` if it is incomplete.
+    pub async fn finish_upload(
+        &self,
+        upload: &UploadId,
+        manifest: &BuildManifest,
+    ) -> Result<bool, StoreError> {
+        let (file_lock, upload) = (self.use_upload(upload), upload.clone());
+        let (inventory, manifest) = (self.inventory.clone(), manifest.clone());
+        let finish = move |disk: &dyn Disk| {
+            let _guard = file_lock.lock().unwrap();
+            let (name, build) = (upload.get_file_name(), manifest.digest);
+            let file = match disk.open_file(&name)? {
+                Some(file) if file::verify_file(&*file, &manifest)? => file,
+                _ => return Ok(inventory.lock().unwrap().verified.get(&build) == Some(&manifest)),
+            };
+            file.sync()?;
+            disk.rename_file(&name, &get_file_name(build))?;
+            disk.sync_directory()?;
+            let mut inventory = inventory.lock().unwrap();
+            inventory.saved.insert(build);
+            inventory.verified.insert(build, manifest);
+            // Another operation that waits for the lock needs the entry to stay.
+            if Arc::strong_count(&file_lock) <= 2 {
+                inventory.uploads.remove(&upload);
+            }
+            Ok(true)
+        };
+        self.disk.run(finish).await
+    }
+
+    /// Returns whether this node has a durable file that matches `manifest`.
+    pub async fn verify_build(&self, manifest: &BuildManifest) -> Result<bool, StoreError> {
+        let build = manifest.digest;
+        {
+            let inventory = self.inventory.lock().unwrap();
+            match inventory.verified.get(&build) {
+                Some(verified) => return Ok(verified == manifest),
+                None if !inventory.saved.contains(&build) => return Ok(false),
+                None => {}
+            }
+        }
+        let (inventory, manifest) = (self.inventory.clone(), manifest.clone());
+        let verify = move |disk: &dyn Disk| {
+            let is_valid = match disk.open_file(&get_file_name(build))? {
+                Some(file) => file::verify_file(&*file, &manifest)?,
+                None => false,
+            };
+            let mut inventory = inventory.lock().unwrap();
+            if !is_valid {
+                inventory.remove_damaged_build(disk, build)?;
+            } else if inventory.saved.contains(&build) {
+                inventory.verified.insert(build, manifest);
+            }
+            Ok(inventory.verified.contains_key(&build))
+        };
+        self.disk.run(verify).await
+    }
+
+    pub async fn read_chunk(
+        &self,
+        build: BuildDigest,
+        index: u32,
+    ) -> Result<Option<BuildChunk>, StoreError> {
+        if !self.contains(build) {
+            return Ok(None);
+        }
+        let inventory = self.inventory.clone();
+        let read = move |disk: &dyn Disk| {
+            let slot = match disk.open_file(&get_file_name(build))? {
+                Some(file) => file::read_chunk(&*file, index)?,
+                None => Slot::Damaged,
+            };
+            let mut inventory = inventory.lock().unwrap();
+            let manifest = inventory.verified.get(&build);
+            let is_listed = manifest.is_some_and(|it| (index as usize) < it.chunk_digests.len());
+            match slot {
+                Slot::Valid(chunk) => return Ok(Some(chunk)),
+                Slot::PastEnd if !is_listed => {}
+                Slot::PastEnd | Slot::Damaged => inventory.remove_damaged_build(disk, build)?,
+            }
+            Ok(None)
+        };
+        self.disk.run(read).await
+    }
+
+    /// Removes idle uploads, and the files that are neither retained nor in `listed_builds`, which
+    /// is the state after the entry at `applied_index`.
+    pub async fn remove_unused_files(
+        &self,
+        listed_builds: BTreeSet<BuildDigest>,
+        applied_index: u64,
+    ) -> Result<(), StoreError> {
+        let (inventory, now) = (self.inventory.clone(), Instant::now());
+        let remove = move |disk: &dyn Disk| {
+            let mut inventory = inventory.lock().unwrap();
+            let is_idle = |_: &UploadId, upload: &mut Upload| {
+                upload.last_use + UPLOAD_IDLE_TIMEOUT < now
+                    && Arc::strong_count(&upload.file_lock) == 1
+            };
+            for (upload, _) in inventory.uploads.extract_if(.., is_idle) {
+                disk.remove_file(&upload.get_file_name())?;
+            }
+            inventory.retentions.retain(|_, retention| {
+                retention.until_time > Some(now) || retention.until_applied_index > applied_index
+            });
+            let unused: Vec<BuildDigest> = (inventory.saved.difference(&listed_builds))
+                .filter(|build| !inventory.retentions.contains_key(build))
+                .copied()
+                .collect();
+            (unused.into_iter()).try_for_each(|build| inventory.remove_build(disk, build))
+        };
+        self.disk.run(remove).await
+    }
+}

@@ -1,0 +1,242 @@
+//! Copies builds between store nodes. A node that lacks a build downloads it from any peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, Shared};
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
+use openraft::{EntryPayload, LogIdOptionExt};
+use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm_protocol::message::{BuildChunk, BuildManifest};
+use tokio::time::{sleep, timeout};
+
+use super::UploadId;
+use super::file::MAX_CHUNK_BYTES;
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::peer::message::{PeerRequest, PeerResponse};
+use crate::peer::{PeerChannel, PeerError};
+use crate::state::command::Command;
+
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// How long one `SaveBuild` request waits for the download. The leader then repeats it.
+const SAVE_POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DownloadOutcome {
+    Saved,
+    /// So many nodes lack the build that it was deleted or never confirmed.
+    Absent,
+    Failed,
+}
+
+/// The downloads in progress, at most one for each build. They outlive the requests for them.
+#[derive(Default)]
+pub(crate) struct Downloads(
+    Mutex<BTreeMap<BuildDigest, Shared<BoxFuture<'static, DownloadOutcome>>>>,
+);
+
+/// Returns once this node has a verified copy of the build, or cannot get one.
+async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> DownloadOutcome {
+    let build = manifest.digest;
+    let start_download = || {
+        let (node_handle, manifest) = (node.clone(), manifest.clone());
+        let task = node.spawn_task(async move {
+            let outcome = download_build(&node_handle, &manifest).await;
+            node_handle.downloads.0.lock().unwrap().remove(&build);
+            outcome.unwrap_or_else(|error| {
+                tracing::debug!("cannot download build {build}: {error}");
+                DownloadOutcome::Failed
+            })
+        });
+        let outcome = task.map(|outcome| outcome.unwrap_or(DownloadOutcome::Failed));
+        outcome.boxed().shared()
+    };
+    let download = {
+        let mut downloads = node.downloads.0.lock().unwrap();
+        downloads
+            .entry(build)
+            .or_insert_with(start_download)
+            .clone()
+    };
+    download.await
+}
+
+async fn read_peer_chunk(
+    node: &Node,
+    source: StoreId,
+    build: BuildDigest,
+    index: u32,
+) -> Result<(Option<BuildChunk>, bool), PeerError> {
+    let request = PeerRequest::ReadBuildChunk { build, index };
+    match node.peers.call(source, PeerChannel::Bulk, request).await? {
+        PeerResponse::BuildChunk { chunk, is_running } => Ok((chunk, is_running)),
+        _ => Err(PeerError::UnexpectedResponse),
+    }
+}
+
+async fn download_build(
+    node: &Node,
+    manifest: &BuildManifest,
+) -> Result<DownloadOutcome, PeerError> {
+    if node.builds.verify_build(manifest).await? {
+        return Ok(DownloadOutcome::Saved);
+    }
+    let peer_ids = node.peers.get_peer_ids();
+    let probe = async |source| {
+        (
+            source,
+            read_peer_chunk(node, source, manifest.digest, 0).await,
+        )
+    };
+    let mut probes: FuturesUnordered<_> = peer_ids.iter().copied().map(probe).collect();
+    let (mut lacking_count, mut running_lacking_count) = (0, 0);
+    while let Some((source, answer)) = probes.next().await {
+        match answer {
+            Ok((Some(_), _)) if copy_build(node, source, manifest).await.is_ok() => {
+                return Ok(DownloadOutcome::Saved);
+            }
+            Ok((None, is_running)) => {
+                lacking_count += 1;
+                running_lacking_count += usize::from(is_running);
+            }
+            _ => {}
+        }
+    }
+    // A confirmed build is on a majority. A peer that is recovering may have lost its copy too.
+    let is_absent = lacking_count == peer_ids.len() || running_lacking_count > peer_ids.len() / 2;
+    Ok(match is_absent {
+        true => DownloadOutcome::Absent,
+        false => DownloadOutcome::Failed,
+    })
+}
+
+async fn copy_build(
+    node: &Node,
+    source: StoreId,
+    manifest: &BuildManifest,
+) -> Result<(), PeerError> {
+    let build = manifest.digest;
+    let upload = &UploadId { team: None, build };
+    let copy_chunk = |index| async move {
+        let (chunk, _) = read_peer_chunk(node, source, build, index).await?;
+        let chunk = chunk.filter(|chunk| chunk.0.len() <= MAX_CHUNK_BYTES);
+        let chunk = chunk.ok_or(PeerError::BuildUnavailable(build))?;
+        Ok::<_, PeerError>(node.builds.write_chunk(upload, index, chunk).await?)
+    };
+    stream::iter(0..manifest.chunk_digests.len() as u32)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_CHUNK_COUNT, copy_chunk)
+        .await?;
+    let is_saved = node.builds.finish_upload(upload, manifest).await?;
+    is_saved
+        .then_some(())
+        .ok_or(PeerError::BuildUnavailable(build))
+}
+
+/// Answers `SaveBuild`: returns whether the build is saved here, or still being downloaded.
+pub(crate) async fn save_build(
+    node: &Arc<Node>,
+    manifest: BuildManifest,
+    committed_index: Option<u64>,
+) -> Result<bool, PeerError> {
+    node.builds.retain_build(manifest.digest, committed_index);
+    match timeout(SAVE_POLL_TIMEOUT, ensure_build(node, &manifest)).await {
+        Ok(DownloadOutcome::Saved) => Ok(true),
+        Ok(_) => Err(PeerError::BuildUnavailable(manifest.digest)),
+        Err(_) => Ok(false),
+    }
+}
+
+/// Returns whether a majority of the nodes has saved the build.
+pub(crate) async fn save_on_majority(
+    node: &Arc<Node>,
+    manifest: &BuildManifest,
+    committed_index: Option<u64>,
+) -> bool {
+    let request_save = async |target| {
+        let manifest = manifest.clone();
+        if target == node.peers.node_id {
+            return save_build(node, manifest, committed_index).await;
+        }
+        let request = PeerRequest::SaveBuild {
+            manifest,
+            committed_index,
+        };
+        match node
+            .peers
+            .call(target, PeerChannel::Control, request)
+            .await?
+        {
+            PeerResponse::BuildSaved(is_saved) => Ok(is_saved),
+            _ => Err(PeerError::UnexpectedResponse),
+        }
+    };
+    let wait_until_saved = async |target| loop {
+        match request_save(target).await {
+            Ok(false) => {}
+            result => return result.is_ok(),
+        }
+    };
+    let node_count = node.identity.node_count;
+    let saves: FuturesUnordered<_> = (1..=node_count).map(wait_until_saved).collect();
+    let majority = node_count as usize / 2 + 1;
+    let saved = saves.filter(|&is_saved| std::future::ready(is_saved));
+    saved.take(majority).count().await == majority
+}
+
+/// Downloads every build of the state and of the unapplied log that this node lacks.
+pub(crate) async fn fetch_recovered_builds(node: &Arc<Node>) -> Result<(), PeerError> {
+    let (applied, mut manifests) = node.state.list_build_manifests().await?;
+    let mut index = applied.next_index();
+    loop {
+        let entries = node.log.read_entries(index..u64::MAX).await?;
+        let Some(last) = entries.last() else { break };
+        index = last.log_id.index + 1;
+        for entry in &entries {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                manifests.extend(Command::decode_build_manifest(command)?);
+            }
+        }
+    }
+    for manifest in manifests {
+        let build = manifest.digest;
+        if !node.builds.contains(build)
+            && ensure_build(node, &manifest).await == DownloadOutcome::Failed
+        {
+            return Err(PeerError::BuildUnavailable(build));
+        }
+    }
+    Ok(())
+}
+
+/// Keeps the files equal to the state's builds: verifies each once, downloads missing and damaged
+/// ones, and removes those of deleted campaigns.
+pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
+    // Retentions are not durable, but the recovered log has every entry that one referred to.
+    let recovered_last = node.log.get_last_log_id();
+    let mut repaired_digests = None;
+    loop {
+        sleep(REPAIR_INTERVAL).await;
+        let (applied, digests) = node.state.list_build_digests().await?;
+        if applied >= recovered_last {
+            let applied_index = applied.index().unwrap_or_default();
+            let removal = node
+                .builds
+                .remove_unused_files(digests.clone(), applied_index);
+            removal.await?;
+        }
+        let is_complete = digests.iter().all(|&build| node.builds.contains(build));
+        if is_complete && repaired_digests.as_ref() == Some(&digests) {
+            continue;
+        }
+        for manifest in node.state.list_build_manifests().await?.1 {
+            ensure_build(node, &manifest).await;
+        }
+        repaired_digests = Some::<BTreeSet<BuildDigest>>(digests);
+    }
+}

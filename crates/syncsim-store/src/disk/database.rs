@@ -1,0 +1,124 @@
+//! redb on a [`Disk`], and the encoding of stored values.
+//!
+//! redb verifies its page checksums only when a database is opened, so every value also carries a
+//! checksum of its own, which is verified at each read.
+
+use redb::{BackendError, Database, StorageBackend};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{Disk, DiskFile};
+use crate::error::StoreError;
+
+const CHECKSUM_BYTES: usize = 8;
+
+/// Opens the database `name` and verifies all its pages, or creates it. The name of a new database
+/// is durable after [`Disk::sync_directory`].
+pub(crate) fn open_database(
+    disk: &dyn Disk,
+    name: &str,
+    cache_bytes: usize,
+) -> Result<Database, StoreError> {
+    let Some(file) = disk.open_file(name)? else {
+        // A power loss during the first writes must not leave a file that looks corrupt.
+        let temporary_name = format!("{name}.new");
+        let database = create_database(disk, &temporary_name, cache_bytes)?;
+        disk.rename_file(&temporary_name, name)?;
+        return Ok(database);
+    };
+    // The previous process may have ended between a write and its fsync.
+    file.sync()?;
+    Database::builder()
+        .set_cache_size(cache_bytes)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(FileBackend(file))
+        .map_err(|error| match error.into() {
+            StoreError::Corrupt(reason) => StoreError::Corrupt(format!("{name}: {reason}")),
+            error => error,
+        })
+}
+
+/// Creates an empty database, in place of any file with that name.
+pub(crate) fn create_database(
+    disk: &dyn Disk,
+    name: &str,
+    cache_bytes: usize,
+) -> Result<Database, StoreError> {
+    disk.remove_file(name)?;
+    let backend = FileBackend(disk.create_file(name)?);
+    let mut builder = Database::builder();
+    Ok((builder.set_cache_size(cache_bytes)).create_with_backend(backend)?)
+}
+
+#[derive(Debug)]
+struct FileBackend(Box<dyn DiskFile>);
+
+impl StorageBackend for FileBackend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.get_length()?)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read_at(offset, buffer)?)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        Ok(self.0.set_length(length)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.0.sync()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write_at(offset, data)?)
+    }
+}
+
+fn compute_checksum(key: &[u8], payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(payload, xxh3_64(key)).to_le_bytes()
+}
+
+/// Serializes `value` and appends a checksum that also covers `key`.
+pub(crate) fn encode_value(key: &[u8], value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(value).expect("stored types are serializable");
+    let checksum = compute_checksum(key, &bytes);
+    bytes.extend_from_slice(&checksum);
+    bytes
+}
+
+/// Verifies the checksum of a stored value and returns its payload.
+pub(crate) fn verify_value<'a>(key: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], StoreError> {
+    match bytes.split_last_chunk() {
+        Some((payload, checksum)) if *checksum == compute_checksum(key, payload) => Ok(payload),
+        _ => Err(StoreError::Corrupt(format!(
+            "the value with key {key:02x?} has a wrong checksum"
+        ))),
+    }
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T, StoreError> {
+    postcard::from_bytes(verify_value(key, bytes)?).map_err(|error| {
+        StoreError::Corrupt(format!(
+            "the value with key {key:02x?} cannot be decoded: {error}"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_every_flipped_bit_and_a_wrong_key() {
+        let bytes = encode_value(b"key", &"value");
+        assert_eq!(decode_value::<String>(b"key", &bytes).unwrap(), "value");
+        assert!(decode_value::<String>(b"other", &bytes).is_err());
+        for bit_index in 0..bytes.len() * 8 {
+            let mut damaged = bytes.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(decode_value::<String>(b"key", &damaged).is_err());
+        }
+    }
+}

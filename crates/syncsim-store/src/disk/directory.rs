@@ -1,0 +1,163 @@
+//! A data directory on the real file system.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+
+use super::{Disk, DiskFile};
+use crate::error::StoreError;
+
+/// A process that was just killed may hold the lock for a moment longer.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A directory that this process has locked.
+#[derive(Debug)]
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    handle: Arc<File>,
+}
+
+impl DataDirectory {
+    /// Creates the directory if it does not exist, and locks it.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let describe = |reason: String| StoreError::DataDirectory {
+            path: path.to_owned(),
+            reason,
+        };
+        let handle = create_directory(path)
+            .and_then(|()| File::open(path))
+            .map_err(|error| describe(error.to_string()))?;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        while let Err(error) = handle.try_lock() {
+            match error {
+                TryLockError::WouldBlock if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_RETRY_DELAY);
+                }
+                TryLockError::WouldBlock => {
+                    return Err(describe("another store node is using it".into()));
+                }
+                TryLockError::Error(error) => return Err(describe(error.to_string())),
+            }
+        }
+        Ok(Self {
+            path: path.to_owned(),
+            handle: Arc::new(handle),
+        })
+    }
+
+    fn open_with_options(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
+        let path = self.path.join(name);
+        let mut options = OpenOptions::new();
+        match options.read(true).write(true).create(create).open(&path) {
+            Ok(file) => Ok(Box::new(NamedFile {
+                file,
+                path,
+                _directory_lock: self.handle.clone(),
+            })),
+            Err(error) => Err(add_path(error, &path)),
+        }
+    }
+}
+
+/// Creates `path` and its ancestors, and makes their directory entries durable.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_directory(parent)?;
+    let mut builder = fs::DirBuilder::new();
+    builder.recursive(true).mode(0o700).create(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+fn add_path(error: io::Error, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Disk for DataDirectory {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.open_with_options(name, true)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn DiskFile>>> {
+        ignore_not_found(self.open_with_options(name, false))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let old_path = self.path.join(old_name);
+        fs::rename(&old_path, self.path.join(new_name)).map_err(|error| add_path(error, &old_path))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        ignore_not_found(fs::remove_file(self.path.join(name))).map(drop)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        fs4::available_space(&self.path)
+    }
+
+    fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        tokio::task::spawn_blocking(task).map(drop).boxed()
+    }
+}
+
+/// A file whose errors name its path.
+#[derive(Debug)]
+struct NamedFile {
+    file: File,
+    path: PathBuf,
+    _directory_lock: Arc<File>,
+}
+
+impl NamedFile {
+    fn describe<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.map_err(|error| add_path(error, &self.path))
+    }
+}
+
+impl DiskFile for NamedFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.describe(self.file.metadata().map(|metadata| metadata.len()))
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.describe(self.file.set_len(length))
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.describe(self.file.read_exact_at(buffer, offset))
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.describe(self.file.write_all_at(data, offset))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.describe(self.file.sync_data())
+    }
+}

@@ -1,0 +1,114 @@
+//! Messages between store nodes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
+use serde::{Deserialize, Serialize};
+use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::id::ClusterId;
+use syncsim_farm_protocol::message::{BuildChunk, BuildManifest};
+
+use super::boot::{BootId, BootVector};
+use crate::raft::{Entry, LogId, SnapshotMeta, TypeConfig, Vote};
+use crate::state::checkpoint::SnapshotChunk;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Envelope<T> {
+    /// Log entries and rows travel in their stored encoding, so both nodes need the same format.
+    pub format_version: u32,
+    pub cluster_id: ClusterId,
+    pub sender_boot_id: BootId,
+    pub boot_vector: BootVector,
+    pub body: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    AppendEntries(AppendEntriesRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>),
+    /// Asks a follower to download and install the checkpoint that the leader holds open for it.
+    InstallSnapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+    },
+    GetStatus,
+    CommitBlankEntry,
+    /// Asks for the entries that follow `previous`.
+    ReadLog {
+        previous: Option<LogId>,
+    },
+    OpenSnapshot,
+    ReadSnapshot {
+        last_log_id: Option<LogId>,
+        previous_key: Bytes,
+    },
+    /// Asks a node to download a build if it lacks it, and to keep it until it has applied the
+    /// entry at `committed_index`, or for a while if the manifest is not committed yet.
+    SaveBuild {
+        manifest: BuildManifest,
+        committed_index: Option<u64>,
+    },
+    ReadBuildChunk {
+        build: BuildDigest,
+        index: u32,
+    },
+}
+
+impl PeerRequest {
+    pub(super) fn get_timeout(&self) -> Duration {
+        Duration::from_secs(match self {
+            Self::AppendEntries(request) if request.entries.is_empty() => 1,
+            Self::Vote(_) | Self::PreVote(_) | Self::GetStatus => 2,
+            Self::AppendEntries(_) | Self::CommitBlankEntry => 3,
+            _ => 8,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerResponse {
+    Appended(StreamAppendResult<TypeConfig>),
+    Vote(VoteResponse<TypeConfig>),
+    SnapshotInstalled(Vote),
+    Status(PeerStatus),
+    BlankEntryCommitted(LogId),
+    Log {
+        vote: Option<Vote>,
+        last_log_id: Option<LogId>,
+        slice: LogSlice,
+    },
+    SnapshotOpened {
+        vote: Option<Vote>,
+        last_log_id: Option<LogId>,
+    },
+    SnapshotChunk(SnapshotChunk),
+    /// `false` while the download is still in progress.
+    BuildSaved(bool),
+    BuildChunk {
+        chunk: Option<BuildChunk>,
+        is_running: bool,
+    },
+    Failed(String),
+}
+
+/// A node's Raft state, unflushed changes included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PeerStatus {
+    pub boot_id: BootId,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    /// Whether the node has recovered.
+    pub is_running: bool,
+    pub is_leader: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LogSlice {
+    Entries(Vec<Entry>),
+    /// The log has another entry, or none, at the index of `previous`.
+    Conflict,
+    /// The requested entries are only in the snapshot.
+    Purged,
+}

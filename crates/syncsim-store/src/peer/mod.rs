@@ -1,0 +1,249 @@
+//! Requests between store nodes, and the rejection of superseded runs.
+
+mod boot;
+pub(crate) mod handler;
+pub(crate) mod message;
+pub(crate) mod transfer;
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use syncsim_farm_protocol::id::{ClusterId, StoreId};
+use tokio::time::timeout;
+
+pub(crate) use self::boot::{BootId, BootVector};
+use self::message::{Envelope, PeerRequest, PeerResponse, PeerStatus};
+use crate::disk::identity::{FORMAT_VERSION, NodeIdentity};
+use crate::error::{FatalError, StoreError};
+use crate::raft::log::Log;
+use crate::raft::log_writer::Change;
+
+/// Each channel has its own connection, so that bulk data cannot delay a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PeerChannel {
+    Control,
+    Replication,
+    Bulk,
+}
+
+/// Carries a request to [`crate::Node::handle_peer_request`] of an authenticated peer.
+pub trait PeerTransport: Send + Sync + 'static {
+    fn send_request(
+        &self,
+        target: StoreId,
+        channel: PeerChannel,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<Bytes, String>>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PeerError {
+    #[error("{0}")]
+    Transport(String),
+    #[error("the peer did not answer in time")]
+    Timeout,
+    #[error("the peer answered: {0}")]
+    Remote(String),
+    #[error("invalid peer message: {0}")]
+    InvalidMessage(String),
+    #[error("the response does not fit the request")]
+    UnexpectedResponse,
+    #[error("the node is recovering")]
+    Recovering,
+    #[error("a later run of node {node_id} has started")]
+    Restarted { node_id: StoreId },
+    #[error("the peer's log changed while it was copied")]
+    SourceChanged,
+    #[error(
+        "it needs a leader with a majority of the other nodes, or all nodes; node {node_id} is \
+         unreachable: {reason}"
+    )]
+    NoRecoveryQuorum { node_id: StoreId, reason: String },
+    #[error(
+        "no node has any data; restore a backup, or create a new farm with `syncsim farm init`"
+    )]
+    NotInitialized,
+    #[error("no reachable node has a valid copy of build {0}")]
+    BuildUnavailable(syncsim_core::runner::BuildDigest),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+struct BootState {
+    own_id: BootId,
+    vector: BootVector,
+    durable_vector: BootVector,
+    /// Once the node has recovered under `own_id`, it stops if that ID is superseded.
+    is_confirmed: bool,
+}
+
+pub(crate) struct Peers {
+    pub node_id: StoreId,
+    cluster_id: ClusterId,
+    peer_ids: Vec<StoreId>,
+    transport: Arc<dyn PeerTransport>,
+    log: Log,
+    fatal_error: Arc<FatalError>,
+    boot: Mutex<BootState>,
+}
+
+impl Peers {
+    /// The sequence of `boot_id` is raised above that of every run in `stored_vector`.
+    pub fn new(
+        identity: NodeIdentity,
+        mut boot_id: BootId,
+        stored_vector: BootVector,
+        transport: Arc<dyn PeerTransport>,
+        log: Log,
+        fatal_error: Arc<FatalError>,
+    ) -> Self {
+        let node_id = identity.node_id;
+        boot_id.sequence = (boot_id.sequence).max(stored_vector.get(node_id).sequence + 1);
+        let mut vector = stored_vector.clone();
+        vector.register(node_id, boot_id);
+        Self {
+            node_id,
+            cluster_id: identity.cluster_id,
+            peer_ids: (1..=identity.node_count)
+                .filter(|&id| id != node_id)
+                .collect(),
+            transport,
+            log,
+            fatal_error,
+            boot: Mutex::new(BootState {
+                own_id: boot_id,
+                vector,
+                durable_vector: stored_vector,
+                is_confirmed: false,
+            }),
+        }
+    }
+
+    pub fn get_peer_ids(&self) -> &[StoreId] {
+        &self.peer_ids
+    }
+
+    pub fn get_boot_id(&self) -> BootId {
+        self.boot.lock().unwrap().own_id
+    }
+
+    /// Takes a greater boot ID if a peer knew of an earlier run whose ID is greater than this one.
+    pub fn renew_boot_id(&self) -> BootId {
+        let mut boot = self.boot.lock().unwrap();
+        let known_id = boot.vector.get(self.node_id);
+        if known_id != boot.own_id {
+            boot.own_id.sequence = known_id.sequence + 1;
+            let own_id = boot.own_id;
+            boot.vector.register(self.node_id, own_id);
+        }
+        boot.own_id
+    }
+
+    /// Ends recovery, unless the boot ID under which it ran has been superseded.
+    pub fn confirm_boot_id(&self, boot_id: BootId) -> Result<(), PeerError> {
+        let mut boot = self.boot.lock().unwrap();
+        let node_id = self.node_id;
+        boot.is_confirmed = boot.vector.get(node_id) == boot_id;
+        (boot.is_confirmed.then_some(())).ok_or(PeerError::Restarted { node_id })
+    }
+
+    fn encode_message(&self, body: impl Serialize) -> Bytes {
+        let boot = self.boot.lock().unwrap();
+        let envelope = Envelope {
+            format_version: FORMAT_VERSION,
+            cluster_id: self.cluster_id,
+            sender_boot_id: boot.own_id,
+            boot_vector: boot.vector.clone(),
+            body,
+        };
+        drop(boot);
+        let bytes = postcard::to_stdvec(&envelope);
+        bytes.expect("peer messages are serializable").into()
+    }
+
+    /// Durably registers the boot IDs that a message carries, and returns its body unless the
+    /// sender or this node has been superseded.
+    async fn accept_message<T: DeserializeOwned>(
+        &self,
+        sender: StoreId,
+        bytes: &[u8],
+    ) -> Result<T, PeerError> {
+        let describe = |error: postcard::Error| PeerError::InvalidMessage(error.to_string());
+        let header: (u32, ClusterId) = postcard::from_bytes(bytes).map_err(describe)?;
+        if header != (FORMAT_VERSION, self.cluster_id) || !self.peer_ids.contains(&sender) {
+            return Err(PeerError::InvalidMessage(format!(
+                "node {sender} of farm {} has format version {}, but this is node {} of farm {} \
+                 with format version {FORMAT_VERSION}",
+                header.1, header.0, self.node_id, self.cluster_id
+            )));
+        }
+        let envelope: Envelope<T> = postcard::from_bytes(bytes).map_err(describe)?;
+        self.register_boot_ids(&envelope.boot_vector).await?;
+        let boot = self.boot.lock().unwrap();
+        let node_id = self.node_id;
+        if boot.vector.get(node_id) != boot.own_id {
+            if boot.is_confirmed {
+                self.fatal_error.report(StoreError::Superseded { node_id });
+            }
+            return Err(PeerError::Restarted { node_id });
+        }
+        if boot.vector.get(sender) != envelope.sender_boot_id {
+            return Err(PeerError::Restarted { node_id: sender });
+        }
+        Ok(envelope.body)
+    }
+
+    async fn register_boot_ids(&self, received: &BootVector) -> Result<(), StoreError> {
+        let (vector, write) = {
+            let mut boot = self.boot.lock().unwrap();
+            if boot.durable_vector.includes(received) {
+                return Ok(());
+            }
+            boot.vector.merge(received);
+            let change = Change::SaveBootVector(boot.vector.clone());
+            (boot.vector.clone(), self.log.write(change))
+        };
+        write.await?;
+        self.boot.lock().unwrap().durable_vector.merge(&vector);
+        Ok(())
+    }
+
+    pub async fn call_without_timeout(
+        &self,
+        target: StoreId,
+        channel: PeerChannel,
+        request: PeerRequest,
+    ) -> Result<PeerResponse, PeerError> {
+        let request = self.encode_message(request);
+        let response = self.transport.send_request(target, channel, request).await;
+        let response = response.map_err(PeerError::Transport)?;
+        match self.accept_message(target, &response).await? {
+            PeerResponse::Failed(reason) => Err(PeerError::Remote(reason)),
+            response => Ok(response),
+        }
+    }
+
+    pub async fn call(
+        &self,
+        target: StoreId,
+        channel: PeerChannel,
+        request: PeerRequest,
+    ) -> Result<PeerResponse, PeerError> {
+        let duration = request.get_timeout();
+        let call = self.call_without_timeout(target, channel, request);
+        timeout(duration, call)
+            .await
+            .map_err(|_| PeerError::Timeout)?
+    }
+
+    pub async fn get_status(&self, target: StoreId) -> Result<PeerStatus, PeerError> {
+        let request = PeerRequest::GetStatus;
+        match self.call(target, PeerChannel::Control, request).await? {
+            PeerResponse::Status(status) => Ok(status),
+            _ => Err(PeerError::UnexpectedResponse),
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The Raft log and vote. Changes are visible in memory at once and written by
+//! [`super::log_writer`], many to one fsync.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, Range, RangeBounds};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use redb::Database;
+use tokio::sync::{mpsc, oneshot};
+
+use super::log_writer::{self, Change, Completion, LogWriter, Write};
+use super::{Entry, LogId, TypeConfig, Vote};
+use crate::disk::DiskExecutor;
+use crate::error::StoreError;
+use crate::peer::BootVector;
+
+/// The most payload bytes that one read returns, unless its first entry alone is larger.
+pub(super) const MAX_READ_BYTES: u64 = 1 << 20;
+
+pub(super) fn estimate_entry_bytes(entry: &Entry) -> u64 {
+    match &entry.payload {
+        EntryPayload::Normal(command) => command.0.len() as u64 + 64,
+        _ => 64,
+    }
+}
+
+/// The log as Raft sees it, unflushed changes included.
+#[derive(Default)]
+pub(super) struct LogMemory {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    pub last: Option<LogId>,
+    /// The last entries. Earlier ones are on disk.
+    tail: VecDeque<Entry>,
+    tail_bytes: u64,
+    pub appended_bytes: u64,
+}
+
+impl LogMemory {
+    fn get_tail_start(&self) -> u64 {
+        self.last.next_index() - self.tail.len() as u64
+    }
+
+    /// Evicts entries before `flushed_end` until the tail has at most `max_bytes`.
+    pub fn evict_entries(&mut self, flushed_end: u64, max_bytes: u64) {
+        while self.tail_bytes > max_bytes && self.get_tail_start() < flushed_end {
+            let Some(entry) = self.tail.pop_front() else {
+                break;
+            };
+            self.tail_bytes -= estimate_entry_bytes(&entry);
+        }
+    }
+
+    fn read_tail(&self, range: Range<u64>) -> Vec<Entry> {
+        let offset = (range.start - self.get_tail_start()) as usize;
+        let mut total_bytes = 0;
+        let entries = self.tail.range(offset..);
+        entries
+            .take_while(|entry| {
+                let has_capacity = total_bytes < MAX_READ_BYTES;
+                total_bytes += estimate_entry_bytes(entry);
+                has_capacity && entry.log_id.index < range.end
+            })
+            .cloned()
+            .collect()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Log {
+    memory: Arc<Mutex<LogMemory>>,
+    database: Arc<Database>,
+    disk: DiskExecutor,
+    writes: mpsc::UnboundedSender<Write>,
+}
+
+impl Log {
+    /// Returns the log, the stored boot vector and the task that must run for writes to complete.
+    pub async fn open(
+        disk: &DiskExecutor,
+        cache_bytes: u64,
+    ) -> Result<(Self, BootVector, LogWriter), StoreError> {
+        let (database, stored) = disk.run(log_writer::load_log).await?;
+        let memory = Arc::new(Mutex::new(LogMemory {
+            // A committed vote would make Raft wait out a leader lease. No read relies on leases.
+            vote: stored.vote.map(super::make_uncommitted),
+            purged: stored.purged,
+            last: stored.last,
+            ..LogMemory::default()
+        }));
+        let (writes, receiver) = mpsc::unbounded_channel();
+        let log = Self {
+            memory,
+            database: Arc::new(database),
+            disk: disk.clone(),
+            writes,
+        };
+        let writer = LogWriter {
+            memory: log.memory.clone(),
+            database: log.database.clone(),
+            disk: disk.clone(),
+            receiver,
+            cache_bytes,
+        };
+        Ok((log, stored.boot_vector, writer))
+    }
+
+    fn lock_memory(&self) -> MutexGuard<'_, LogMemory> {
+        self.memory.lock().unwrap()
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.lock_memory().vote
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.lock_memory().last
+    }
+
+    pub fn get_purged_log_id(&self) -> Option<LogId> {
+        self.lock_memory().purged
+    }
+
+    /// Returns the approximate size of all entries appended since the log was opened.
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.lock_memory().appended_bytes
+    }
+
+    /// Applies `change` to memory and queues it, both under one lock, so that the orders agree.
+    fn submit(&self, change: Change, completion: Completion) {
+        let mut memory = self.lock_memory();
+        match &change {
+            Change::Append(entries) => {
+                for entry in entries {
+                    let entry_bytes = estimate_entry_bytes(entry);
+                    memory.tail_bytes += entry_bytes;
+                    memory.appended_bytes += entry_bytes;
+                    memory.last = Some(entry.log_id);
+                    memory.tail.push_back(entry.clone());
+                }
+            }
+            Change::TruncateAfter(last) => {
+                while let Some(entry) = memory
+                    .tail
+                    .pop_back_if(|entry| entry.log_id.index >= last.next_index())
+                {
+                    memory.tail_bytes -= estimate_entry_bytes(&entry);
+                }
+                if last.next_index() < memory.last.next_index() {
+                    memory.last = (*last).max(memory.purged);
+                }
+            }
+            Change::Purge(purged) => {
+                memory.evict_entries(purged.index + 1, 0);
+                memory.purged = Some(*purged);
+                if memory.last.next_index() <= purged.index + 1 {
+                    memory.last = Some(*purged);
+                }
+            }
+            Change::SaveVote(vote) => memory.vote = Some(*vote),
+            Change::SaveBootVector(_) | Change::Flush => {}
+        }
+        // A stopped writer drops the completion, which its waiter takes as an error.
+        let _ = self.writes.send(Write { change, completion });
+    }
+
+    /// Queues `change` at once. The returned future waits until it and all earlier ones are durable.
+    pub fn write(&self, change: Change) -> impl Future<Output = Result<(), StoreError>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(change, Completion::Signal(sender));
+        async { receiver.await.map_err(|_| StoreError::Stopped) }
+    }
+
+    /// Returns a prefix of the unpurged entries in `range`, all from one version of the log.
+    pub async fn read_entries(&self, range: Range<u64>) -> Result<Vec<Entry>, StoreError> {
+        let range = {
+            let memory = self.lock_memory();
+            let start = range.start.max(memory.purged.next_index());
+            let end = range.end.min(memory.last.next_index());
+            if start >= end {
+                return Ok(Vec::new());
+            }
+            if start >= memory.get_tail_start() {
+                return Ok(memory.read_tail(start..end));
+            }
+            start..end.min(memory.get_tail_start())
+        };
+        let database = self.database.clone();
+        let read = move |_: &_| log_writer::read_stored_entries(&database, range);
+        self.disk.run(read).await
+    }
+}
+
+impl RaftLogReader<TypeConfig> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let mut start = match range.start_bound() {
+            Bound::Included(&start) => start,
+            Bound::Excluded(&start) => start + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&end) => end.saturating_add(1),
+            Bound::Excluded(&end) => end,
+            Bound::Unbounded => u64::MAX,
+        };
+        let mut entries = Vec::new();
+        loop {
+            let batch = self.read_entries(start..end).await?;
+            match batch.last() {
+                Some(last) => start = last.log_id.index + 1,
+                None => return Ok(entries),
+            }
+            entries.extend(batch);
+        }
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        Ok(self.read_entries(start..end).await?)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let memory = self.lock_memory();
+        Ok(LogState {
+            last_purged_log_id: memory.purged,
+            last_log_id: memory.last,
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        Ok(self.write(Change::SaveVote(*vote)).await?)
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let change = Change::Append(entries.into_iter().collect());
+        self.submit(change, Completion::Raft(callback));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        Ok(self.write(Change::TruncateAfter(last_log_id)).await?)
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        // Waiting would block Raft's main loop for an fsync, and a lost purge is harmless.
+        drop(self.write(Change::Purge(log_id)));
+        Ok(())
+    }
+}

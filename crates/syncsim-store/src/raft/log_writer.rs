@@ -1,0 +1,208 @@
+//! The log's file, and group commit: every change that queues up during one fsync goes into the
+//! next transaction.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use openraft::LogIdOptionExt;
+use openraft::storage::IOFlushed;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{mpsc, oneshot};
+
+use super::log::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
+use super::{Entry, LogId, TypeConfig, Vote};
+use crate::disk::database::{decode_value, encode_value, open_database};
+use crate::disk::{Disk, DiskExecutor};
+use crate::error::StoreError;
+use crate::peer::BootVector;
+
+pub(crate) const FILE_NAME: &str = "log.redb";
+const DATABASE_CACHE_BYTES: usize = 16 << 20;
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+const VOTE_KEY: &str = "vote";
+const PURGED_KEY: &str = "purged";
+const BOOT_VECTOR_KEY: &str = "boot_vector";
+const MAX_GROUP_SIZE: usize = 4096;
+/// Each commit removes this many purged entries more than it appends, so that a large purge does
+/// not delay one commit.
+const EXTRA_REMOVAL_COUNT: usize = 256;
+
+pub(crate) enum Change {
+    Append(Vec<Entry>),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+    SaveVote(Vote),
+    SaveBootVector(BootVector),
+    /// Changes nothing, and completes after all earlier changes.
+    Flush,
+}
+
+pub(super) enum Completion {
+    Raft(IOFlushed<TypeConfig>),
+    Signal(oneshot::Sender<()>),
+}
+
+pub(super) struct Write {
+    pub change: Change,
+    pub completion: Completion,
+}
+
+pub(crate) struct LogWriter {
+    pub(super) memory: Arc<Mutex<LogMemory>>,
+    pub(super) database: Arc<Database>,
+    pub(super) disk: DiskExecutor,
+    pub(super) receiver: mpsc::UnboundedReceiver<Write>,
+    pub(super) cache_bytes: u64,
+}
+
+impl LogWriter {
+    pub async fn run(mut self) -> Result<(), StoreError> {
+        let mut writes = Vec::new();
+        while self.receiver.recv_many(&mut writes, MAX_GROUP_SIZE).await > 0 {
+            let (changes, completions): (Vec<_>, Vec<_>) = writes
+                .drain(..)
+                .map(|write| (write.change, write.completion))
+                .unzip();
+            let flushed_end = changes.iter().rev().find_map(|change| match change {
+                Change::Append(entries) => entries.last().map(|entry| entry.log_id.index + 1),
+                Change::TruncateAfter(last) => Some(last.next_index()),
+                _ => None,
+            });
+            if !changes.iter().all(|change| matches!(change, Change::Flush)) {
+                let database = self.database.clone();
+                let commit = move |_: &_| commit_changes(&database, changes);
+                self.disk.run(commit).await?;
+            }
+            self.evict_entries(flushed_end);
+            for completion in completions {
+                match completion {
+                    Completion::Raft(callback) => callback.io_completed(Ok(())),
+                    Completion::Signal(sender) => drop(sender.send(())),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn evict_entries(&self, flushed_end: Option<u64>) {
+        // Truncations wait for their commit before anything is appended, so no entry below
+        // `flushed_end` was replaced during the commit.
+        if let Some(flushed_end) = flushed_end {
+            let mut memory = self.memory.lock().unwrap();
+            memory.evict_entries(flushed_end, self.cache_bytes);
+        }
+    }
+}
+
+fn commit_changes(database: &Database, changes: Vec<Change>) -> Result<(), StoreError> {
+    let transaction = database.begin_write()?;
+    {
+        let mut entries = transaction.open_table(ENTRIES)?;
+        let mut metadata = transaction.open_table(METADATA)?;
+        let mut removal_count = EXTRA_REMOVAL_COUNT;
+        for change in changes {
+            match change {
+                Change::Append(appended) => {
+                    removal_count += appended.len();
+                    for entry in appended {
+                        let index = entry.log_id.index;
+                        let value = encode_value(&index.to_be_bytes(), &entry);
+                        entries.insert(index, value.as_slice())?;
+                    }
+                }
+                Change::TruncateAfter(last) => {
+                    entries.retain_in(last.next_index().., |_, _| false)?;
+                }
+                Change::Purge(log_id) => write_metadata(&mut metadata, PURGED_KEY, &log_id)?,
+                Change::SaveVote(vote) => write_metadata(&mut metadata, VOTE_KEY, &vote)?,
+                Change::SaveBootVector(vector) => {
+                    write_metadata(&mut metadata, BOOT_VECTOR_KEY, &vector)?;
+                }
+                Change::Flush => {}
+            }
+        }
+        let purged: Option<LogId> = read_metadata(&metadata, PURGED_KEY)?;
+        let first_index = entries.first()?.map(|(index, _)| index.value());
+        if let Some(first_index) = first_index.filter(|&index| index < purged.next_index()) {
+            let end = purged.next_index().min(first_index + removal_count as u64);
+            entries.retain_in(..end, |_, _| false)?;
+        }
+    }
+    Ok(transaction.commit()?)
+}
+
+fn write_metadata(
+    table: &mut redb::Table<&str, &[u8]>,
+    key: &str,
+    value: &impl Serialize,
+) -> Result<(), StoreError> {
+    table.insert(key, encode_value(key.as_bytes(), value).as_slice())?;
+    Ok(())
+}
+
+fn read_metadata<T: DeserializeOwned>(
+    table: &impl ReadableTable<&'static str, &'static [u8]>,
+    key: &str,
+) -> Result<Option<T>, StoreError> {
+    let value = table.get(key)?;
+    value
+        .map(|value| decode_value(key.as_bytes(), value.value()))
+        .transpose()
+}
+
+fn decode_entry(index: u64, value: &[u8]) -> Result<Entry, StoreError> {
+    decode_value(&index.to_be_bytes(), value)
+}
+
+#[derive(Default)]
+pub(super) struct StoredLog {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    pub last: Option<LogId>,
+    pub boot_vector: BootVector,
+}
+
+pub(super) fn load_log(disk: &dyn Disk) -> Result<(Database, StoredLog), StoreError> {
+    let database = open_database(disk, FILE_NAME, DATABASE_CACHE_BYTES)?;
+    let transaction = database.begin_read()?;
+    let metadata = match transaction.open_table(METADATA) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok((database, StoredLog::default())),
+        table => table?,
+    };
+    let purged: Option<LogId> = read_metadata(&metadata, PURGED_KEY)?;
+    let last = match transaction.open_table(ENTRIES)?.last()? {
+        Some((index, value)) if index.value() >= purged.next_index() => {
+            Some(decode_entry(index.value(), value.value())?.log_id)
+        }
+        _ => purged,
+    };
+    let stored = StoredLog {
+        vote: read_metadata(&metadata, VOTE_KEY)?,
+        purged,
+        last,
+        boot_vector: read_metadata(&metadata, BOOT_VECTOR_KEY)?.unwrap_or_default(),
+    };
+    Ok((database, stored))
+}
+
+pub(super) fn read_stored_entries(
+    database: &Database,
+    range: Range<u64>,
+) -> Result<Vec<Entry>, StoreError> {
+    let table = database.begin_read()?.open_table(ENTRIES)?;
+    let mut entries = Vec::new();
+    let mut total_bytes = 0;
+    for row in table.range(range)? {
+        let (index, value) = row?;
+        let entry = decode_entry(index.value(), value.value())?;
+        total_bytes += estimate_entry_bytes(&entry);
+        entries.push(entry);
+        if total_bytes >= MAX_READ_BYTES {
+            break;
+        }
+    }
+    Ok(entries)
+}

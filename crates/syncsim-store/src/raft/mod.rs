@@ -1,0 +1,93 @@
+//! openraft's types and settings, and its storage and network traits on this store.
+
+pub(crate) mod compaction;
+pub(crate) mod log;
+pub(crate) mod log_writer;
+pub(crate) mod network;
+pub(crate) mod state_machine;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::rt::deterministic_rng::DeterministicRng;
+use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy, TokioRuntime, alias};
+use serde::{Deserialize, Serialize};
+
+use crate::state::command::Reply;
+
+/// Draws election timeouts from a seed, so that a simulation can repeat them.
+pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub(crate) TypeConfig:
+        D = EncodedCommand,
+        R = Reply,
+        Node = EmptyNode,
+        AsyncRuntime = Runtime,
+);
+
+pub(crate) type Raft = openraft::Raft<TypeConfig, state_machine::StateMachine>;
+pub(crate) type Entry = alias::EntryOf<TypeConfig>;
+pub(crate) type LogId = alias::LogIdOf<TypeConfig>;
+pub(crate) type Vote = alias::VoteOf<TypeConfig>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
+
+const HEARTBEAT_INTERVAL_MILLIS: u64 = 100;
+/// A follower starts an election after the maximum plus a random timeout in this range.
+const ELECTION_TIMEOUT_MILLIS: std::ops::Range<u64> = 400..800;
+
+/// A serialized [`crate::state::command::Command`]. The log stores and replicates it unparsed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EncodedCommand(pub Bytes);
+
+impl fmt::Display for EncodedCommand {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "command of {} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for EncodedCommand {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+pub(crate) fn make_uncommitted(vote: Vote) -> Vote {
+    Vote {
+        committed: false,
+        ..vote
+    }
+}
+
+/// Returns the first entry of a new cluster's log. It is the same on every node.
+pub(crate) fn create_bootstrap_entry(node_ids: BTreeSet<u64>) -> Entry {
+    let membership = Membership::new_with_defaults(vec![node_ids], []);
+    Entry {
+        log_id: LogId::new(Vote::new(0, 0).leader_id, 0),
+        payload: EntryPayload::Membership(membership),
+    }
+}
+
+pub(crate) fn create_config() -> Config {
+    Config {
+        heartbeat_interval: HEARTBEAT_INTERVAL_MILLIS,
+        election_timeout_min: ELECTION_TIMEOUT_MILLIS.start,
+        election_timeout_max: ELECTION_TIMEOUT_MILLIS.end,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(false),
+        // A leader that hears no majority pauses its heartbeats, so that another can be elected.
+        quorum_loss_probe_interval: Some(2 * ELECTION_TIMEOUT_MILLIS.end),
+        // The leader's and the followers' fsyncs overlap.
+        broadcast_submitted_on_append: Some(true),
+        // A slow checkpoint must not block heartbeats. Admission control bounds the backlog.
+        enable_unbounded_state_machine_buffer: Some(true),
+        max_payload_entries: 4096,
+        // `compaction` triggers checkpoints and purges by size, which openraft does not track.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        backoff: Some("20ms 50ms 100ms ...200ms".into()),
+        ..Config::default()
+    }
+}

@@ -1,0 +1,193 @@
+//! openraft's network traits on [`crate::peer::Peers`].
+
+use std::sync::Arc;
+
+use futures_util::future::{Either, select};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+
+use super::state_machine::{Snapshot, SnapshotData};
+use super::{LogId, TypeConfig, Vote};
+use crate::node::Node;
+use crate::peer::message::{PeerRequest, PeerResponse};
+use crate::peer::{PeerChannel, PeerError};
+use crate::state::checkpoint::Checkpoint;
+
+pub(crate) struct NetworkFactory(pub Arc<Node>);
+
+impl NetworkFactory {
+    fn create_client(&self, target: u64, channel: PeerChannel) -> NetworkClient {
+        NetworkClient {
+            node: self.0.clone(),
+            target,
+            channel,
+        }
+    }
+}
+
+impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
+    type Network = NetworkClient;
+
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> NetworkClient {
+        self.create_client(target, PeerChannel::Replication)
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u64, _: &EmptyNode) -> NetworkClient {
+        self.create_client(target, PeerChannel::Control)
+    }
+}
+
+pub(crate) struct NetworkClient {
+    node: Arc<Node>,
+    target: u64,
+    channel: PeerChannel,
+}
+
+impl NetworkClient {
+    async fn send_entries(
+        &self,
+        request: AppendEntriesRequest<TypeConfig>,
+    ) -> Result<AppendResult<TypeConfig>, PeerError> {
+        let request = PeerRequest::AppendEntries(request);
+        let peers = &self.node.peers;
+        match peers.call(self.target, self.channel, request).await? {
+            PeerResponse::Appended(result) => Ok(result.map_err(Into::into)),
+            _ => Err(PeerError::UnexpectedResponse),
+        }
+    }
+
+    async fn request_vote(
+        &self,
+        request: PeerRequest,
+    ) -> Result<VoteResponse<TypeConfig>, PeerError> {
+        let peers = &self.node.peers;
+        match peers
+            .call(self.target, PeerChannel::Control, request)
+            .await?
+        {
+            PeerResponse::Vote(response) => Ok(response),
+            _ => Err(PeerError::UnexpectedResponse),
+        }
+    }
+
+    /// Brings the follower up to `checkpoint`, and returns its vote.
+    async fn send_checkpoint(&self, vote: Vote, checkpoint: Checkpoint) -> Result<Vote, PeerError> {
+        let Node {
+            peers, transfers, ..
+        } = &*self.node;
+        let status = peers.get_status(self.target).await?;
+        if !status.is_running {
+            return Err(PeerError::Recovering);
+        }
+        let meta = checkpoint.meta.clone();
+        let sent = self.send_missing_entries(vote, status.last_log_id, meta.last_log_id);
+        if let Some(vote) = sent.await? {
+            return Ok(vote);
+        }
+        transfers.open_snapshot(self.target, checkpoint);
+        let request = PeerRequest::InstallSnapshot { vote, meta };
+        let call = peers.call_without_timeout(self.target, PeerChannel::Bulk, request);
+        tokio::select! {
+            biased;
+            response = call => match response? {
+                PeerResponse::SnapshotInstalled(vote) => Ok(vote),
+                _ => Err(PeerError::UnexpectedResponse),
+            },
+            () = transfers.wait_until_expired(self.target) => Err(PeerError::Timeout),
+        }
+    }
+
+    /// Raft does not know what a follower copied during its recovery, and would send it a second
+    /// snapshot. This sends log entries instead, and returns `None` if they do not suffice.
+    async fn send_missing_entries(
+        &self,
+        vote: Vote,
+        follower_last: Option<LogId>,
+        target: Option<LogId>,
+    ) -> Result<Option<Vote>, PeerError> {
+        let mut previous = if follower_last.next_index() < target.next_index() {
+            follower_last
+        } else {
+            target
+        };
+        loop {
+            let range = previous.next_index()..target.next_index();
+            self.node.transfers.retain_log(self.target, range.start);
+            let entries = self.node.log.read_entries(range.clone()).await?;
+            let first_index = entries.first().map(|entry| entry.log_id.index);
+            let continues_log = self.node.contains_log_id(previous).await?
+                && (range.is_empty() || first_index == Some(range.start));
+            if !continues_log && previous != target {
+                return Ok(None);
+            }
+            let request = AppendEntriesRequest {
+                vote,
+                prev_log_id: previous,
+                entries,
+                leader_commit: target,
+            };
+            match self.send_entries(request).await? {
+                Ok(matched) if matched == target => return Ok(Some(vote)),
+                Ok(matched) => previous = matched,
+                Err(AppendError::HigherVote(vote)) => return Ok(Some(vote)),
+                Err(AppendError::Conflict { .. }) => return Ok(None),
+            }
+        }
+    }
+}
+
+impl From<PeerError> for RPCError<TypeConfig> {
+    fn from(error: PeerError) -> Self {
+        Unreachable::new(&error).into()
+    }
+}
+
+impl RaftNetworkV2<TypeConfig> for NetworkClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
+        Ok(self.send_entries(request).await?)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
+        Ok(self.request_vote(PeerRequest::Vote(request)).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
+        Ok(self.request_vote(PeerRequest::PreVote(request)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let SnapshotData::Local(checkpoint) = snapshot.snapshot else {
+            return Err(Unreachable::from_string("a staged snapshot cannot be sent").into());
+        };
+        let transfer = std::pin::pin!(self.send_checkpoint(vote, checkpoint));
+        match select(std::pin::pin!(cancel), transfer).await {
+            Either::Left((closed, _)) => Err(closed.into()),
+            Either::Right((Ok(vote), _)) => Ok(SnapshotResponse::new(vote)),
+            Either::Right((Err(error), _)) => Err(Unreachable::new(&error).into()),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! A store node as a process: a real data directory, and HTTP over mutual TLS.
+
+mod transport;
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::{Extension, Router, routing};
+use bytes::Bytes;
+use syncsim_farm_protocol::config::{ConfigFile, StoreConfig};
+use syncsim_farm_protocol::http::{TlsContext, bind_listener, create_rpc_router, serve_router};
+use syncsim_farm_protocol::id::generate_random_u64;
+use syncsim_farm_protocol::identity::Identity;
+use syncsim_farm_protocol::limits::MAX_MESSAGE_BYTES;
+use tokio::net::TcpListener;
+
+use self::transport::HttpPeerTransport;
+use crate::disk::DataDirectory;
+use crate::disk::identity::{NodeIdentity, initialize_disk};
+use crate::error::StoreError;
+use crate::node::{Node, NodeOptions};
+use crate::settings::Settings;
+
+const PEER_PATH: &str = "/v1/peer";
+const METRICS_PATH: &str = "/metrics";
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+fn get_node_identity(config: &StoreConfig) -> Result<NodeIdentity, StoreError> {
+    config.validate().map_err(StoreError::Config)?;
+    Ok(NodeIdentity {
+        cluster_id: config.farm.cluster_id,
+        node_id: config.node_id,
+        node_count: config.farm.store_addresses.len() as u64,
+    })
+}
+
+/// Marks the node's data directory as part of a new farm. A farm starts once all its nodes run and
+/// at least one was initialized. A replacement node is not initialized: it starts empty.
+pub fn initialize_store(config: &StoreConfig) -> Result<(), StoreError> {
+    let identity = get_node_identity(config)?;
+    initialize_disk(&DataDirectory::open(&config.data_directory)?, identity)
+}
+
+/// Runs a store node until `shutdown` completes or the node must stop.
+///
+/// Without a `listener`, it binds to `config.listen_address`.
+pub async fn run_store(
+    config: StoreConfig,
+    listener: Option<std::net::TcpListener>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), StoreError> {
+    run_store_with_settings(config, Settings::default(), listener, shutdown).await
+}
+
+/// Like [`run_store`], with other sizes and intervals.
+pub async fn run_store_with_settings(
+    config: StoreConfig,
+    settings: Settings,
+    listener: Option<std::net::TcpListener>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), StoreError> {
+    let identity = get_node_identity(&config)?;
+    let tls =
+        TlsContext::load(&config.farm).map_err(|error| StoreError::Config(error.to_string()))?;
+    if *tls.get_identity() != Identity::Store(identity.node_id) {
+        return Err(StoreError::Config(format!(
+            "node_id is {}, but the certificate is that of {}",
+            identity.node_id,
+            tls.get_identity()
+        )));
+    }
+    let path = config.data_directory.clone();
+    let directory = tokio::task::spawn_blocking(move || DataDirectory::open(&path)).await;
+    let node = Node::open(NodeOptions {
+        identity,
+        store_addresses: config.farm.store_addresses.clone(),
+        admission: config.admission,
+        scheduler: config.scheduler,
+        settings,
+        disk: Arc::new(directory.map_err(|_| StoreError::Stopped)??),
+        transport: Arc::new(HttpPeerTransport::new(&config.farm, &tls)),
+        wall_clock: Arc::new(read_wall_clock),
+        random_seed: generate_random_u64(),
+    });
+    let node = node.await?;
+    // Binding follows the verification of the files, so that meanwhile callers are refused at once.
+    match open_listener(listener, &config.listen_address).await {
+        Ok(listener) => drop(node.spawn_task(serve_router(listener, tls, create_router(&node)))),
+        Err(error) => node.fatal_error.report(StoreError::Listen {
+            address: config.listen_address,
+            reason: error.to_string(),
+        }),
+    }
+    node.run(shutdown).await
+}
+
+fn read_wall_clock() -> u64 {
+    let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
+    elapsed.unwrap_or_default().as_millis() as u64
+}
+
+async fn open_listener(
+    listener: Option<std::net::TcpListener>,
+    address: &str,
+) -> std::io::Result<TcpListener> {
+    let Some(listener) = listener else {
+        return bind_listener(address).await;
+    };
+    listener.set_nonblocking(true)?;
+    TcpListener::from_std(listener)
+}
+
+fn create_router(node: &Arc<Node>) -> Router {
+    let rpc_node = node.clone();
+    let handle_request = move |identity, request| {
+        let node = rpc_node.clone();
+        async move { node.handle_request(identity, request).await }
+    };
+    Router::new()
+        .route(PEER_PATH, routing::post(handle_peer_request))
+        .route(METRICS_PATH, routing::get(handle_metrics_request))
+        .with_state(node.clone())
+        .merge(create_rpc_router(node.identity.cluster_id, handle_request))
+}
+
+async fn handle_peer_request(
+    State(node): State<Arc<Node>>,
+    Extension(identity): Extension<Identity>,
+    body: Body,
+) -> Result<Bytes, (StatusCode, String)> {
+    let Identity::Store(sender) = identity else {
+        return Err((
+            StatusCode::FORBIDDEN,
+            format!("{identity} is not a store node"),
+        ));
+    };
+    let request = (axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await)
+        .map_err(|error| (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()))?;
+    Ok(node.handle_peer_request(sender, &request).await)
+}
+
+async fn handle_metrics_request(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    match node.render_metrics().await {
+        Ok(text) => Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)),
+        Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
+    }
+}

@@ -1,0 +1,53 @@
+//! Peer requests over mutual TLS.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use syncsim_farm_protocol::config::FarmAccess;
+use syncsim_farm_protocol::http::{Connection, TlsContext};
+use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm_protocol::identity::Identity;
+
+use super::PEER_PATH;
+use crate::peer::{PeerChannel, PeerTransport};
+
+pub(super) struct HttpPeerTransport(BTreeMap<(StoreId, PeerChannel), Connection>);
+
+impl HttpPeerTransport {
+    pub fn new(farm: &FarmAccess, tls: &TlsContext) -> Self {
+        let mut connections = BTreeMap::new();
+        for (id, address) in farm.list_stores() {
+            for channel in [
+                PeerChannel::Control,
+                PeerChannel::Replication,
+                PeerChannel::Bulk,
+            ] {
+                connections.insert(
+                    (id, channel),
+                    Connection::new(tls, address, Identity::Store(id)),
+                );
+            }
+        }
+        Self(connections)
+    }
+}
+
+impl PeerTransport for HttpPeerTransport {
+    fn send_request(
+        &self,
+        target: StoreId,
+        channel: PeerChannel,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<Bytes, String>> {
+        let send = async move {
+            let response = self.0[&(target, channel)].post(PEER_PATH, request).await;
+            match response.map_err(|error| error.to_string())? {
+                (status, body) if status.is_success() => Ok(body),
+                (status, body) => Err(format!("{status}: {}", String::from_utf8_lossy(&body))),
+            }
+        };
+        send.boxed()
+    }
+}

@@ -1,0 +1,106 @@
+//! Requests about campaigns.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use syncsim_farm_protocol::id::CampaignId;
+use syncsim_farm_protocol::limits::{MAX_NAME_BYTES, MAX_WAIT};
+use syncsim_farm_protocol::message::{CampaignSpec, FarmError, Response};
+use tokio::time::timeout;
+
+use super::RequestContext;
+use crate::error::StoreError;
+use crate::state::admission::Submission;
+use crate::state::campaign::Campaign;
+use crate::state::command::Operation;
+use crate::state::rows::Rows;
+
+impl RequestContext<'_> {
+    /// A linearizable read of a campaign that must belong to the client's team.
+    pub(super) async fn read_campaign<T: Send + 'static>(
+        &self,
+        id: CampaignId,
+        query: impl FnOnce(&Rows, Campaign) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, FarmError> {
+        let team = self.get_team()?;
+        self.read(move |rows| Ok(query(rows, rows.get_team_campaign(&team, id)?)?))
+            .await
+    }
+
+    async fn get_campaign(&self, id: CampaignId) -> Result<Response, FarmError> {
+        let mut status = self.read_campaign(id, Rows::get_campaign_status).await?;
+        status.scheduling = self.leadership.scheduler.get_scheduling_status(id);
+        Ok(Response::Campaign(Box::new(status)))
+    }
+
+    pub(super) async fn wait_for_campaign(
+        &self,
+        id: CampaignId,
+        wait_millis: u32,
+    ) -> Result<Response, FarmError> {
+        let wait = Duration::from_millis(wait_millis.into()).min(MAX_WAIT);
+        if !wait.is_zero() {
+            let end = self.leadership.watch_campaign(id);
+            let state = self.read_campaign(id, |_, campaign| Ok(campaign.overview.state));
+            if !state.await?.has_ended() {
+                let _ = timeout(wait, end).await;
+            }
+        }
+        self.get_campaign(id).await
+    }
+
+    pub(super) async fn submit_campaign(
+        &self,
+        idempotency_key: String,
+        spec: CampaignSpec,
+    ) -> Result<Response, FarmError> {
+        spec.validate()?;
+        let (key_bytes, build) = (idempotency_key.len(), spec.build);
+        if !(1..=MAX_NAME_BYTES).contains(&key_bytes) {
+            return Err(FarmError::InvalidRequest(format!(
+                "idempotency_key has {key_bytes} bytes, but must have 1 to {MAX_NAME_BYTES}"
+            )));
+        }
+        let submission = Submission {
+            team: self.get_team()?,
+            idempotency_key,
+            spec,
+            limits: self.node.admission,
+            available_bytes: self.leadership.available_bytes.load(Ordering::Relaxed),
+        };
+        let (_, id) = self
+            .propose(Operation::SubmitCampaign(Box::new(submission)))
+            .await?;
+        if let Some(manifest) = self.read(move |rows| Ok(rows.get_manifest(build)?)).await? {
+            self.confirm_build(&manifest).await?;
+        }
+        self.get_campaign(id.expect("a submission yields a campaign"))
+            .await
+    }
+
+    pub(super) async fn list_campaigns(&self, first: CampaignId) -> Result<Response, FarmError> {
+        let team = self.get_team()?;
+        let page = self.read(move |rows| Ok(rows.list_campaigns(&team, first)?));
+        page.await.map(Response::Campaigns)
+    }
+
+    pub(super) async fn cancel_campaign(
+        &self,
+        campaign: CampaignId,
+    ) -> Result<Response, FarmError> {
+        let team = self.get_team()?;
+        self.propose(Operation::CancelCampaign { team, campaign })
+            .await?;
+        self.get_campaign(campaign).await
+    }
+
+    pub(super) async fn delete_campaign(
+        &self,
+        campaign: CampaignId,
+    ) -> Result<Response, FarmError> {
+        let team = self.get_team()?;
+        self.propose(Operation::DeleteCampaign { team, campaign })
+            .await?;
+        Ok(Response::Done)
+    }
+}

@@ -1,0 +1,215 @@
+//! Answers the requests of clients and workers.
+
+mod build;
+mod campaign;
+pub(crate) mod leadership;
+mod status;
+
+use std::sync::{Arc, Mutex};
+
+use openraft::rt::WatchReceiver;
+use syncsim_farm_protocol::id::{self, CampaignId};
+use syncsim_farm_protocol::identity::{Identity, TeamName};
+use syncsim_farm_protocol::message::{ExchangeRequest, FarmError, Reply, Request, Response};
+
+use self::leadership::{Leadership, describe_unavailable};
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::raft::LogId;
+use crate::state::command::{Operation, RequestError, separate_errors};
+use crate::state::rows::Rows;
+
+impl From<StoreError> for FarmError {
+    fn from(error: StoreError) -> Self {
+        describe_unavailable(error)
+    }
+}
+
+fn convert_log_id(log_id: LogId) -> id::LogId {
+    id::LogId {
+        term: log_id.leader_id.term,
+        index: log_id.index,
+    }
+}
+
+impl Node {
+    /// Answers a request of `identity`, which the caller has authenticated.
+    pub async fn handle_request(self: &Arc<Self>, identity: Identity, request: Request) -> Reply {
+        let confirmed_log_id = Mutex::new(None);
+        let result = self
+            .dispatch_request(&identity, request, &confirmed_log_id)
+            .await;
+        self.metrics.count_request(&result);
+        Reply {
+            cluster_id: self.identity.cluster_id,
+            log_id: confirmed_log_id.into_inner().unwrap().map(convert_log_id),
+            result,
+        }
+    }
+
+    async fn dispatch_request(
+        self: &Arc<Self>,
+        identity: &Identity,
+        request: Request,
+        confirmed_log_id: &Mutex<Option<LogId>>,
+    ) -> Result<Response, FarmError> {
+        if !request.is_permitted(identity) {
+            return Err(FarmError::PermissionDenied(format!(
+                "{identity} may not send this request"
+            )));
+        }
+        if let Some(error) = self.fatal_error.get() {
+            return Err(error.into());
+        }
+        match request {
+            Request::GetNodeStatus => Ok(Response::Node(self.get_node_status())),
+            Request::GetBuildChunk { build, index } => {
+                match self.builds.read_chunk(build, index).await? {
+                    Some(chunk) => Ok(Response::BuildChunk(chunk)),
+                    None => Err(FarmError::NotFound(format!(
+                        "chunk {index} of build {build} on this node"
+                    ))),
+                }
+            }
+            request => {
+                let leadership = self.get_leadership().await?;
+                let context = RequestContext {
+                    node: self,
+                    leadership: &leadership,
+                    identity,
+                    confirmed_log_id,
+                };
+                leadership
+                    .run_while_leading(context.answer_request(request))
+                    .await
+            }
+        }
+    }
+
+    async fn get_leadership(&self) -> Result<Arc<Leadership>, FarmError> {
+        if let Some(leadership) = self.leadership.get() {
+            return Ok(leadership);
+        }
+        let raft = (self.raft.get()).ok_or_else(|| describe_unavailable("it is recovering"))?;
+        let leader = raft.server_metrics().borrow_watched().current_leader;
+        if leader != Some(self.identity.node_id) {
+            return Err(FarmError::NotLeader { leader });
+        }
+        let leadership = self.leadership.wait_for_start().await;
+        leadership.ok_or_else(|| describe_unavailable("it cannot reach a majority"))
+    }
+}
+
+/// One request to the leader.
+struct RequestContext<'a> {
+    node: &'a Arc<Node>,
+    leadership: &'a Leadership,
+    identity: &'a Identity,
+    /// The last applied entry after the request's latest write or linearizable read.
+    confirmed_log_id: &'a Mutex<Option<LogId>>,
+}
+
+impl RequestContext<'_> {
+    async fn answer_request(&self, request: Request) -> Result<Response, FarmError> {
+        match request {
+            Request::Exchange(request) => self.answer_exchange(*request).await,
+            request => Box::pin(self.answer_client_request(request)).await,
+        }
+    }
+
+    async fn answer_client_request(&self, request: Request) -> Result<Response, FarmError> {
+        match request {
+            Request::GetBuild { build } => self.get_build(build).await,
+            Request::PutBuildChunk {
+                build,
+                index,
+                chunk,
+            } => self.put_build_chunk(build, index, chunk).await,
+            Request::CommitBuild(manifest) => self.commit_build(manifest).await,
+            Request::SubmitCampaign {
+                idempotency_key,
+                spec,
+            } => self.submit_campaign(idempotency_key, *spec).await,
+            Request::GetCampaign {
+                campaign,
+                wait_millis,
+            } => self.wait_for_campaign(campaign, wait_millis).await,
+            Request::ListCampaigns { first } => self.list_campaigns(first).await,
+            Request::CancelCampaign { campaign } => self.cancel_campaign(campaign).await,
+            Request::DeleteCampaign { campaign } => self.delete_campaign(campaign).await,
+            Request::ListVerdicts {
+                campaign,
+                first,
+                max_count,
+            } => {
+                let list =
+                    move |rows: &Rows, campaign| rows.list_verdicts(&campaign, first, max_count);
+                self.read_campaign(campaign, list)
+                    .await
+                    .map(Response::Verdicts)
+            }
+            Request::ListFailures {
+                campaign,
+                first,
+                max_count,
+            } => {
+                let list =
+                    move |rows: &Rows, campaign| rows.list_failures(&campaign, first, max_count);
+                self.read_campaign(campaign, list)
+                    .await
+                    .map(Response::Failures)
+            }
+            Request::GetFarmStatus => self.get_farm_status().await,
+            Request::Exchange(_) | Request::GetBuildChunk { .. } | Request::GetNodeStatus => {
+                unreachable!("the callers answer these requests")
+            }
+        }
+    }
+
+    async fn answer_exchange(&self, request: ExchangeRequest) -> Result<Response, FarmError> {
+        request.validate()?;
+        let ExchangeRequest { batches, worker } = request;
+        if !batches.is_empty() {
+            self.propose(Operation::SaveRecords(batches)).await?;
+        }
+        Ok(Response::Exchange(
+            self.leadership.scheduler.answer_exchange(worker).await,
+        ))
+    }
+
+    fn get_team(&self) -> Result<TeamName, FarmError> {
+        match self.identity {
+            Identity::Client { team } => Ok(team.clone()),
+            identity => Err(FarmError::PermissionDenied(format!(
+                "{identity} has no team"
+            ))),
+        }
+    }
+
+    async fn propose(
+        &self,
+        operation: Operation,
+    ) -> Result<(LogId, Option<CampaignId>), FarmError> {
+        let (log_id, reply) = self.leadership.propose(self.node, operation).await?;
+        *self.confirmed_log_id.lock().unwrap() = Some(log_id);
+        Ok((log_id, reply?))
+    }
+
+    /// A linearizable read.
+    async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Rows) -> Result<T, RequestError> + Send + 'static,
+    ) -> Result<T, FarmError> {
+        // A write or read of this request has already proved that the state is current enough.
+        if self.confirmed_log_id.lock().unwrap().is_none() {
+            self.leadership.wait_until_current().await?;
+        }
+        let (applied, result) = self
+            .node
+            .state
+            .read(|rows| separate_errors(query(rows)))
+            .await?;
+        *self.confirmed_log_id.lock().unwrap() = applied;
+        result
+    }
+}

@@ -1,0 +1,63 @@
+//! The status of the farm and of one node.
+
+use openraft::rt::WatchReceiver;
+use openraft::{LogIdOptionExt, ServerState};
+use syncsim_farm_protocol::message::{
+    FarmError, FarmStatus, NodeRole, NodeStatus, ReplicaStatus, Response,
+};
+
+use super::leadership::get_leading_vote;
+use super::{RequestContext, convert_log_id};
+use crate::node::Node;
+
+impl Node {
+    pub fn get_node_status(&self) -> NodeStatus {
+        let mut status = NodeStatus {
+            id: self.identity.node_id,
+            role: NodeRole::Recovering,
+            leader: None,
+            last_applied: self.state.get_applied_log_id().map(convert_log_id),
+        };
+        if let Some(raft) = self.raft.get() {
+            let metrics = raft.server_metrics().borrow_watched().clone();
+            (status.role, status.leader) = match metrics.state {
+                ServerState::Leader if get_leading_vote(self, raft).is_some() => {
+                    (NodeRole::Leader, Some(status.id))
+                }
+                // Clients must not turn to a leader that is cut off from the majority.
+                ServerState::Leader | ServerState::Candidate => (NodeRole::Candidate, None),
+                _ => (NodeRole::Follower, metrics.current_leader),
+            };
+        }
+        status
+    }
+
+    /// Returns the replication lag of each node, as far as this node knows it.
+    pub(crate) fn list_replicas(&self) -> Vec<ReplicaStatus> {
+        let replication = (self.raft.get())
+            .and_then(|raft| raft.metrics().borrow_watched().replication.clone())
+            .unwrap_or_default();
+        let end_index = self.log.get_last_log_id().next_index();
+        let describe = |(id, address): (u64, &String)| {
+            let matched = replication.get(&id).copied().flatten();
+            ReplicaStatus {
+                id,
+                address: address.clone(),
+                lag_entry_count: matched.map(|matched| end_index.saturating_sub(matched.index + 1)),
+            }
+        };
+        (1..).zip(&self.store_addresses).map(describe).collect()
+    }
+}
+
+impl RequestContext<'_> {
+    pub(super) async fn get_farm_status(&self) -> Result<Response, FarmError> {
+        let queues = self.read(|rows| Ok(rows.list_team_queues()?)).await?;
+        Ok(Response::Farm(Box::new(FarmStatus {
+            leader: self.node.identity.node_id,
+            replicas: self.node.list_replicas(),
+            fleet: self.leadership.scheduler.get_fleet_status(),
+            queues,
+        })))
+    }
+}

@@ -1,0 +1,43 @@
+//! Sizes and intervals that tests and the simulation scale down.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The state is written to disk after this time, or after `checkpoint_bytes` of changed rows.
+    pub checkpoint_interval: Duration,
+    pub checkpoint_bytes: u64,
+    /// The log that is kept behind a checkpoint, so that a short outage needs no snapshot.
+    pub retained_log_bytes: u64,
+    /// The end of the log that is also kept in memory.
+    pub log_cache_bytes: u64,
+    pub state_cache_bytes: usize,
+    pub snapshot_chunk_bytes: usize,
+    /// The state file is rewritten only if that frees at least this much.
+    pub min_reclaimed_bytes: u64,
+    pub defect: Option<Defect>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            checkpoint_interval: Duration::from_secs(2),
+            checkpoint_bytes: 8 << 20,
+            retained_log_bytes: 64 << 20,
+            log_cache_bytes: 32 << 20,
+            state_cache_bytes: 256 << 20,
+            snapshot_chunk_bytes: 2 << 20,
+            min_reclaimed_bytes: 256 << 10,
+            defect: None,
+        }
+    }
+}
+
+/// Removes one safeguard, to show that the simulation notices. No configuration file can set it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// Raft starts from whatever the disk holds.
+    SkipRecovery,
+    /// A resent result counts again.
+    SkipDuplicateCheck,
+}

@@ -1,0 +1,132 @@
+//! Submission of campaigns: idempotency, bounded queues and disk reservation.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::result::Coverage;
+use syncsim_farm_protocol::config::AdmissionConfig;
+use syncsim_farm_protocol::id::CampaignId;
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::message::{CampaignSpec, FarmError};
+
+use super::campaign::{Campaign, Totals};
+use super::command::{RequestError, Transaction};
+use super::key::{self, CampaignData};
+use crate::scheduler::{CampaignDefinition, SchedulerEvent};
+
+/// Twice what a pass takes in the state file.
+const RESERVED_BYTES_PER_SEED: u64 = 160;
+/// Room for the evidence and the shrunk plan of the first seeds, should they all fail.
+const RESERVED_BYTES_PER_FAILURE: u64 = 4096;
+const RESERVED_FAILURE_COUNT: u64 = 16_384;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub team: TeamName,
+    pub idempotency_key: String,
+    pub spec: CampaignSpec,
+    /// The leader's limits and free disk space, so that every node decides alike.
+    pub limits: AdmissionConfig,
+    pub available_bytes: u64,
+}
+
+fn compute_reserved_bytes(seed_count: u64) -> u64 {
+    seed_count * RESERVED_BYTES_PER_SEED
+        + seed_count.min(RESERVED_FAILURE_COUNT) * RESERVED_BYTES_PER_FAILURE
+}
+
+/// `team_reservations` has one entry for each of the team's campaigns that has not ended.
+fn check_admission(
+    submission: &Submission,
+    totals: &Totals,
+    team_reservations: &[u64],
+) -> Result<(), String> {
+    let Submission { team, limits, .. } = submission;
+    let team_limit = limits.max_campaign_count_per_team;
+    if team_reservations.len() as u64 >= team_limit {
+        return Err(format!(
+            "team {team} has {team_limit} unfinished campaigns, which is its limit; wait for one \
+             to end, or cancel one"
+        ));
+    }
+    if totals.active_campaign_count >= limits.max_campaign_count {
+        return Err(format!(
+            "the farm has {} unfinished campaigns, which is its limit; submit again later",
+            limits.max_campaign_count
+        ));
+    }
+    // A team may only add a campaign while as much space stays free as the team already holds,
+    // so that one team cannot reserve the whole disk.
+    let unreserved_bytes = (submission.available_bytes)
+        .saturating_sub(limits.min_free_disk_bytes)
+        .saturating_sub(totals.reserved_bytes)
+        .saturating_sub(team_reservations.iter().sum());
+    let required_bytes = compute_reserved_bytes(submission.spec.seeds.count);
+    if required_bytes > unreserved_bytes {
+        return Err(format!(
+            "the campaign needs {required_bytes} bytes of disk space, but {unreserved_bytes} are \
+             available to team {team}; delete old campaigns, or wait for others to end"
+        ));
+    }
+    Ok(())
+}
+
+impl Transaction<'_> {
+    pub(super) fn submit_campaign(
+        &mut self,
+        submission: Submission,
+    ) -> Result<CampaignId, RequestError> {
+        let Submission { team, spec, .. } = &submission;
+        let idempotency_row = key::encode_idempotency_key(team, &submission.idempotency_key);
+        if let Some(id) = self.rows.get(&idempotency_row)? {
+            if self.rows.get_spec(id)? == *spec {
+                return Ok(id);
+            }
+            return Err(FarmError::InvalidRequest(format!(
+                "idempotency key {:?} belongs to campaign {id}, which has another specification",
+                submission.idempotency_key
+            ))
+            .into());
+        }
+        let manifest = self
+            .rows
+            .get_manifest(spec.build)?
+            .ok_or_else(|| FarmError::NotFound(format!("build {}; upload it first", spec.build)))?;
+        let mut totals = self.rows.get_totals()?;
+        let active_prefix = key::encode_active_campaigns(team);
+        check_admission(&submission, &totals, &self.rows.list(&active_prefix)?)
+            .map_err(FarmError::Refused)?;
+
+        let reserved_bytes = compute_reserved_bytes(spec.seeds.count);
+        totals.last_campaign_id += 1;
+        totals.active_campaign_count += 1;
+        totals.reserved_bytes += reserved_bytes;
+        let id = CampaignId(totals.last_campaign_id);
+        self.use_build(team, spec.build)?;
+        let rows = &mut *self.rows;
+        rows.put(key::TOTALS.to_vec(), &totals);
+        rows.put(idempotency_row, &id);
+        rows.put(key::append_number(active_prefix, id.0), &reserved_bytes);
+        rows.put(
+            key::append_number(key::encode_team_campaigns(team), id.0),
+            &(),
+        );
+        rows.put(key::encode_data(id, CampaignData::Spec), spec);
+        rows.put(
+            key::encode_data(id, CampaignData::Coverage),
+            &Coverage::default(),
+        );
+        rows.put(
+            key::encode_campaign(id),
+            &Campaign::new(id, &submission, self.unix_millis),
+        );
+        let Submission { team, spec, .. } = submission;
+        self.events.push(SchedulerEvent::CampaignAdded {
+            campaign: id,
+            definition: Box::new(CampaignDefinition {
+                team,
+                spec,
+                manifest,
+            }),
+        });
+        Ok(id)
+    }
+}

@@ -1,0 +1,244 @@
+//! A campaign's row, and its end: completion, cancellation and deletion.
+
+use std::ops::{ControlFlow, Range};
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::id::{CampaignId, Digest, SeedRange};
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::message::{
+    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError,
+};
+
+use super::admission::Submission;
+use super::block::get_block_index;
+use super::command::{RequestError, Transaction};
+use super::key::{self, CampaignData};
+use super::rows::Rows;
+use crate::error::StoreError;
+use crate::scheduler::SchedulerEvent;
+
+/// The most rows that one command removes, so that a deletion does not delay other entries.
+const MAX_REMOVAL_COUNT: usize = 2048;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    pub last_campaign_id: u64,
+    pub active_campaign_count: u64,
+    pub reserved_bytes: u64,
+}
+
+/// What changes as a campaign runs, and the parts of its specification that saving a record needs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Campaign {
+    pub overview: CampaignOverview,
+    pub idempotency_key: String,
+    pub build: BuildDigest,
+    pub input_digest: Digest,
+    pub seeds: SeedRange,
+    pub execution_count: u8,
+    /// How many more failures get a shrink task.
+    pub remaining_shrink_count: u64,
+    /// Every seed in an earlier block has a verdict, and no seed in a later block has a record.
+    pub open_blocks: Range<u64>,
+    pub cpu_micros: u64,
+    pub decided_at_unix_millis: Option<u64>,
+    pub ended_at_unix_millis: Option<u64>,
+}
+
+impl Campaign {
+    pub(super) fn new(id: CampaignId, submission: &Submission, unix_millis: u64) -> Self {
+        let spec = &submission.spec;
+        let first_block = get_block_index(spec.seeds.first);
+        Self {
+            overview: CampaignOverview {
+                id,
+                team: submission.team.clone(),
+                name: spec.name.clone(),
+                state: CampaignState::Queued,
+                revision: 0,
+                counts: CampaignCounts {
+                    seed_count: spec.seeds.count,
+                    pending_count: spec.seeds.count,
+                    ..CampaignCounts::default()
+                },
+                submitted_at_unix_millis: unix_millis,
+            },
+            idempotency_key: submission.idempotency_key.clone(),
+            build: spec.build,
+            input_digest: spec.compute_input_digest(),
+            seeds: spec.seeds,
+            execution_count: spec.execution_count,
+            remaining_shrink_count: spec.max_shrink_count.unwrap_or(u64::MAX),
+            open_blocks: first_block..first_block,
+            cpu_micros: 0,
+            decided_at_unix_millis: None,
+            ended_at_unix_millis: None,
+        }
+    }
+
+    pub fn get_id(&self) -> CampaignId {
+        self.overview.id
+    }
+}
+
+/// The rows of a deleted campaign that are still stored.
+#[derive(Serialize, Deserialize)]
+struct Garbage {
+    campaign: CampaignId,
+    input_digest: Digest,
+    blocks: Range<u64>,
+    /// The data rows before this key are removed.
+    next_key: Vec<u8>,
+}
+
+impl Rows {
+    pub(super) fn get_totals(&self) -> Result<Totals, StoreError> {
+        Ok(self.get(key::TOTALS)?.unwrap_or_default())
+    }
+
+    pub(super) fn get_spec(&self, campaign: CampaignId) -> Result<CampaignSpec, StoreError> {
+        self.get_required(&key::encode_data(campaign, CampaignData::Spec))
+    }
+
+    pub(super) fn get_campaign(
+        &self,
+        campaign: CampaignId,
+    ) -> Result<Option<Campaign>, StoreError> {
+        self.get(&key::encode_campaign(campaign))
+    }
+
+    pub fn get_team_campaign(
+        &self,
+        team: &TeamName,
+        id: CampaignId,
+    ) -> Result<Campaign, RequestError> {
+        match self.get_campaign(id)? {
+            Some(campaign) if campaign.overview.team == *team => Ok(campaign),
+            Some(_) => Err(FarmError::PermissionDenied(format!(
+                "campaign {id} does not belong to team {team}"
+            )))?,
+            None => Err(FarmError::NotFound(format!("campaign {id}")))?,
+        }
+    }
+
+    pub fn has_garbage(&self) -> Result<bool, StoreError> {
+        Ok(self.get_first::<Garbage>(key::GARBAGE)?.is_some())
+    }
+}
+
+impl Transaction<'_> {
+    /// Writes the row back, and completes the campaign if nothing is pending.
+    pub(super) fn save_campaign(&mut self, mut campaign: Campaign) -> Result<(), StoreError> {
+        let CampaignOverview { state, counts, .. } = campaign.overview;
+        if !state.has_ended() {
+            campaign.overview.state = CampaignState::Running;
+            if counts.pending_count == 0 {
+                (campaign.decided_at_unix_millis).get_or_insert(self.unix_millis);
+            }
+            if counts.pending_count == 0 && counts.pending_shrink_count == 0 {
+                return self.end_campaign(campaign, CampaignState::Complete);
+            }
+        }
+        self.rows
+            .put(key::encode_campaign(campaign.get_id()), &campaign);
+        Ok(())
+    }
+
+    fn end_campaign(
+        &mut self,
+        mut campaign: Campaign,
+        state: CampaignState,
+    ) -> Result<(), StoreError> {
+        let id = campaign.get_id();
+        campaign.overview.state = state;
+        campaign.ended_at_unix_millis = Some(self.unix_millis);
+        let active_prefix = key::encode_active_campaigns(&campaign.overview.team);
+        let active_key = key::append_number(active_prefix, id.0);
+        let mut totals = self.rows.get_totals()?;
+        totals.active_campaign_count -= 1;
+        totals.reserved_bytes -= self.rows.get_required::<u64>(&active_key)?;
+        self.rows.put(key::TOTALS.to_vec(), &totals);
+        self.rows.remove(active_key);
+        self.rows.put(key::encode_campaign(id), &campaign);
+        self.events
+            .push(SchedulerEvent::CampaignRemoved { campaign: id });
+        Ok(())
+    }
+
+    pub(super) fn cancel_campaign(
+        &mut self,
+        team: &TeamName,
+        id: CampaignId,
+    ) -> Result<(), RequestError> {
+        let campaign = self.rows.get_team_campaign(team, id)?;
+        if !campaign.overview.state.has_ended() {
+            self.end_campaign(campaign, CampaignState::Canceled)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete_campaign(
+        &mut self,
+        team: &TeamName,
+        id: CampaignId,
+    ) -> Result<(), RequestError> {
+        let was_assigned = (1..=self.rows.get_totals()?.last_campaign_id).contains(&id.0);
+        if was_assigned && !self.rows.contains(&key::encode_campaign(id))? {
+            return Ok(());
+        }
+        let campaign = self.rows.get_team_campaign(team, id)?;
+        if !campaign.overview.state.has_ended() {
+            let message = format!("campaign {id} has not ended; cancel it before deleting it");
+            return Err(FarmError::InvalidRequest(message).into());
+        }
+        self.change_reference_count(campaign.build, -1)?;
+        let rows = &mut *self.rows;
+        rows.remove(key::encode_campaign(id));
+        rows.remove(key::append_number(key::encode_team_campaigns(team), id.0));
+        rows.remove(key::encode_idempotency_key(team, &campaign.idempotency_key));
+        let garbage = Garbage {
+            campaign: id,
+            input_digest: campaign.input_digest,
+            blocks: get_block_index(campaign.seeds.first)..campaign.open_blocks.end,
+            next_key: key::encode_data_prefix(id),
+        };
+        Ok(self.remove_garbage_rows(garbage)?)
+    }
+
+    pub(super) fn collect_garbage(&mut self) -> Result<(), StoreError> {
+        match self.rows.get_first(key::GARBAGE)? {
+            Some((_, garbage)) => self.remove_garbage_rows(garbage),
+            None => Ok(()),
+        }
+    }
+
+    fn remove_garbage_rows(&mut self, mut garbage: Garbage) -> Result<(), StoreError> {
+        let id = garbage.campaign;
+        let mut keys: Vec<Vec<u8>> = (garbage.blocks.by_ref().take(MAX_REMOVAL_COUNT))
+            .map(|block_index| key::encode_block(&garbage.input_digest, block_index, id))
+            .collect();
+        let mut next_key = None;
+        (self.rows).scan(&key::encode_data_prefix(id), &garbage.next_key, |row| {
+            if keys.len() == MAX_REMOVAL_COUNT {
+                next_key = Some(row.key.to_vec());
+                return Ok(ControlFlow::Break(()));
+            }
+            keys.push(row.key.to_vec());
+            Ok(ControlFlow::Continue(()))
+        })?;
+        keys.into_iter().for_each(|key| self.rows.remove(key));
+        // The specification is a data row, so one is left for as long as a block is.
+        match next_key {
+            Some(next_key) => (self.rows).put(
+                key::encode_garbage(id),
+                &Garbage {
+                    next_key,
+                    ..garbage
+                },
+            ),
+            None => self.rows.remove(key::encode_garbage(id)),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! The commands of the replicated log. Applying one depends on nothing but the rows.
+
+use serde::{Deserialize, Serialize};
+use syncsim_farm_protocol::id::CampaignId;
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::message::{BuildManifest, FarmError};
+use syncsim_farm_protocol::record::RecordBatch;
+
+use super::admission::Submission;
+use super::rows::Rows;
+use crate::error::StoreError;
+use crate::raft::EncodedCommand;
+use crate::scheduler::SchedulerEvent;
+use crate::settings::Defect;
+
+/// Postcard encodes a variant by its index, so new variants go last.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    AddBuild {
+        team: TeamName,
+        manifest: BuildManifest,
+    },
+    SaveRecords(Vec<RecordBatch>),
+    SubmitCampaign(Box<Submission>),
+    CancelCampaign {
+        team: TeamName,
+        campaign: CampaignId,
+    },
+    DeleteCampaign {
+        team: TeamName,
+        campaign: CampaignId,
+    },
+    /// Removes a bounded number of the rows of deleted campaigns.
+    CollectGarbage,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Command {
+    pub operation: Operation,
+    /// The leader's wall clock. It is only reported, and decides nothing.
+    pub unix_millis: u64,
+}
+
+/// A submission yields its campaign.
+pub(crate) type Reply = Result<Option<CampaignId>, FarmError>;
+
+impl Command {
+    pub fn encode(&self) -> EncodedCommand {
+        let bytes = postcard::to_stdvec(self).expect("commands are serializable");
+        EncodedCommand(bytes.into_boxed_slice().into())
+    }
+
+    pub fn decode(command: &EncodedCommand) -> Result<Self, StoreError> {
+        postcard::from_bytes(&command.0)
+            .map_err(|error| StoreError::Corrupt(format!("a log entry cannot be decoded: {error}")))
+    }
+
+    /// Returns the manifest of an `AddBuild` command, without decoding any other.
+    pub fn decode_build_manifest(
+        command: &EncodedCommand,
+    ) -> Result<Option<BuildManifest>, StoreError> {
+        const ADD_BUILD_VARIANT_INDEX: u8 = 0;
+        if command.0.first() != Some(&ADD_BUILD_VARIANT_INDEX) {
+            return Ok(None);
+        }
+        Ok(match Self::decode(command)?.operation {
+            Operation::AddBuild { manifest, .. } => Some(manifest),
+            _ => None,
+        })
+    }
+}
+
+/// Why an operation or query has no result.
+#[derive(Debug)]
+pub(crate) enum RequestError {
+    /// The request is refused, and nothing has changed.
+    Farm(FarmError),
+    /// The node must stop.
+    Store(StoreError),
+}
+
+impl From<FarmError> for RequestError {
+    fn from(error: FarmError) -> Self {
+        Self::Farm(error)
+    }
+}
+
+impl From<StoreError> for RequestError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+pub(crate) fn separate_errors<T>(
+    result: Result<T, RequestError>,
+) -> Result<Result<T, FarmError>, StoreError> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(RequestError::Farm(error)) => Ok(Err(error)),
+        Err(RequestError::Store(error)) => Err(error),
+    }
+}
+
+/// Applies commands. Readers see none of their changes or all.
+pub(crate) struct Transaction<'a> {
+    pub rows: &'a mut Rows,
+    pub events: Vec<SchedulerEvent>,
+    pub unix_millis: u64,
+    pub defect: Option<Defect>,
+    /// The new results that the commands have saved.
+    pub result_count: u64,
+}
+
+impl Transaction<'_> {
+    pub fn apply_command(&mut self, command: Command) -> Result<Reply, StoreError> {
+        self.unix_millis = command.unix_millis;
+        separate_errors(self.apply_operation(command.operation))
+    }
+
+    fn apply_operation(
+        &mut self,
+        operation: Operation,
+    ) -> Result<Option<CampaignId>, RequestError> {
+        match operation {
+            Operation::AddBuild { team, manifest } => self.add_build(&team, manifest)?,
+            Operation::SaveRecords(batches) => {
+                for batch in batches {
+                    self.save_records(batch)?;
+                }
+            }
+            Operation::SubmitCampaign(submission) => {
+                return self.submit_campaign(*submission).map(Some);
+            }
+            Operation::CancelCampaign { team, campaign } => {
+                self.cancel_campaign(&team, campaign)?
+            }
+            Operation::DeleteCampaign { team, campaign } => {
+                self.delete_campaign(&team, campaign)?
+            }
+            Operation::CollectGarbage => self.collect_garbage()?,
+        }
+        Ok(None)
+    }
+}

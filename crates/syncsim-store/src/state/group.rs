@@ -1,0 +1,156 @@
+//! Groups of failures and harness errors. Members are indexed by step count and seed, so the best
+//! example is the first one, also after a member has left its group.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::failure::FailureGroupKey;
+use syncsim_core::id::Seed;
+use syncsim_core::result::HarnessErrorReason;
+use syncsim_farm_protocol::id::{CampaignId, Digest};
+use syncsim_farm_protocol::message::{FailureGroup, HarnessErrorGroup, ShrinkState};
+use syncsim_farm_protocol::record::ShrinkResult;
+use syncsim_farm_protocol::verdict::Verdict;
+
+use super::key::{self, CampaignData};
+use super::rows::Rows;
+use super::seed::SeedDetail;
+use crate::error::StoreError;
+
+/// A status lists the largest groups up to this count, so that its size is bounded.
+const MAX_LISTED_GROUP_COUNT: usize = 1000;
+const MAX_EXAMPLE_MESSAGE_BYTES: usize = 4096;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum GroupKey {
+    Failure(FailureGroupKey),
+    HarnessError(HarnessErrorReason),
+}
+
+impl GroupKey {
+    fn compute_digest(&self) -> Digest {
+        Digest::from_content(&postcard::to_stdvec(self).expect("group keys are serializable"))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Group {
+    key: GroupKey,
+    member_count: u64,
+}
+
+#[derive(PartialEq)]
+pub(super) struct Membership {
+    group: GroupKey,
+    pub step_count: Option<u32>,
+}
+
+impl Membership {
+    pub fn from_detail(detail: &SeedDetail) -> Option<Self> {
+        let (group, step_count) = match (detail.verdict?, &detail.shrink) {
+            (Verdict::Pass, _) => return None,
+            (Verdict::HarnessError(reason), _) => (GroupKey::HarnessError(reason), None),
+            (
+                _,
+                ShrinkState::Ended(ShrinkResult::Shrunk {
+                    group, step_count, ..
+                }),
+            ) => (GroupKey::Failure(group.clone()), Some(*step_count)),
+            (Verdict::Fail(oracle), _) => {
+                let key = FailureGroupKey {
+                    oracle,
+                    kind: detail.get_violation()?.kind.clone(),
+                    step_kinds: Default::default(),
+                };
+                (GroupKey::Failure(key), None)
+            }
+        };
+        Some(Self { group, step_count })
+    }
+}
+
+impl Rows {
+    /// Adds the seed to its group if `difference` is 1, and removes it if it is -1.
+    pub(super) fn change_membership(
+        &mut self,
+        campaign: CampaignId,
+        seed: Seed,
+        membership: &Membership,
+        difference: i64,
+    ) -> Result<(), StoreError> {
+        let digest = membership.group.compute_digest();
+        let group_key = key::encode_group_data(campaign, CampaignData::Groups, &digest);
+        let previous_count = (self.get::<Group>(&group_key)?).map_or(0, |group| group.member_count);
+        let group = Group {
+            key: membership.group.clone(),
+            member_count: previous_count.strict_add_signed(difference),
+        };
+        match group.member_count {
+            0 => self.remove(group_key),
+            _ => self.put(group_key, &group),
+        }
+        let prefix = key::encode_group_data(campaign, CampaignData::GroupMembers, &digest);
+        let rank = membership.step_count.map_or(u64::MAX, u64::from);
+        let member_key = key::append_number(key::append_number(prefix, rank), seed.0);
+        match difference {
+            1 => self.put(member_key, &membership.step_count),
+            _ => self.remove(member_key),
+        }
+        Ok(())
+    }
+
+    /// Returns the groups, largest first.
+    pub(super) fn list_groups(
+        &self,
+        campaign: CampaignId,
+    ) -> Result<(Vec<FailureGroup>, Vec<HarnessErrorGroup>), StoreError> {
+        let mut groups: Vec<Group> =
+            self.list(&key::encode_data(campaign, CampaignData::Groups))?;
+        groups.sort_by_key(|group| std::cmp::Reverse(group.member_count));
+        let (mut failure_groups, mut harness_error_groups) = (Vec::new(), Vec::new());
+        for Group { key, member_count } in groups {
+            if matches!(key, GroupKey::Failure(_)) && failure_groups.len() == MAX_LISTED_GROUP_COUNT
+            {
+                continue;
+            }
+            let (example_seed, example_step_count) = self.get_example(campaign, &key)?;
+            match key {
+                GroupKey::Failure(key) => failure_groups.push(FailureGroup {
+                    key,
+                    failure_count: member_count,
+                    example_seed,
+                    example_message: self.get_failure_message(campaign, example_seed)?,
+                    example_step_count,
+                }),
+                GroupKey::HarnessError(reason) => harness_error_groups.push(HarnessErrorGroup {
+                    reason,
+                    seed_count: member_count,
+                    example_seed,
+                }),
+            }
+        }
+        Ok((failure_groups, harness_error_groups))
+    }
+
+    fn get_example(
+        &self,
+        campaign: CampaignId,
+        group: &GroupKey,
+    ) -> Result<(Seed, Option<u32>), StoreError> {
+        let digest = group.compute_digest();
+        let prefix = key::encode_group_data(campaign, CampaignData::GroupMembers, &digest);
+        let (member_key, step_count) = self.get_first(&prefix)?.ok_or_else(|| {
+            StoreError::Corrupt(format!(
+                "a failure group of campaign {campaign} has no member"
+            ))
+        })?;
+        Ok((Seed(key::read_last_number(&member_key)), step_count))
+    }
+
+    fn get_failure_message(&self, campaign: CampaignId, seed: Seed) -> Result<String, StoreError> {
+        let key = key::encode_seed_data(campaign, CampaignData::SeedDetails, seed);
+        let detail: SeedDetail = self.get_required(&key)?;
+        let message = detail
+            .get_violation()
+            .map_or("", |violation| &violation.message);
+        Ok(message[..message.floor_char_boundary(MAX_EXAMPLE_MESSAGE_BYTES)].to_owned())
+    }
+}

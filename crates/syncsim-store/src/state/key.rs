@@ -1,0 +1,113 @@
+//! The keys of the state machine's rows. The first byte names the kind of row, and integers are
+//! big-endian, so that a scan visits them in order.
+
+use syncsim_core::id::Seed;
+use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::id::{CampaignId, Digest};
+use syncsim_farm_protocol::identity::TeamName;
+
+pub const APPLIED: &[u8] = &[0];
+pub const STORED_SIZE: &[u8] = &[1];
+pub const TOTALS: &[u8] = &[2];
+pub const BUILDS: &[u8] = &[3];
+const UNUSED_BUILDS: &[u8] = &[4];
+const CAMPAIGNS: &[u8] = &[5];
+const TEAM_CAMPAIGNS: &[u8] = &[6];
+pub const ACTIVE_CAMPAIGNS: &[u8] = &[7];
+const IDEMPOTENCY_KEYS: &[u8] = &[8];
+pub const GARBAGE: &[u8] = &[9];
+const CAMPAIGN_DATA: &[u8] = &[10];
+const BLOCKS: &[u8] = &[11];
+
+/// The rows under one campaign's data prefix.
+#[derive(Clone, Copy)]
+pub enum CampaignData {
+    Spec,
+    Coverage,
+    SeedDetails,
+    Groups,
+    GroupMembers,
+    PendingShrinks,
+}
+
+/// Enough of a digest to make a collision infeasible.
+fn shorten_digest(digest: &Digest) -> &[u8] {
+    &digest.0[..16]
+}
+
+pub fn append_number(mut key: Vec<u8>, number: u64) -> Vec<u8> {
+    key.extend(number.to_be_bytes());
+    key
+}
+
+/// Returns the number that [`append_number`] put at the end of `key`.
+pub fn read_last_number(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("the key ends with a number"))
+}
+
+fn encode_team(kind: &[u8], team: &TeamName) -> Vec<u8> {
+    [kind, team.as_str().as_bytes(), b"/"].concat()
+}
+
+pub fn encode_build(build: BuildDigest) -> Vec<u8> {
+    [BUILDS, &build.0].concat()
+}
+
+pub fn decode_build(key: &[u8]) -> BuildDigest {
+    BuildDigest(*key.last_chunk().expect("the key ends with a digest"))
+}
+
+pub fn encode_unused_builds(team: &TeamName) -> Vec<u8> {
+    encode_team(UNUSED_BUILDS, team)
+}
+
+pub fn encode_campaign(campaign: CampaignId) -> Vec<u8> {
+    append_number(CAMPAIGNS.to_vec(), campaign.0)
+}
+
+/// Followed by a campaign ID.
+pub fn encode_team_campaigns(team: &TeamName) -> Vec<u8> {
+    encode_team(TEAM_CAMPAIGNS, team)
+}
+
+/// Followed by a campaign ID.
+pub fn encode_active_campaigns(team: &TeamName) -> Vec<u8> {
+    encode_team(ACTIVE_CAMPAIGNS, team)
+}
+
+pub fn encode_idempotency_key(team: &TeamName, idempotency_key: &str) -> Vec<u8> {
+    let prefix = encode_team(IDEMPOTENCY_KEYS, team);
+    [&prefix, idempotency_key.as_bytes()].concat()
+}
+
+pub fn encode_garbage(campaign: CampaignId) -> Vec<u8> {
+    append_number(GARBAGE.to_vec(), campaign.0)
+}
+
+pub fn encode_data_prefix(campaign: CampaignId) -> Vec<u8> {
+    append_number(CAMPAIGN_DATA.to_vec(), campaign.0)
+}
+
+pub fn encode_data(campaign: CampaignId, data: CampaignData) -> Vec<u8> {
+    let mut key = encode_data_prefix(campaign);
+    key.push(data as u8);
+    key
+}
+
+pub fn encode_seed_data(campaign: CampaignId, data: CampaignData, seed: Seed) -> Vec<u8> {
+    append_number(encode_data(campaign, data), seed.0)
+}
+
+pub fn encode_group_data(campaign: CampaignId, data: CampaignData, group: &Digest) -> Vec<u8> {
+    [&encode_data(campaign, data), shorten_digest(group)].concat()
+}
+
+/// Followed by a campaign ID. So all campaigns' results for the same input and seeds are adjacent,
+/// and one short scan finds those that a new result must agree with.
+pub fn encode_block_prefix(input: &Digest, block_index: u64) -> Vec<u8> {
+    append_number([BLOCKS, shorten_digest(input)].concat(), block_index)
+}
+
+pub fn encode_block(input: &Digest, block_index: u64, campaign: CampaignId) -> Vec<u8> {
+    append_number(encode_block_prefix(input, block_index), campaign.0)
+}

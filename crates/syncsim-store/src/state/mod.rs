@@ -1,0 +1,223 @@
+//! The replicated state machine: campaigns, results, attempts, verdicts, failures and manifests.
+//!
+//! The logic is synchronous and deterministic over [`rows::Rows`]. [`State`] is its async shell.
+
+pub(crate) mod admission;
+mod block;
+mod build;
+pub(crate) mod campaign;
+pub(crate) mod checkpoint;
+pub(crate) mod command;
+mod group;
+mod key;
+mod query;
+mod record;
+pub(crate) mod rows;
+mod seed;
+pub(crate) mod staging;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, RwLock, Weak};
+
+use openraft::{EntryPayload, StoredMembership};
+use prometheus_client::metrics::counter::Counter;
+use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::message::BuildManifest;
+
+use self::checkpoint::Checkpoint;
+use self::command::{Command, Reply, Transaction};
+use self::rows::Rows;
+use crate::disk::database::open_database;
+use crate::disk::{Disk, DiskExecutor};
+use crate::error::StoreError;
+use crate::raft::{Entry, LogId, SnapshotMeta};
+use crate::scheduler::SchedulerEvent;
+use crate::settings::Settings;
+
+/// Applying waits for a checkpoint once this many times `checkpoint_bytes` are unwritten.
+const MAX_DIRTY_FACTOR: u64 = 32;
+
+/// Receives the events of applied entries, in log order and before their replies are sent.
+pub(crate) trait Observer: Send + Sync {
+    fn observe_events(&self, events: Vec<SchedulerEvent>);
+}
+
+struct Shared {
+    rows: RwLock<Rows>,
+    /// A copy that async tasks can read without waiting for the rows.
+    summary: Mutex<Summary>,
+    observer: Mutex<Option<Weak<dyn Observer>>>,
+    checkpoint_lock: Arc<tokio::sync::Mutex<()>>,
+    staging_lock: Arc<tokio::sync::Mutex<()>>,
+    settings: Settings,
+    result_counter: Counter,
+}
+
+struct Summary {
+    applied: SnapshotMeta,
+    checkpoint: Checkpoint,
+    dirty_bytes: u64,
+}
+
+impl From<&Rows> for Summary {
+    fn from(rows: &Rows) -> Self {
+        Self {
+            applied: rows.applied.clone(),
+            checkpoint: rows.checkpoint.clone(),
+            dirty_bytes: rows.dirty_bytes,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct State {
+    shared: Arc<Shared>,
+    disk: DiskExecutor,
+}
+
+impl State {
+    pub async fn open(
+        disk: DiskExecutor,
+        settings: Settings,
+        result_counter: Counter,
+    ) -> Result<Self, StoreError> {
+        let load = move |disk: &dyn Disk| {
+            disk.remove_file(staging::STAGING_FILE_NAME)?;
+            let database = open_database(disk, checkpoint::FILE_NAME, settings.state_cache_bytes)?;
+            Checkpoint::load(Arc::new(database))
+        };
+        let rows = Rows::new(disk.run(load).await?);
+        let shared = Shared {
+            summary: Mutex::new(Summary::from(&rows)),
+            rows: RwLock::new(rows),
+            observer: Mutex::default(),
+            checkpoint_lock: Arc::default(),
+            staging_lock: Arc::default(),
+            settings,
+            result_counter,
+        };
+        Ok(Self {
+            shared: Arc::new(shared),
+            disk,
+        })
+    }
+
+    /// Blocks. A failure leaves the rows half changed, so nobody may use them afterwards.
+    fn change_rows<T>(
+        &self,
+        change: impl FnOnce(&mut Rows) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut rows = self.shared.rows.write().map_err(|_| StoreError::Stopped)?;
+        rows.check_usable()?;
+        let result = change(&mut rows);
+        rows.failure = result.as_ref().err().cloned();
+        *self.shared.summary.lock().unwrap() = Summary::from(&*rows);
+        result
+    }
+
+    /// Runs `query` on one version of the rows, and returns that version's last applied entry.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Rows) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<(Option<LogId>, T), StoreError> {
+        let shared = self.shared.clone();
+        let read = move |_: &_| {
+            let rows = shared.rows.read().map_err(|_| StoreError::Stopped)?;
+            rows.check_usable()?;
+            Ok((rows.applied.last_log_id, query(&rows)?))
+        };
+        self.disk.run(read).await
+    }
+
+    pub fn get_applied_meta(&self) -> SnapshotMeta {
+        self.shared.summary.lock().unwrap().applied.clone()
+    }
+
+    pub fn get_applied_log_id(&self) -> Option<LogId> {
+        self.shared.summary.lock().unwrap().applied.last_log_id
+    }
+
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.shared.summary.lock().unwrap().checkpoint.clone()
+    }
+
+    pub fn get_dirty_bytes(&self) -> u64 {
+        self.shared.summary.lock().unwrap().dirty_bytes
+    }
+
+    pub async fn apply_entries(&self, entries: Vec<Entry>) -> Result<Vec<Reply>, StoreError> {
+        if self.get_dirty_bytes() > self.shared.settings.checkpoint_bytes * MAX_DIRTY_FACTOR {
+            self.write_checkpoint().await?;
+        }
+        let state = self.clone();
+        let apply = move |_: &_| state.change_rows(|rows| state.apply_to_rows(rows, entries));
+        self.disk.run(apply).await
+    }
+
+    fn apply_to_rows(
+        &self,
+        rows: &mut Rows,
+        entries: Vec<Entry>,
+    ) -> Result<Vec<Reply>, StoreError> {
+        let mut transaction = Transaction {
+            rows,
+            events: Vec::new(),
+            unix_millis: 0,
+            defect: self.shared.settings.defect,
+            result_count: 0,
+        };
+        let mut replies = Vec::with_capacity(entries.len());
+        for Entry { log_id, payload } in entries {
+            replies.push(match payload {
+                EntryPayload::Normal(command) => {
+                    transaction.apply_command(Command::decode(&command)?)?
+                }
+                EntryPayload::Membership(membership) => {
+                    transaction.rows.applied.last_membership =
+                        StoredMembership::new(Some(log_id), membership);
+                    Ok(None)
+                }
+                EntryPayload::Blank => Ok(None),
+            });
+            transaction.rows.applied.last_log_id = Some(log_id);
+        }
+        self.shared.result_counter.inc_by(transaction.result_count);
+        let observer = self.shared.observer.lock().unwrap().clone();
+        if let Some(observer) = observer.and_then(|observer| observer.upgrade()) {
+            observer.observe_events(transaction.events);
+        }
+        Ok(replies)
+    }
+
+    /// Replaces the observer. The new one first gets events that describe the current state.
+    pub async fn set_observer(&self, observer: Arc<dyn Observer>) -> Result<(), StoreError> {
+        let shared = self.shared.clone();
+        let subscribe = move |rows: &Rows| {
+            observer.observe_events(rows.list_scheduler_events()?);
+            *shared.observer.lock().unwrap() = Some(Arc::downgrade(&observer));
+            Ok(())
+        };
+        self.read(subscribe).await.map(drop)
+    }
+
+    pub async fn list_build_digests(
+        &self,
+    ) -> Result<(Option<LogId>, BTreeSet<BuildDigest>), StoreError> {
+        self.read(|rows| {
+            Ok(BTreeSet::from_iter(
+                rows.list_keys(key::BUILDS, key::decode_build)?,
+            ))
+        })
+        .await
+    }
+
+    pub async fn list_build_manifests(
+        &self,
+    ) -> Result<(Option<LogId>, Vec<BuildManifest>), StoreError> {
+        self.read(|rows| {
+            let builds: Vec<build::Build> = rows.list(key::BUILDS)?;
+            Ok(builds.into_iter().map(|build| build.manifest).collect())
+        })
+        .await
+    }
+}

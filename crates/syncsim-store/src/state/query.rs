@@ -1,0 +1,246 @@
+//! Reads of the state: status, pages of an export, and the scheduler's starting point.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use syncsim_core::id::Seed;
+use syncsim_farm_protocol::id::{CampaignId, SeedRange};
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::limits::MAX_PAGE_SEED_COUNT;
+use syncsim_farm_protocol::message::{
+    CampaignPage, CampaignStatus, FailureEntry, FailurePage, Page, TeamQueue, VerdictEntry,
+    VerdictPage,
+};
+
+use super::block::{Slot, get_block_index, list_block_seeds};
+use super::build::Build;
+use super::campaign::Campaign;
+use super::key::{self, CampaignData};
+use super::record::push_decided_seed;
+use super::rows::Rows;
+use super::seed::SeedDetail;
+use crate::error::StoreError;
+use crate::scheduler::{CampaignDefinition, SchedulerEvent};
+
+/// Entries are not applied while a page is read, so pages are short.
+const MAX_VERDICT_PAGE_COUNT: u32 = MAX_PAGE_SEED_COUNT / 4;
+const MAX_FAILURE_PAGE_BYTES: usize = 2 << 20;
+const MAX_CAMPAIGN_PAGE_COUNT: usize = 1000;
+
+fn create_verdict_entry(seed: Seed, slot: &Slot, execution_count: u8) -> VerdictEntry {
+    let first = slot.first_result.as_ref();
+    VerdictEntry {
+        seed,
+        verdict: slot.verdict,
+        trace_hash: first.map(|first| first.fingerprint.trace_hash),
+        execution_count: slot.count_used_results(execution_count),
+        client_count: first.map_or(0, |first| first.client_count),
+        edit_count: first.map_or(0, |first| first.edit_count),
+        event_count: first.map_or(0, |first| first.event_count),
+    }
+}
+
+impl Rows {
+    pub fn get_campaign_status(&self, campaign: Campaign) -> Result<CampaignStatus, StoreError> {
+        let id = campaign.get_id();
+        let submitted_at = campaign.overview.submitted_at_unix_millis;
+        let to_seconds = |unix_millis: u64| unix_millis.saturating_sub(submitted_at) as f64 / 1e3;
+        let (failure_groups, harness_error_groups) = self.list_groups(id)?;
+        Ok(CampaignStatus {
+            overview: campaign.overview,
+            spec: self.get_spec(id)?,
+            verdict_seconds: campaign.decided_at_unix_millis.map(to_seconds),
+            total_seconds: campaign.ended_at_unix_millis.map(to_seconds),
+            execution_cpu_seconds: campaign.cpu_micros as f64 / 1e6,
+            failure_groups,
+            harness_error_groups,
+            coverage: self.get_required(&key::encode_data(id, CampaignData::Coverage))?,
+            scheduling: None,
+        })
+    }
+
+    pub fn list_campaigns(
+        &self,
+        team: &TeamName,
+        first: CampaignId,
+    ) -> Result<CampaignPage, StoreError> {
+        let prefix = key::encode_team_campaigns(team);
+        let mut page = CampaignPage {
+            campaigns: Vec::new(),
+            next: None,
+        };
+        self.scan(
+            &prefix,
+            &key::append_number(prefix.clone(), first.0),
+            |row| {
+                let id = CampaignId(key::read_last_number(row.key));
+                if page.campaigns.len() == MAX_CAMPAIGN_PAGE_COUNT {
+                    page.next = Some(id);
+                    return Ok(ControlFlow::Break(()));
+                }
+                let campaign: Campaign = self.get_required(&key::encode_campaign(id))?;
+                page.campaigns.push(campaign.overview);
+                Ok(ControlFlow::Continue(()))
+            },
+        )?;
+        Ok(page)
+    }
+
+    pub fn list_verdicts(
+        &self,
+        campaign: &Campaign,
+        first: Seed,
+        max_count: u32,
+    ) -> Result<VerdictPage, StoreError> {
+        let mut page = Page {
+            revision: campaign.overview.revision,
+            entries: Vec::new(),
+            next: None,
+        };
+        let first = first.max(campaign.seeds.first);
+        let Some(first_index) = campaign.seeds.get_index(first) else {
+            return Ok(page);
+        };
+        let remaining_count = campaign.seeds.count - first_index;
+        let count = remaining_count.min(max_count.clamp(1, MAX_VERDICT_PAGE_COUNT).into());
+        let last = Seed(first.0 + (count - 1));
+        for block_index in get_block_index(first)..=get_block_index(last) {
+            let block = self.get_block(campaign, block_index)?;
+            let entries = list_block_seeds(campaign, block_index)
+                .filter(|seed| (first..=last).contains(seed))
+                .map(|seed| {
+                    create_verdict_entry(seed, block.get_slot(seed), campaign.execution_count)
+                });
+            page.entries.extend(entries);
+        }
+        page.next = (count < remaining_count).then(|| Seed(last.0 + 1));
+        Ok(page)
+    }
+
+    pub fn list_failures(
+        &self,
+        campaign: &Campaign,
+        first: Seed,
+        max_count: u32,
+    ) -> Result<FailurePage, StoreError> {
+        let mut page = Page {
+            revision: campaign.overview.revision,
+            entries: Vec::new(),
+            next: None,
+        };
+        let prefix = key::encode_data(campaign.get_id(), CampaignData::SeedDetails);
+        let mut total_bytes = 0;
+        self.scan(
+            &prefix,
+            &key::append_number(prefix.clone(), first.0),
+            |row| {
+                let seed = Seed(key::read_last_number(row.key));
+                let is_first_row = total_bytes == 0;
+                total_bytes += row.get_value_bytes();
+                let is_full = page.entries.len() >= max_count as usize
+                    || total_bytes > MAX_FAILURE_PAGE_BYTES;
+                if is_full && !is_first_row {
+                    page.next = Some(seed);
+                    return Ok(ControlFlow::Break(()));
+                }
+                let detail: SeedDetail = row.decode()?;
+                page.entries
+                    .extend(detail.verdict.map(|verdict| FailureEntry {
+                        seed,
+                        verdict,
+                        results: detail.results,
+                        attempts: detail.attempts,
+                        shrink: detail.shrink,
+                    }));
+                Ok(ControlFlow::Continue(()))
+            },
+        )?;
+        Ok(page)
+    }
+
+    /// Returns the campaigns that have not ended, oldest first.
+    fn list_active_campaigns(&self) -> Result<Vec<Campaign>, StoreError> {
+        let mut ids = self.list_keys(key::ACTIVE_CAMPAIGNS, key::read_last_number)?;
+        ids.sort_unstable();
+        (ids.into_iter())
+            .map(|id| self.get_required(&key::encode_campaign(CampaignId(id))))
+            .collect()
+    }
+
+    pub fn list_team_queues(&self) -> Result<Vec<TeamQueue>, StoreError> {
+        let mut queues = BTreeMap::new();
+        for Campaign { overview, .. } in self.list_active_campaigns()? {
+            let queue = queues.entry(overview.team.clone()).or_insert(TeamQueue {
+                team: overview.team,
+                campaign_count: 0,
+                pending_seed_count: 0,
+            });
+            queue.campaign_count += 1;
+            queue.pending_seed_count += overview.counts.pending_count;
+        }
+        Ok(queues.into_values().collect())
+    }
+
+    /// Returns the events that bring a new scheduler up to date.
+    pub(super) fn list_scheduler_events(&self) -> Result<Vec<SchedulerEvent>, StoreError> {
+        let mut events = Vec::new();
+        for campaign in self.list_active_campaigns()? {
+            let id = campaign.get_id();
+            let build: Build = self.get_required(&key::encode_build(campaign.build))?;
+            events.push(SchedulerEvent::CampaignAdded {
+                campaign: id,
+                definition: Box::new(CampaignDefinition {
+                    team: campaign.overview.team.clone(),
+                    spec: self.get_spec(id)?,
+                    manifest: build.manifest,
+                }),
+            });
+            self.push_seed_events(&campaign, &mut events)?;
+            let prefix = key::encode_data(id, CampaignData::PendingShrinks);
+            for seed in self.list_keys(&prefix, |key| Seed(key::read_last_number(key)))? {
+                let key = key::encode_seed_data(id, CampaignData::SeedDetails, seed);
+                let task = self.get_required::<SeedDetail>(&key)?.get_pending_shrink();
+                events.extend(task.map(|task| SchedulerEvent::ShrinkPending {
+                    campaign: id,
+                    seed,
+                    task,
+                }));
+            }
+        }
+        Ok(events)
+    }
+
+    fn push_seed_events(
+        &self,
+        campaign: &Campaign,
+        events: &mut Vec<SchedulerEvent>,
+    ) -> Result<(), StoreError> {
+        let (id, seeds) = (campaign.get_id(), campaign.seeds);
+        let first_open_seed = list_block_seeds(campaign, campaign.open_blocks.start).next();
+        let count = first_open_seed.map_or(seeds.count, |seed| seed.0 - seeds.first.0);
+        if count > 0 {
+            let seeds = SeedRange { count, ..seeds };
+            events.push(SchedulerEvent::SeedsDecided {
+                campaign: id,
+                seeds,
+            });
+        }
+        for block_index in campaign.open_blocks.clone() {
+            let block = self.get_block(campaign, block_index)?;
+            for seed in list_block_seeds(campaign, block_index) {
+                let slot = block.get_slot(seed);
+                if slot.verdict.is_some() {
+                    push_decided_seed(events, id, seed);
+                } else if slot.first_result.is_some() || slot.has_detail {
+                    let state = self.load_seed(id, seed, slot.clone())?;
+                    events.push(SchedulerEvent::SeedProgressed {
+                        campaign: id,
+                        seed,
+                        progress: state.get_progress(campaign.execution_count),
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+}

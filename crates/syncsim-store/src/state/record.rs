@@ -1,0 +1,336 @@
+//! Saves workers' records, and derives counts, groups, shrink tasks and scheduler events from each
+//! changed seed in the same transaction.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::Coverage;
+use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange};
+use syncsim_farm_protocol::message::{CampaignCounts, CampaignState, ShrinkState};
+use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
+use syncsim_farm_protocol::verdict::Verdict;
+
+use super::block::{Block, Slot, get_block_index};
+use super::campaign::Campaign;
+use super::command::Transaction;
+use super::group::Membership;
+use super::key::{self, CampaignData};
+use super::seed::SeedState;
+use crate::error::StoreError;
+use crate::scheduler::{PendingShrink, SchedulerEvent};
+use crate::settings::Defect;
+
+#[derive(Clone, Copy)]
+enum Record<'a> {
+    Result(&'a ResultRecord),
+    Attempt(&'a AttemptRecord),
+    Shrink(&'a ShrinkRecord),
+}
+
+/// What a seed contributes to its campaign.
+struct Contribution {
+    verdict: Option<Verdict>,
+    is_verified: bool,
+    membership: Option<Membership>,
+    pending_shrink: Option<PendingShrink>,
+}
+
+impl Contribution {
+    fn new(state: &SeedState, execution_count: u8) -> Self {
+        let verdict = state.slot.verdict;
+        Self {
+            verdict,
+            is_verified: verdict.is_some() && state.slot.count_used_results(execution_count) >= 2,
+            membership: Membership::from_detail(&state.detail),
+            pending_shrink: state.detail.get_pending_shrink(),
+        }
+    }
+
+    fn add_to_counts(&self, counts: &mut CampaignCounts, sign: i64) {
+        let verdict_count = match self.verdict {
+            None => &mut counts.pending_count,
+            Some(Verdict::Pass) => &mut counts.pass_count,
+            Some(Verdict::Fail(_)) => &mut counts.fail_count,
+            Some(Verdict::HarnessError(_)) => &mut counts.harness_error_count,
+        };
+        let is_shrunk = (self.membership.as_ref()).is_some_and(|it| it.step_count.is_some());
+        for (count, applies) in [
+            (verdict_count, true),
+            (&mut counts.verified_count, self.is_verified),
+            (&mut counts.shrunk_count, is_shrunk),
+            (
+                &mut counts.pending_shrink_count,
+                self.pending_shrink.is_some(),
+            ),
+        ] {
+            *count = count.strict_add_signed(sign * i64::from(applies));
+        }
+    }
+}
+
+/// The slots of other campaigns with the same input that have a result, one for each seed.
+type OtherSlots = BTreeMap<Seed, (CampaignId, Slot)>;
+
+impl Transaction<'_> {
+    pub(super) fn save_records(&mut self, batch: RecordBatch) -> Result<(), StoreError> {
+        let campaign = self.rows.get_campaign(batch.campaign)?;
+        let Some(mut campaign) = campaign.filter(|it| it.overview.state != CampaignState::Canceled)
+        else {
+            return Ok(());
+        };
+        let results = batch.results.iter().map(|it| (it.seed, Record::Result(it)));
+        let attempts = batch
+            .attempts
+            .iter()
+            .map(|it| (it.seed, Record::Attempt(it)));
+        let shrinks = batch.shrinks.iter().map(|it| (it.seed, Record::Shrink(it)));
+        let mut records: Vec<_> = (results.chain(attempts).chain(shrinks))
+            .filter(|&(seed, _)| campaign.seeds.get_index(seed).is_some())
+            .collect();
+        records.sort_by_key(|&(seed, _)| seed);
+        let mut has_new_record = false;
+        for records in records.chunk_by(|a, b| get_block_index(a.0) == get_block_index(b.0)) {
+            has_new_record |= self.save_block_records(&mut campaign, batch.machine, records)?;
+        }
+        if !has_new_record {
+            return Ok(());
+        }
+        campaign.cpu_micros = campaign.cpu_micros.saturating_add(batch.cpu_micros);
+        if batch.coverage != Coverage::default() {
+            let key = key::encode_data(batch.campaign, CampaignData::Coverage);
+            let mut coverage: Coverage = self.rows.get_required(&key)?;
+            coverage.merge(&batch.coverage);
+            self.rows.put(key, &coverage);
+        }
+        self.save_campaign(campaign)
+    }
+
+    /// Saves records whose seeds are in one block, and returns whether any was new.
+    fn save_block_records(
+        &mut self,
+        campaign: &mut Campaign,
+        machine: MachineId,
+        records: &[(Seed, Record<'_>)],
+    ) -> Result<bool, StoreError> {
+        let block_index = get_block_index(records[0].0);
+        let mut block = self.rows.get_block(campaign, block_index)?;
+        // All retained results of a seed are equal or marked, so only a first result needs to be
+        // compared with another campaign's, and with only one.
+        let first_seeds = (records.iter().map(|&(seed, _)| seed))
+            .filter(|&seed| block.get_slot(seed).first_result.is_none());
+        let other_slots = self.find_other_slots(campaign, block_index, first_seeds.collect())?;
+        let mut has_new_record = false;
+        for &(seed, record) in records {
+            let mut state =
+                (self.rows).load_seed(campaign.get_id(), seed, block.get_slot(seed).clone())?;
+            let before = Contribution::new(&state, campaign.execution_count);
+            let counts = &mut campaign.overview.counts;
+            if !self.add_record(&mut state, counts, record, machine, other_slots.get(&seed))? {
+                continue;
+            }
+            has_new_record = true;
+            let was_nondeterministic = before.verdict == Some(Verdict::NONDETERMINISM);
+            self.save_seed(campaign, &mut state, before)?;
+            if state.slot.verdict == Some(Verdict::NONDETERMINISM) && !was_nondeterministic {
+                self.revise_other_campaigns(campaign, &state)?;
+            }
+            *block.get_slot_mut(seed) = state.slot;
+        }
+        if has_new_record {
+            self.rows.put_block(campaign, block_index, &block)?;
+        }
+        Ok(has_new_record)
+    }
+
+    fn add_record(
+        &mut self,
+        state: &mut SeedState,
+        counts: &mut CampaignCounts,
+        record: Record<'_>,
+        machine: MachineId,
+        other_slot: Option<&(CampaignId, Slot)>,
+    ) -> Result<bool, StoreError> {
+        let result = match record {
+            Record::Result(result) => result,
+            Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result)),
+            Record::Attempt(attempt) => {
+                let is_counted = state.add_attempt(attempt);
+                counts.attempt_count += u64::from(is_counted);
+                return Ok(is_counted);
+            }
+        };
+        let is_resend = state.slot.execution_ids.contains(&result.execution_id)
+            && self.defect != Some(Defect::SkipDuplicateCheck);
+        if is_resend || !state.add_result(result, machine) {
+            return Ok(false);
+        }
+        counts.result_count += 1;
+        self.result_count += 1;
+        if let Some((other_id, slot)) = other_slot
+            && (slot.verdict == Some(Verdict::NONDETERMINISM)
+                || slot.first_result.as_ref().map(|it| it.fingerprint) != Some(result.into()))
+        {
+            state.add_mismatch(&self.rows.load_seed(*other_id, state.seed, slot.clone())?);
+        }
+        Ok(true)
+    }
+
+    /// Decides the verdict of a changed seed, and updates all that depends on it but its block.
+    fn save_seed(
+        &mut self,
+        campaign: &mut Campaign,
+        state: &mut SeedState,
+        before: Contribution,
+    ) -> Result<(), StoreError> {
+        let (id, seed, had_detail) = (campaign.get_id(), state.seed, state.slot.has_detail);
+        state.update_verdict(campaign.execution_count);
+        let is_new_failure = matches!(
+            (before.verdict, state.slot.verdict),
+            (None, Some(Verdict::Fail(_)))
+        );
+        if is_new_failure && campaign.remaining_shrink_count > 0 {
+            campaign.remaining_shrink_count -= 1;
+            state.detail.shrink = ShrinkState::Pending;
+        }
+        let encode_key = |data| key::encode_seed_data(id, data, seed);
+        if state.slot.has_detail {
+            self.rows
+                .put(encode_key(CampaignData::SeedDetails), &state.detail);
+        } else if had_detail {
+            self.rows.remove(encode_key(CampaignData::SeedDetails));
+        }
+
+        let after = Contribution::new(state, campaign.execution_count);
+        before.add_to_counts(&mut campaign.overview.counts, -1);
+        after.add_to_counts(&mut campaign.overview.counts, 1);
+        if before.membership != after.membership {
+            for (membership, difference) in [(&before.membership, -1), (&after.membership, 1)] {
+                if let Some(membership) = membership {
+                    self.rows
+                        .change_membership(id, seed, membership, difference)?;
+                }
+            }
+        }
+        match (before.verdict, after.verdict) {
+            (_, None) => self.events.push(SchedulerEvent::SeedProgressed {
+                campaign: id,
+                seed,
+                progress: state.get_progress(campaign.execution_count),
+            }),
+            (None, Some(_)) => push_decided_seed(&mut self.events, id, seed),
+            _ => campaign.overview.revision += u64::from(before.verdict != after.verdict),
+        }
+        if before.pending_shrink != after.pending_shrink {
+            self.save_pending_shrink(id, seed, after.pending_shrink);
+        }
+        Ok(())
+    }
+
+    fn save_pending_shrink(
+        &mut self,
+        campaign: CampaignId,
+        seed: Seed,
+        task: Option<PendingShrink>,
+    ) {
+        let key = key::encode_seed_data(campaign, CampaignData::PendingShrinks, seed);
+        self.events.push(match task {
+            Some(task) => {
+                self.rows.put(key, &());
+                SchedulerEvent::ShrinkPending {
+                    campaign,
+                    seed,
+                    task,
+                }
+            }
+            None => {
+                self.rows.remove(key);
+                SchedulerEvent::ShrinkEnded { campaign, seed }
+            }
+        });
+    }
+
+    /// Visits the blocks that other retained campaigns have for the same input and seeds.
+    fn scan_other_blocks(
+        &self,
+        campaign: &Campaign,
+        block_index: u64,
+        mut visit: impl FnMut(CampaignId, Block) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        let prefix = key::encode_block_prefix(&campaign.input_digest, block_index);
+        self.rows.scan(&prefix, &prefix, |row| {
+            let id = CampaignId(key::read_last_number(row.key));
+            if id == campaign.get_id() || !self.rows.contains(&key::encode_campaign(id))? {
+                return Ok(ControlFlow::Continue(()));
+            }
+            Ok(visit(id, row.decode()?))
+        })
+    }
+
+    fn find_other_slots(
+        &self,
+        campaign: &Campaign,
+        block_index: u64,
+        mut seeds: BTreeSet<Seed>,
+    ) -> Result<OtherSlots, StoreError> {
+        let mut slots = OtherSlots::new();
+        if seeds.is_empty() {
+            return Ok(slots);
+        }
+        self.scan_other_blocks(campaign, block_index, |id, block| {
+            for seed in seeds.extract_if(.., |&seed| block.get_slot(seed).first_result.is_some()) {
+                slots.insert(seed, (id, block.get_slot(seed).clone()));
+            }
+            match seeds.is_empty() {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        })?;
+        Ok(slots)
+    }
+
+    /// Marks the seed as nondeterministic in every other retained campaign that has a result for it.
+    fn revise_other_campaigns(
+        &mut self,
+        campaign: &Campaign,
+        evidence: &SeedState,
+    ) -> Result<(), StoreError> {
+        let (seed, block_index) = (evidence.seed, get_block_index(evidence.seed));
+        let mut blocks = Vec::new();
+        self.scan_other_blocks(campaign, block_index, |id, block| {
+            let slot = block.get_slot(seed);
+            if slot.first_result.is_some() && slot.verdict != Some(Verdict::NONDETERMINISM) {
+                blocks.push((id, block));
+            }
+            ControlFlow::Continue(())
+        })?;
+        for (id, mut block) in blocks {
+            let mut other: Campaign = self.rows.get_required(&key::encode_campaign(id))?;
+            let mut state = self
+                .rows
+                .load_seed(id, seed, block.get_slot(seed).clone())?;
+            let before = Contribution::new(&state, other.execution_count);
+            state.add_mismatch(evidence);
+            self.save_seed(&mut other, &mut state, before)?;
+            *block.get_slot_mut(seed) = state.slot;
+            self.rows.put_block(&mut other, block_index, &block)?;
+            self.save_campaign(other)?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds a `SeedsDecided` event, or extends the last one.
+pub(super) fn push_decided_seed(events: &mut Vec<SchedulerEvent>, id: CampaignId, seed: Seed) {
+    match events.last_mut() {
+        Some(SchedulerEvent::SeedsDecided { campaign, seeds })
+            if *campaign == id && seeds.first.0.checked_add(seeds.count) == Some(seed.0) =>
+        {
+            seeds.count += 1;
+        }
+        _ => events.push(SchedulerEvent::SeedsDecided {
+            campaign: id,
+            seeds: SeedRange::from_seed(seed),
+        }),
+    }
+}

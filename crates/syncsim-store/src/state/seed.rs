@@ -1,0 +1,268 @@
+//! How records change one seed. The verdict itself comes from the protocol's verdict function.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
+use syncsim_core::result::{Outcome, Violation};
+use syncsim_core::runner::AttemptFailureCause;
+use syncsim_farm_protocol::id::MachineId;
+use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
+use syncsim_farm_protocol::message::ShrinkState;
+use syncsim_farm_protocol::record::{AttemptRecord, ResultRecord, ShrinkResult, TaskKind};
+use syncsim_farm_protocol::verdict::{
+    Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
+};
+
+use super::block::{FirstResult, Slot};
+use super::key::{self, CampaignData};
+use super::rows::Rows;
+use crate::error::StoreError;
+use crate::scheduler::{AttemptCounts, PendingShrink, SeedProgress};
+
+/// Further equal results of a seed are ignored; they could not change its verdict.
+const MAX_EXECUTION_ID_COUNT: usize = 16;
+const MAX_DISTINCT_RESULT_COUNT: usize = 4;
+
+/// The evidence of a seed that has anything but equal passes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct SeedDetail {
+    pub verdict: Option<Verdict>,
+    /// Distinct results, of this campaign or a conflicting one. Empty while all are one pass.
+    pub results: Vec<ResultRecord>,
+    pub attempts: Vec<AttemptRecord>,
+    pub shrink: ShrinkState,
+}
+
+impl Default for SeedDetail {
+    fn default() -> Self {
+        Self {
+            verdict: None,
+            results: Vec::new(),
+            attempts: Vec::new(),
+            shrink: ShrinkState::NotRequested,
+        }
+    }
+}
+
+impl SeedDetail {
+    pub fn get_violation(&self) -> Option<&Violation> {
+        match &self.results.first()?.outcome {
+            Outcome::Fail(violation) => Some(violation),
+            _ => None,
+        }
+    }
+
+    fn count_attempts(&self, task: TaskKind) -> AttemptCounts {
+        let mut counts = AttemptCounts::default();
+        for attempt in self.attempts.iter().filter(|attempt| attempt.task == task) {
+            counts.total_count += 1;
+            counts.cpu_timeout_count += u8::from(attempt.cause == AttemptFailureCause::CpuTimeout);
+        }
+        counts
+    }
+
+    pub fn get_pending_shrink(&self) -> Option<PendingShrink> {
+        let violation = self.get_violation()?;
+        (self.shrink == ShrinkState::Pending).then(|| PendingShrink {
+            oracle: violation.oracle,
+            kind: violation.kind.clone(),
+            attempts: self.count_attempts(TaskKind::Shrink),
+        })
+    }
+}
+
+impl Slot {
+    /// Returns how many results the verdict rests on.
+    pub fn count_used_results(&self, execution_count: u8) -> u32 {
+        let required_count = match self.verdict {
+            Some(Verdict::Pass) => execution_count.into(),
+            _ => 2,
+        };
+        self.execution_ids.len().min(required_count) as u32
+    }
+}
+
+/// Everything that one campaign stores about one seed.
+#[derive(Clone, Debug)]
+pub(super) struct SeedState {
+    pub seed: Seed,
+    pub slot: Slot,
+    pub detail: SeedDetail,
+}
+
+impl Rows {
+    pub(super) fn load_seed(
+        &self,
+        campaign: syncsim_farm_protocol::id::CampaignId,
+        seed: Seed,
+        slot: Slot,
+    ) -> Result<SeedState, StoreError> {
+        let detail = if slot.has_detail {
+            self.get_required(&key::encode_seed_data(
+                campaign,
+                CampaignData::SeedDetails,
+                seed,
+            ))?
+        } else {
+            SeedDetail::default()
+        };
+        Ok(SeedState { seed, slot, detail })
+    }
+}
+
+impl SeedState {
+    /// Returns the distinct results.
+    pub fn list_results(&self) -> Vec<ResultRecord> {
+        match &self.slot.first_result {
+            Some(pass) if self.detail.results.is_empty() => vec![ResultRecord {
+                seed: self.seed,
+                execution_id: self.slot.execution_ids[0],
+                outcome: Outcome::Pass,
+                trace_hash: pass.fingerprint.trace_hash,
+                client_count: pass.client_count,
+                edit_count: pass.edit_count,
+                event_count: pass.event_count,
+                checkpoints: pass.origin.unwrap_or_default().1,
+            }],
+            _ => self.detail.results.clone(),
+        }
+    }
+
+    fn keep_if_distinct(&mut self, record: &ResultRecord) -> bool {
+        self.detail.results = self.list_results();
+        let results = &mut self.detail.results;
+        let is_equal = |known: &ResultRecord| Fingerprint::from(known) == record.into();
+        let is_kept = results.len() < MAX_DISTINCT_RESULT_COUNT && !results.iter().any(is_equal);
+        if is_kept {
+            results.push(record.clone());
+        }
+        is_kept
+    }
+
+    /// Saves a result whose execution ID is new, and returns whether it was needed.
+    pub fn add_result(&mut self, record: &ResultRecord, machine: MachineId) -> bool {
+        let fingerprint = Fingerprint::from(record);
+        let is_distinct = match &mut self.slot.first_result {
+            Some(first) if first.fingerprint == fingerprint => {
+                first.origin = None;
+                false
+            }
+            Some(_) => self.keep_if_distinct(record),
+            None => {
+                if record.outcome != Outcome::Pass {
+                    self.keep_if_distinct(record);
+                }
+                self.slot.first_result = Some(FirstResult {
+                    fingerprint,
+                    client_count: record.client_count,
+                    edit_count: record.edit_count,
+                    event_count: record.event_count,
+                    origin: Some((machine, record.checkpoints)),
+                });
+                true
+            }
+        };
+        let is_needed = is_distinct || self.slot.execution_ids.len() < MAX_EXECUTION_ID_COUNT;
+        if is_needed {
+            self.slot.execution_ids.push(record.execution_id);
+        }
+        is_needed
+    }
+
+    /// Takes over the evidence of another campaign that contradicts this seed's results or itself.
+    pub fn add_mismatch(&mut self, other: &SeedState) {
+        for record in other.list_results() {
+            self.keep_if_distinct(&record);
+        }
+        if matches!(
+            other.detail.shrink,
+            ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
+        ) {
+            self.detail.shrink = other.detail.shrink.clone();
+        }
+    }
+
+    /// Returns whether the attempt is new and counts.
+    pub fn add_attempt(&mut self, attempt: &AttemptRecord) -> bool {
+        let detail = &mut self.detail;
+        let is_pending = match attempt.task {
+            TaskKind::Execute => self.slot.verdict.is_none(),
+            TaskKind::Shrink => detail.shrink == ShrinkState::Pending,
+        };
+        let is_resend = |known: &AttemptRecord| known.execution_id == attempt.execution_id;
+        if !is_pending || detail.attempts.iter().any(is_resend) {
+            return false;
+        }
+        detail.attempts.push(attempt.clone());
+        if usize::from(detail.count_attempts(TaskKind::Shrink).total_count) >= MAX_ATTEMPT_COUNT {
+            detail.shrink = ShrinkState::AttemptsExhausted;
+        }
+        true
+    }
+
+    /// Returns whether the result is kept. A mismatch is kept even after the task has ended.
+    pub fn add_shrink(&mut self, result: &ShrinkResult) -> bool {
+        let is_kept = match result {
+            ShrinkResult::Shrunk { .. } => self.detail.shrink == ShrinkState::Pending,
+            ShrinkResult::Nondeterminism { .. } => {
+                matches!(self.slot.verdict, Some(Verdict::Fail(_)))
+            }
+        };
+        if is_kept {
+            self.detail.shrink = ShrinkState::Ended(result.clone());
+        }
+        is_kept
+    }
+
+    /// Returns this campaign's results as if they were all equal, up to the two that can matter.
+    fn list_own_fingerprints(&self) -> smallvec::SmallVec<[Fingerprint; 2]> {
+        let first = self.slot.first_result.iter().map(|first| first.fingerprint);
+        first
+            .cycle()
+            .take(self.slot.execution_ids.len().min(2))
+            .collect()
+    }
+
+    pub fn update_verdict(&mut self, execution_count: u8) {
+        let distinct: Vec<Fingerprint> = self.detail.results.iter().map(Into::into).collect();
+        let evidence = Evidence {
+            results: &self.list_own_fingerprints(),
+            other_results: &distinct,
+            attempt_count: self
+                .detail
+                .count_attempts(TaskKind::Execute)
+                .total_count
+                .into(),
+            has_known_mismatch: matches!(
+                self.detail.shrink,
+                ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
+            ),
+        };
+        let verdict = decide_verdict(execution_count, evidence);
+        (self.slot.verdict, self.detail.verdict) = (verdict, verdict);
+        match verdict {
+            Some(Verdict::Pass) => self.detail = SeedDetail::default(),
+            Some(Verdict::NONDETERMINISM) if self.detail.shrink == ShrinkState::Pending => {
+                self.detail.shrink = ShrinkState::NotRequested;
+            }
+            _ => {}
+        }
+        self.slot.has_detail = !self.detail.results.is_empty() || !self.detail.attempts.is_empty();
+    }
+
+    /// Describes a pending seed to the scheduler.
+    pub fn get_progress(&self, execution_count: u8) -> SeedProgress {
+        let origin = self
+            .slot
+            .first_result
+            .as_ref()
+            .and_then(|first| first.origin);
+        SeedProgress {
+            missing_result_count: count_missing_results(
+                execution_count,
+                &self.list_own_fingerprints(),
+            ),
+            result_machine: origin.map(|(machine, _)| machine),
+            attempts: self.detail.count_attempts(TaskKind::Execute),
+        }
+    }
+}
