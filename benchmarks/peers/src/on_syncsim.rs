@@ -30,15 +30,31 @@ impl Model for CountModel {
         Self
     }
 
-    fn prepare_edit(&mut self, _: EditId, _: &EditIntent, _: &mut dyn StateReader<Self>) -> EngineResult<Option<()>> {
+    fn prepare_edit(
+        &mut self,
+        _: EditId,
+        _: &EditIntent,
+        _: &mut dyn StateReader<Self>,
+    ) -> EngineResult<Option<()>> {
         Ok(Some(()))
     }
 
-    fn check_durability(&mut self, _: NotebookId, _: &NotebookState<Self>, _: &Ledger, _: &mut Coverage) -> Result<(), Box<Violation>> {
+    fn check_durability(
+        &mut self,
+        _: NotebookId,
+        _: &NotebookState<Self>,
+        _: &Ledger,
+        _: &mut Coverage,
+    ) -> Result<(), Box<Violation>> {
         Ok(())
     }
 
-    fn check_state(&mut self, _: NotebookId, _: &NotebookState<Self>, _: &Ledger) -> Result<(), Box<Violation>> {
+    fn check_state(
+        &mut self,
+        _: NotebookId,
+        _: &NotebookState<Self>,
+        _: &Ledger,
+    ) -> Result<(), Box<Violation>> {
         Ok(())
     }
 
@@ -69,16 +85,26 @@ impl Engine for RelayEngine {
     }
 
     fn get_contract(&self) -> Contract {
-        Contract { acknowledgement_levels: BTreeSet::new(), survived_faults: BTreeSet::new(), ..Contract::default() }
+        Contract {
+            acknowledgement_levels: BTreeSet::new(),
+            survived_faults: BTreeSet::new(),
+            ..Contract::default()
+        }
     }
 
     fn start_client(&self, context: &mut Context<'_>, _: &ClientConfig) -> EngineResult<RelayNode> {
         context.connect(NodeId::Backend);
-        Ok(RelayNode { delivery_count: self.delivery_count.clone(), ..RelayNode::default() })
+        Ok(RelayNode {
+            delivery_count: self.delivery_count.clone(),
+            ..RelayNode::default()
+        })
     }
 
     fn start_backend(&self, _: &mut Context<'_>, _: &BackendConfig) -> EngineResult<RelayNode> {
-        Ok(RelayNode { delivery_count: self.delivery_count.clone(), ..RelayNode::default() })
+        Ok(RelayNode {
+            delivery_count: self.delivery_count.clone(),
+            ..RelayNode::default()
+        })
     }
 }
 
@@ -90,7 +116,9 @@ impl Node for RelayNode {
                 self.received_count += 1;
                 self.delivery_count.set(self.delivery_count.get() + 1);
                 if peer != NodeId::Backend {
-                    self.connections.iter().for_each(|&connection| context.send(connection, payload));
+                    self.connections
+                        .iter()
+                        .for_each(|&connection| context.send(connection, payload));
                 }
             }
             _ => {}
@@ -100,7 +128,13 @@ impl Node for RelayNode {
 }
 
 impl Client<CountModel> for RelayNode {
-    fn apply_edit(&mut self, context: &mut Context<'_>, _: NotebookId, _: EditId, (): &()) -> EngineResult<()> {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        _: NotebookId,
+        _: EditId,
+        (): &(),
+    ) -> EngineResult<()> {
         context.send(self.connections[0], &PAYLOAD);
         Ok(())
     }
@@ -109,16 +143,33 @@ impl Client<CountModel> for RelayNode {
         Ok(vec![ItemId(0)])
     }
 
-    fn read_item(&mut self, _: &mut Context<'_>, _: NotebookId, _: ItemId) -> EngineResult<Option<u64>> {
+    fn read_item(
+        &mut self,
+        _: &mut Context<'_>,
+        _: NotebookId,
+        _: ItemId,
+    ) -> EngineResult<Option<u64>> {
         Ok(Some(self.received_count))
     }
 }
 
 fn create_plan(workload: Workload, seed: u64) -> Plan {
     let to_time = |duration| VirtualTime::from(VirtualDuration::from(duration));
-    let condition = NetworkCondition::Latency(Distribution::Uniform(MIN_LATENCY.into(), MAX_LATENCY.into()));
-    let action = Action::Network { from: None, to: None, duration: None, condition };
-    let mut steps = vec![Step { id: StepId(workload.edit_count), at: VirtualTime(0), action }];
+    let condition = NetworkCondition::Latency(Distribution::Uniform(
+        MIN_LATENCY.into(),
+        MAX_LATENCY.into(),
+    ));
+    let action = Action::Network {
+        from: None,
+        to: None,
+        duration: None,
+        condition,
+    };
+    let mut steps = vec![Step {
+        id: StepId(workload.edit_count),
+        at: VirtualTime(0),
+        action,
+    }];
     steps.extend((0..workload.edit_count).map(|edit| Step {
         id: StepId(edit),
         at: to_time(workload.get_edit_time(edit)),
@@ -135,17 +186,29 @@ fn create_plan(workload: Workload, seed: u64) -> Plan {
     Plan {
         version: PLAN_VERSION,
         seed: Seed(seed),
-        clients: (0..workload.client_count).map(|id| ClientPlan { id: ClientId(id), notebooks: vec![NotebookId(0)] }).collect(),
+        clients: (0..workload.client_count)
+            .map(|id| ClientPlan {
+                id: ClientId(id),
+                notebooks: vec![NotebookId(0)],
+            })
+            .collect(),
         steps,
         barrier: to_time(workload.get_end_time()),
-        settlement: SettlementPlan { timeout: MARGIN.into(), quiescence_period: MARGIN.into() },
+        settlement: SettlementPlan {
+            timeout: MARGIN.into(),
+            quiescence_period: MARGIN.into(),
+        },
         event_limit: 100_000_000,
     }
 }
 
 pub fn count_deliveries(workload: Workload, seed: u64) -> u64 {
     let engine = RelayEngine::default();
-    let result = execute_plan(&engine, &create_plan(workload, seed), Box::new(NullObserver));
+    let result = execute_plan(
+        &engine,
+        &create_plan(workload, seed),
+        Box::new(NullObserver),
+    );
     assert_eq!(result.outcome, Outcome::Pass);
     engine.delivery_count.get()
 }

@@ -21,14 +21,26 @@ pub fn count_deliveries(workload: Workload, seed: u64) -> u64 {
         .simulation_duration(workload.get_end_time() * 2)
         .build();
     let delivery_count = Rc::new(Cell::new(0));
-    let names: Vec<_> = (0..=workload.client_count).map(|node| format!("host{node}")).collect();
-    let addresses: Rc<[_]> = names.iter().map(|name| SocketAddr::new(simulation.lookup(name.as_str()), PORT)).collect();
+    let names: Vec<_> = (0..=workload.client_count)
+        .map(|node| format!("host{node}"))
+        .collect();
+    let addresses: Rc<[_]> = names
+        .iter()
+        .map(|name| SocketAddr::new(simulation.lookup(name.as_str()), PORT))
+        .collect();
     for (name, node) in names.iter().zip(0_u32..) {
         let (delivery_count, addresses) = (delivery_count.clone(), addresses.clone());
         simulation.client(name.as_str(), async move {
-            let (socket, start) = (UdpSocket::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?, Instant::now());
+            let (socket, start) = (
+                UdpSocket::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?,
+                Instant::now(),
+            );
             let send_edits = async {
-                for time in node.checked_sub(1).map(|client| workload.list_edit_times(client)).unwrap_or_default() {
+                for time in node
+                    .checked_sub(1)
+                    .map(|client| workload.list_edit_times(client))
+                    .unwrap_or_default()
+                {
                     sleep_until(start + time).await;
                     socket.send_to(&PAYLOAD, addresses[0]).await.unwrap();
                 }

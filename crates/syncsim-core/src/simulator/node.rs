@@ -26,21 +26,27 @@ pub(super) struct RunningSync {
     pub(super) completion_time: VirtualTime,
 }
 
+/// The fields that every event uses come first, so that they share two cache lines.
+#[repr(C, align(64))]
 pub(super) struct NodeState {
     pub(super) is_running: bool,
     /// A blocking sync is running.
     pub(super) is_blocked: bool,
     /// Faults overlap, so each state has the number of reasons for it.
-    pub(super) downtime_count: u32,
-    pub(super) offline_count: u32,
     pub(super) suspension_count: u32,
+    pub(super) offline_count: u32,
     pub(super) start_count: u32,
-    pub(super) disk_replacement_count: u32,
-    pub(super) sync_count: u32,
     pub(super) handled_event_count: u64,
     /// The latest handler that sent to this node, and how many messages it sent.
     pub(super) latest_sender: (u64, u32),
     pub(super) clock: WallClock,
+    /// The node has crashed inside its current handler, whose further effects are discarded.
+    pub(super) triggered_crash: Option<Crash>,
+    /// Each trigger's count is the number of effects that remain.
+    pub(super) armed_crashes: Vec<(CrashTrigger, Crash)>,
+    pub(super) downtime_count: u32,
+    pub(super) sync_count: u32,
+    pub(super) disk_replacement_count: u32,
     pub(super) disk: Disk,
     /// The connections that are opening or open.
     pub(super) connections: BTreeSet<ConnectionId>,
@@ -49,10 +55,6 @@ pub(super) struct NodeState {
     /// The effects that follow a blocking sync.
     pub(super) deferred_effects: VecDeque<(Effect, Cause)>,
     pub(super) running_syncs: VecDeque<RunningSync>,
-    /// Each trigger's count is the number of effects that remain.
-    pub(super) armed_crashes: Vec<(CrashTrigger, Crash)>,
-    /// The node has crashed inside its current handler, whose further effects are discarded.
-    pub(super) triggered_crash: Option<Crash>,
 }
 
 impl NodeState {

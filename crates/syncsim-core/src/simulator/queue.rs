@@ -7,9 +7,9 @@ use std::collections::BinaryHeap;
 
 use crate::time::VirtualTime;
 
-/// A tick is 1.024 ms.
-const TICK_BITS: u32 = 10;
-/// The near wheel spans 4.2 s and the far wheel 4.8 h.
+/// A tick is 128 microseconds.
+const TICK_BITS: u32 = 7;
+/// The near wheel spans 0.5 s and the far wheel 36 minutes.
 const SLOT_BITS: u32 = 12;
 const SLOT_COUNT: usize = 1 << SLOT_BITS;
 const NO_ENTRY: u32 = u32::MAX;
@@ -89,7 +89,7 @@ impl<T: Copy> EventQueue<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn push(&mut self, time: VirtualTime, item: T) {
         self.next_sequence += 1;
         self.insert(time, self.next_sequence, item);
@@ -100,7 +100,7 @@ impl<T: Copy> EventQueue<T> {
         self.insert(time, 0, item);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn pop(&mut self) -> Option<(VirtualTime, T)> {
         let index = loop {
             if let Some(Reverse((_, _, index))) = self.due.pop() {
@@ -129,7 +129,7 @@ impl<T: Copy> EventQueue<T> {
         items
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, time: VirtualTime, sequence: u64, item: T) {
         let entry = Entry {
             time: time.0,

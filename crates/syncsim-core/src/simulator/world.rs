@@ -111,7 +111,7 @@ impl World {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn schedule_input(
         &mut self,
         time: VirtualTime,
@@ -148,7 +148,7 @@ impl World {
     }
 
     /// Prepares for a call into engine code. `input` identifies what the handler receives.
-    #[inline]
+    #[inline(always)]
     pub(super) fn enter_handler(&mut self, node: u32, handler: Handler, cause: Cause, input: u64) {
         self.hasher.update(
             Tag::Handler,

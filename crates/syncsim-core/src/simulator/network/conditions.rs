@@ -20,7 +20,7 @@ const MIN_RESET_PROBABILITY: Probability = Probability(125_000_000);
 pub(super) type Link = (u32, u32);
 
 /// What happens to one message.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Delivery {
     pub(super) is_dropped: bool,
     /// `None` for prompt delivery.
@@ -154,21 +154,24 @@ impl Conditions {
         self.reordering.remove(step);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn decide_delivery(
         &mut self,
         link: Link,
         key: RandomKey,
         now: VirtualTime,
     ) -> Delivery {
-        let mut delivery = self.draw_delivery(link, key);
+        let delivery = self.draw_delivery(link, key);
         if !self.keyed_faults.is_empty() || !self.positional_faults.is_empty() {
-            self.apply_explicit_faults(link, key, now, &mut delivery);
+            // The copy lets the compiler keep `delivery` in registers on the common path.
+            let mut changed = delivery;
+            self.apply_explicit_faults(link, key, now, &mut changed);
+            return changed;
         }
         delivery
     }
 
-    #[inline]
+    #[inline(always)]
     fn draw_delivery(&self, link: Link, key: RandomKey) -> Delivery {
         let (latency, reordering) = (self.latency.find(link), self.reordering.find(link));
         let draw_latency =

@@ -54,7 +54,7 @@ impl World {
             .conditions
             .decide_delivery((node, peer), cause.key, self.now);
         if self.interest.fired_faults {
-            self.report_faults(node, connection, message, &delivery);
+            self.report_faults(node, connection, message, delivery);
         }
         if delivery.is_dropped {
             return self.lose_message((node, peer), connection, payload, cause);
@@ -140,7 +140,7 @@ impl World {
         node: u32,
         connection: ConnectionId,
         key: MessageKey,
-        delivery: &Delivery,
+        delivery: Delivery,
     ) {
         let time = self.now;
         let peer_end = self.get_ends(connection, node).1;

@@ -13,7 +13,7 @@ pub(in crate::simulator) struct Payloads {
 }
 
 impl Payloads {
-    #[inline]
+    #[inline(always)]
     pub(in crate::simulator) fn insert(&mut self, payload: &[u8]) -> PayloadId {
         let id = self.free_ids.pop().unwrap_or_else(|| {
             self.buffers.push(Vec::new());
@@ -36,12 +36,12 @@ impl Payloads {
     }
 
     /// Lends out the payload's buffer. Return it with `release`.
-    #[inline]
+    #[inline(always)]
     pub(in crate::simulator) fn take(&mut self, id: PayloadId) -> Vec<u8> {
         std::mem::take(&mut self.buffers[id.0 as usize])
     }
 
-    #[inline]
+    #[inline(always)]
     pub(in crate::simulator) fn release(&mut self, id: PayloadId, mut buffer: Vec<u8>) {
         if buffer.capacity() <= MAX_REUSED_CAPACITY {
             buffer.clear();
