@@ -1,0 +1,50 @@
+# Deciding that the system has settled
+
+## Problem
+
+With heartbeats the queue never empties, and an engine's own "idle" is exactly what is under test.
+
+## Rejected before this implementation
+
+| Idea | Why it was dropped |
+| --- | --- |
+| Pass as soon as digests agree and a round of timers has drained | A later timer, such as compaction, can still destroy data. Running to the timeout was measured at about 15 ms in a prototype. |
+| `convergence` if idle at the timeout, `settlement` if busy | With heartbeats, 200 clients look busy 78% of the time and two clients 1.5%, so shrinking changes the oracle. |
+
+## Chosen
+
+Run to the timeout, read all clients, run a quiescence period, stop the timers, drain, and read all
+clients again. The timeout starts when the last delayed message, close or sync has arrived, not at
+the barrier: otherwise a 2-hour delay step would be a false alarm.
+
+## A wrong guess: three probes are enough
+
+Two reads miss a state that oscillates. Reading all 200 clients often is too costly, so the first
+version read 8 sampled clients at 13%, 41% and 73% of the period, on the theory that uneven times
+cannot all align. The first test, an item that toggles every 30 s, passed settlement: all three times
+and the end had the same parity. Any k fixed times miss a 50% duty cycle for about one period in 2^k.
+Now one sampled client is read at each of 16 random times. That is fewer reads (16 for 24), and the
+miss rate is 2^-16 if all clients oscillate. An oscillation on one unsampled client of 200 is seen only
+by the two full reads, so in half of the seeds.
+
+## Message loops
+
+A retry loop that starts on day one would hit the event limit long before the barrier and become a
+harness error, which is neither shrunk nor grouped. Each event carries the length of its causal chain
+since the last step or delayed timer; past 50,000 it is a `settlement` failure at once. The drain
+limit reports the same kind, because shrinking moves a loop from one limit to the other. A flood that
+doubles at each hop before the barrier still ends as `event_limit` or `memory_limit`.
+
+## Recovery
+
+Restarting all 200 clients would apply every edit a second time and about double an execution (an
+estimate, not measured). Eight are restarted, chosen by a keyed hash so that removing other clients
+never removes one from the sample. They keep their unsynced writes, while the backend loses its own:
+if every copy lost them at once, an unacknowledged edit could vanish from a correct engine.
+
+## "No edit took effect"
+
+First idea: the final state is empty. But the shrunk plan of `ack_before_sync` is one edit and one
+crash, and on a correct engine that edit is legitimately lost, so the regression test would be a
+harness error. The rule is now that no client ever showed an item; the author is read after each edit
+until one has.
