@@ -13,9 +13,10 @@ mod validation;
 use serde::{Deserialize, Serialize};
 
 pub use self::generator::{DisabledFeatures, generate_plan, list_disabled_features};
+pub(crate) use self::generator::{ItemEffect, get_item_effect, is_fault_allowed};
 pub use self::step::*;
 pub use self::validation::*;
-use crate::id::{ClientId, NotebookId, Seed};
+use crate::id::{ClientId, NotebookId, Seed, StepId};
 use crate::time::{VirtualDuration, VirtualTime};
 
 pub const PLAN_VERSION: u32 = 1;
@@ -62,6 +63,10 @@ impl Plan {
     pub fn find_client(&self, client: ClientId) -> Option<&ClientPlan> {
         let index = self.clients.binary_search_by_key(&client, |plan| plan.id);
         index.ok().map(|index| &self.clients[index])
+    }
+
+    pub fn find_step(&self, id: StepId) -> Option<&Step> {
+        self.steps.iter().find(|step| step.id == id)
     }
 
     pub fn is_member(&self, client: ClientId, notebook: NotebookId) -> bool {

@@ -1,8 +1,15 @@
 //! The shrinker: a deterministic search for the smallest plan that fails in the same way.
 
+mod candidate;
+mod passes;
+mod reduction;
+mod search;
+
 use serde::{Deserialize, Serialize};
 
-use crate::failure::ShrunkFailure;
+use self::search::{Execute, Search, Stopped};
+use crate::contract::Contract;
+use crate::failure::{ShrinkStatus, ShrunkFailure};
 use crate::plan::Plan;
 use crate::result::ExecutionResult;
 use crate::trace::FiredFault;
@@ -10,6 +17,9 @@ use crate::trace::FiredFault;
 /// Executes candidate plans for the shrinker.
 pub trait CandidateExecutor {
     type Error;
+
+    /// Candidates contain only the faults and edit kinds that this contract allows.
+    fn get_contract(&self) -> Contract;
 
     /// Returns `None` if the execution ended without a result. If `fired_faults` is given, it
     /// receives the faults that fired.
@@ -34,10 +44,40 @@ pub enum ShrinkOutcome {
     Nondeterministic { message: String },
 }
 
+/// Shrinks `plan`, which must fail an oracle. The outcome is a function of the arguments.
 pub fn shrink_plan<X: CandidateExecutor>(
-    _executor: &mut X,
-    _plan: &Plan,
-    _options: ShrinkOptions,
+    executor: &mut X,
+    plan: &Plan,
+    options: ShrinkOptions,
 ) -> Result<ShrinkOutcome, X::Error> {
-    todo!()
+    let contract = executor.get_contract();
+    let mut executor_error = None;
+    let mut execute = |plan: &Plan, fired_faults: Option<&mut Vec<FiredFault>>| {
+        if executor_error.is_some() {
+            return Err(Stopped);
+        }
+        executor.execute_candidate(plan, fired_faults).map_err(|error| {
+            executor_error = Some(error);
+            Stopped
+        })
+    };
+    let outcome = match run_search(&mut execute, contract, plan, options) {
+        Ok(shrunk_failure) => ShrinkOutcome::Shrunk(Box::new(shrunk_failure)),
+        Err(message) => ShrinkOutcome::Nondeterministic { message },
+    };
+    executor_error.map_or(Ok(outcome), Err)
+}
+
+fn run_search(
+    execute: &mut Execute<'_>,
+    contract: Contract,
+    plan: &Plan,
+    options: ShrinkOptions,
+) -> Result<ShrunkFailure, String> {
+    let mut search = Search::start(execute, contract, plan, options)?;
+    let status = match passes::run_passes(&mut search, options) {
+        Ok(()) => ShrinkStatus::Complete,
+        Err(Stopped) => ShrinkStatus::Partial,
+    };
+    search.verify_result(status)
 }

@@ -9,13 +9,13 @@ use crate::scenario::{MAX_WEIGHT, Workload};
 
 /// What an edit kind does to the set of items.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ItemEffect {
+pub(crate) enum ItemEffect {
     Create,
     Update,
     Delete,
 }
 
-pub(super) fn get_item_effect(kind: &EditKind) -> ItemEffect {
+pub(crate) fn get_item_effect(kind: &EditKind) -> ItemEffect {
     match kind {
         EditKind::CreateNote | EditKind::InsertRow => ItemEffect::Create,
         EditKind::DeleteNote | EditKind::DeleteRow => ItemEffect::Delete,

@@ -90,7 +90,8 @@ impl<'a> FeatureSelection<'a> {
     }
 }
 
-fn is_fault_allowed(contract: &Contract, kind: FaultKind) -> bool {
+/// Returns whether a plan for `contract` may contain faults of `kind`.
+pub(crate) fn is_fault_allowed(contract: &Contract, kind: FaultKind) -> bool {
     let is_survived = |kind| contract.survived_faults.contains(&kind);
     is_survived(kind)
         && match (contract.transport_mode, kind) {

@@ -1,0 +1,84 @@
+//! The shrink passes and their order. No pass knows any engine or bug.
+//!
+//! The cost of a candidate grows with its clients, its edits and its virtual duration, so the early
+//! passes cut those in few executions, and the passes that need many executions come last.
+
+mod amplification;
+mod client_merging;
+mod clients;
+mod edit_values;
+mod explicit_faults;
+mod fault_kinds;
+mod fault_values;
+mod message_selectors;
+mod notebooks;
+mod renumbering;
+mod single_fault;
+mod step_pairs;
+mod steps;
+mod time_gaps;
+mod truncation;
+mod weaker_faults;
+mod witness;
+
+use super::ShrinkOptions;
+use super::search::{Search, SearchResult};
+
+/// Passes that try each step, client or gap on its own run only on plans up to this size.
+const MAX_SMALL_STEP_COUNT: usize = 64;
+/// Above this size the costly passes run even without `ShrinkOptions::is_thorough`.
+const MAX_READABLE_STEP_COUNT: usize = 12;
+
+pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+    witness::slice_to_witness(search)?;
+    for max_chunk_count in [2, 4, 16] {
+        reduce_coarsely(search, max_chunk_count)?;
+    }
+    loop {
+        repeat_until_unchanged(search, reduce_finely)?;
+        let step_count = search.get_plan().steps.len();
+        single_fault::replace_with_single_fault(search)?;
+        if options.is_thorough || step_count > MAX_READABLE_STEP_COUNT {
+            amplification::amplify_steps(search)?;
+            step_pairs::remove_step_pairs(search)?;
+        }
+        if search.get_plan().steps.len() == step_count {
+            return renumbering::renumber_ids(search);
+        }
+    }
+}
+
+fn repeat_until_unchanged(search: &mut Search<'_, '_>, run_pass: fn(&mut Search<'_, '_>) -> SearchResult) -> SearchResult {
+    loop {
+        let previous_plan = search.get_plan().clone();
+        run_pass(search)?;
+        if *search.get_plan() == previous_plan {
+            return Ok(());
+        }
+    }
+}
+
+/// Makes at most a few times `max_chunk_count` attempts along each dimension of the plan.
+fn reduce_coarsely(search: &mut Search<'_, '_>, max_chunk_count: usize) -> SearchResult {
+    truncation::truncate_end(search)?;
+    notebooks::remove_notebooks(search, max_chunk_count)?;
+    clients::remove_clients(search, max_chunk_count)?;
+    time_gaps::cap_gaps(search)?;
+    fault_kinds::remove_fault_kinds(search, max_chunk_count)?;
+    steps::remove_edits_by_target(search, max_chunk_count)?;
+    steps::remove_step_chunks(search, max_chunk_count)
+}
+
+fn reduce_finely(search: &mut Search<'_, '_>) -> SearchResult {
+    explicit_faults::make_faults_explicit(search)?;
+    client_merging::merge_clients(search)?;
+    reduce_coarsely(search, usize::MAX)?;
+    if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
+        return Ok(());
+    }
+    message_selectors::select_messages_by_position(search)?;
+    weaker_faults::weaken_faults(search)?;
+    edit_values::simplify_edits(search)?;
+    fault_values::simplify_faults(search)?;
+    time_gaps::round_gaps(search)
+}

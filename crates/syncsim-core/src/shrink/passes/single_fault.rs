@@ -1,0 +1,56 @@
+//! Replaces several message faults with one, which is tried at each message of the plan.
+//!
+//! Removal alone cannot find this when the seed's faults reach the bug only by a longer path.
+
+use super::MAX_SMALL_STEP_COUNT;
+use super::explicit_faults::create_fault_step;
+use crate::contract::FaultKind;
+use crate::distribution::Distribution;
+use crate::plan::{Action, MessageFault, NetworkCondition, Step, is_fault_allowed};
+use crate::shrink::search::{Search, SearchResult};
+use crate::time::{VirtualDuration, VirtualTime};
+use crate::trace::FiredFault;
+
+const MAX_MESSAGE_COUNT: usize = 48;
+/// Longer than a gap between rounded steps, and longer than a typical retry interval.
+const DELAYS: [VirtualDuration; 2] = [VirtualDuration::from_millis(1_500), VirtualDuration::from_secs(20)];
+
+fn is_network_fault(step: &Step) -> bool {
+    matches!(step.action, Action::Network { .. } | Action::MessageFault(_))
+}
+
+pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchResult {
+    let mut base_plan = search.get_plan().clone();
+    base_plan.steps.retain(|step| !is_network_fault(step));
+    let fault_count = search.get_plan().steps.len() - base_plan.steps.len();
+    if fault_count < 2 || base_plan.steps.len() > MAX_SMALL_STEP_COUNT {
+        return Ok(());
+    }
+    // A latency condition makes the simulator report every message.
+    let condition = NetworkCondition::Latency(Distribution::Constant(crate::simulator::PROMPT_LATENCY));
+    let action = Action::Network { from: None, to: None, duration: None, condition };
+    base_plan.steps.insert(0, Step { id: search.allocate_step_id(), at: VirtualTime::default(), action });
+    let messages = search.list_fired_faults(base_plan)?;
+    let faults = [
+        (FaultKind::MessageLoss, MessageFault::Drop),
+        (FaultKind::MessageReordering, MessageFault::Delay(DELAYS[0])),
+        (FaultKind::MessageReordering, MessageFault::Delay(DELAYS[1])),
+        (FaultKind::MessageDuplication, MessageFault::Duplicate(DELAYS[0])),
+    ];
+    for (kind, fault) in faults {
+        if !is_fault_allowed(&search.contract, kind) {
+            continue;
+        }
+        for message in messages.iter().rev().take(MAX_MESSAGE_COUNT) {
+            let step = create_fault_step(search, &FiredFault { fault, ..*message });
+            let is_accepted = search.try_change(|plan| {
+                plan.steps.retain(|step| !is_network_fault(step));
+                plan.steps.push(step);
+            })?;
+            if is_accepted {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}

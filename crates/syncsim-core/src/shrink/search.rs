@@ -1,0 +1,228 @@
+//! The state of one search: the best plan so far, the acceptance rule and the budget.
+
+use std::collections::BTreeSet;
+
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::ShrinkOptions;
+use crate::contract::Contract;
+use crate::failure::{ShrinkStatus, ShrunkFailure};
+use crate::id::StepId;
+use crate::plan::{Plan, Step};
+use crate::result::{ExecutionResult, Outcome, Violation, Witness};
+use crate::trace::FiredFault;
+
+/// The work of an execution is its event count plus these costs, which are in events.
+const WORK_PER_EXECUTION: u64 = 2_000;
+const WORK_PER_STEP: u64 = 4;
+/// The budget is this multiple of the original plan's work, plus `BASE_WORK_BUDGET`.
+const WORK_BUDGET_FACTOR: u64 = 50;
+const BASE_WORK_BUDGET: u64 = 20_000_000;
+const THOROUGH_BUDGET_FACTOR: u64 = 5;
+/// A candidate may take this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`. Without a
+/// limit, deleting one suspension could add months of heartbeats.
+const EVENT_LIMIT_FACTOR: u64 = 3;
+const BASE_EVENT_LIMIT: u64 = 20_000;
+
+/// The budget has ended, or the executor has failed.
+pub(super) struct Stopped;
+
+pub(super) type SearchResult<T = ()> = Result<T, Stopped>;
+pub(super) type Execute<'a> =
+    dyn FnMut(&Plan, Option<&mut Vec<FiredFault>>) -> SearchResult<Option<ExecutionResult>> + 'a;
+
+#[derive(Clone)]
+struct FailingPlan {
+    plan: Plan,
+    violation: Violation,
+    event_count: u64,
+}
+
+pub(super) struct Search<'a, 'e> {
+    execute: &'a mut Execute<'e>,
+    pub contract: Contract,
+    best: FailingPlan,
+    /// The hashes of all executed plans. No plan is accepted twice, so the passes cannot cycle.
+    tried_plans: BTreeSet<u128>,
+    next_step_id: u32,
+    remaining_work: u64,
+    execution_count: u32,
+    event_count: u64,
+}
+
+impl<'a, 'e> Search<'a, 'e> {
+    /// Executes the original plan. The error says how it ended if it did not fail.
+    pub fn start(execute: &'a mut Execute<'e>, contract: Contract, plan: &Plan, options: ShrinkOptions) -> Result<Self, String> {
+        let result = execute(plan, None).ok().flatten();
+        let Some(ExecutionResult { outcome: Outcome::Fail(violation), event_count, .. }) = result else {
+            return Err(format!("the original plan did not fail again; it {}", describe_result(&result)));
+        };
+        let factor = if options.is_thorough { THOROUGH_BUDGET_FACTOR } else { 1 };
+        Ok(Self {
+            execute,
+            contract,
+            best: FailingPlan { plan: plan.clone(), violation: *violation, event_count },
+            tried_plans: BTreeSet::from([hash_plan(plan)]),
+            next_step_id: plan.steps.iter().map(|step| step.id.0 + 1).max().unwrap_or(0),
+            remaining_work: factor * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, event_count)),
+            execution_count: 1,
+            event_count,
+        })
+    }
+
+    pub fn get_plan(&self) -> &Plan {
+        &self.best.plan
+    }
+
+    pub fn get_witness(&self) -> &Witness {
+        &self.best.violation.witness
+    }
+
+    pub fn get_witness_step(&self) -> Option<&Step> {
+        let edit = self.get_witness().edit?;
+        self.best.plan.steps.iter().find(|step| step.id.0 == edit.0)
+    }
+
+    /// Returns the event count of the best plan.
+    pub fn get_event_count(&self) -> u64 {
+        self.best.event_count
+    }
+
+    /// Returns the IDs of the best plan's steps that match `predicate`.
+    pub fn list_step_ids(&self, predicate: impl Fn(&Step) -> bool) -> Vec<StepId> {
+        self.best.plan.steps.iter().filter(|step| predicate(step)).map(|step| step.id).collect()
+    }
+
+    pub fn allocate_step_id(&mut self) -> StepId {
+        self.next_step_id += 1;
+        StepId(self.next_step_id - 1)
+    }
+
+    /// Tries a copy of the best plan that `change_plan` has changed. Returns true if it is the new
+    /// best plan: it keeps the witness edit and fails the same oracle with the same failure kind.
+    pub fn try_change(&mut self, change_plan: impl FnOnce(&mut Plan)) -> SearchResult<bool> {
+        let mut candidate = self.best.plan.clone();
+        change_plan(&mut candidate);
+        let witness = self.get_witness_step().map(|step| step.id);
+        if witness.is_some_and(|id| candidate.find_step(id).is_none()) {
+            return Ok(false);
+        }
+        self.try_plan(candidate)
+    }
+
+    /// Like [`Search::try_change`] for one step, which need not exist any more.
+    pub fn try_step_change(&mut self, id: StepId, change_step: impl FnOnce(&mut Step)) -> SearchResult<bool> {
+        self.try_change(|plan| {
+if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) { change_step(step); }
+})
+    }
+
+    /// Like [`Search::try_change`], without the rule about the witness edit.
+    pub fn try_plan(&mut self, mut candidate: Plan) -> SearchResult<bool> {
+        candidate.steps.sort_by_key(|step| step.at);
+        if candidate.validate().is_err() || !self.tried_plans.insert(hash_plan(&candidate)) {
+            return Ok(false);
+        }
+        match self.execute_bounded(&mut candidate, None)? {
+            Some(ExecutionResult { outcome: Outcome::Fail(violation), event_count, .. }) if self.is_same_failure(&violation) => {
+                self.best = FailingPlan { plan: candidate, violation: *violation, event_count };
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Runs `explore`, which may accept larger plans, and keeps its result only if that has fewer
+    /// steps than the best plan had before.
+    pub fn try_detour(&mut self, explore: impl FnOnce(&mut Self) -> SearchResult) -> SearchResult<bool> {
+        let previous = self.best.clone();
+        let result = explore(self);
+        let is_smaller = self.best.plan.steps.len() < previous.plan.steps.len();
+        if !is_smaller {
+            self.best = previous;
+        }
+        result.map(|()| is_smaller)
+    }
+
+    /// Executes `plan` only to learn which faults fire in it.
+    pub fn list_fired_faults(&mut self, mut plan: Plan) -> SearchResult<Vec<FiredFault>> {
+        let mut fired_faults = Vec::new();
+        self.execute_bounded(&mut plan, Some(&mut fired_faults))?;
+        Ok(fired_faults)
+    }
+
+    fn execute_bounded(&mut self, plan: &mut Plan, fired_faults: Option<&mut Vec<FiredFault>>) -> SearchResult<Option<ExecutionResult>> {
+        if self.remaining_work == 0 {
+            return Err(Stopped);
+        }
+        let original_limit = plan.event_limit;
+        let event_limit = original_limit.min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count);
+        plan.event_limit = event_limit;
+        let result = self.execute_counted(plan, fired_faults)?;
+        plan.event_limit = original_limit;
+        // An execution without a result has used a whole CPU timeout.
+        let work = result.as_ref().map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |result| compute_work(plan, result.event_count));
+        self.remaining_work = self.remaining_work.saturating_sub(work);
+        Ok(result)
+    }
+
+    fn execute_counted(&mut self, plan: &Plan, fired_faults: Option<&mut Vec<FiredFault>>) -> SearchResult<Option<ExecutionResult>> {
+        let result = (self.execute)(plan, fired_faults)?;
+        self.execution_count += 1;
+        self.event_count += result.as_ref().map_or(0, |result| result.event_count);
+        Ok(result)
+    }
+
+    fn is_same_failure(&self, violation: &Violation) -> bool {
+        violation.oracle == self.best.violation.oracle && violation.kind == self.best.violation.kind
+    }
+
+    /// Executes the best plan twice. The error says how the executions differed.
+    pub fn verify_result(mut self, status: ShrinkStatus) -> Result<ShrunkFailure, String> {
+        let plan = self.best.plan.clone();
+        let [first, second] = [(); 2].map(|()| self.execute_counted(&plan, None).ok().flatten());
+        match (&first, &second) {
+            (Some(ExecutionResult { outcome: Outcome::Fail(violation), trace_hash, .. }), Some(repetition))
+                if self.is_same_failure(violation)
+                    && repetition.trace_hash == *trace_hash
+                    && matches!(&repetition.outcome, Outcome::Fail(other) if self.is_same_failure(other)) =>
+            {
+                Ok(ShrunkFailure {
+                    status,
+                    plan,
+                    violation: (**violation).clone(),
+                    trace_hash: *trace_hash,
+                    execution_count: self.execution_count,
+                    event_count: self.event_count,
+                })
+            }
+            _ => Err(format!(
+                "a plan of {} steps failed `{}` while shrinking; its next execution {}, and the one after that {}",
+                plan.steps.len(),
+                self.best.violation.oracle,
+                describe_result(&first),
+                describe_result(&second),
+            )),
+        }
+    }
+}
+
+fn compute_work(plan: &Plan, event_count: u64) -> u64 {
+    WORK_PER_EXECUTION + WORK_PER_STEP * plan.steps.len() as u64 + event_count
+}
+
+fn hash_plan(plan: &Plan) -> u128 {
+    xxh3_128(&postcard::to_stdvec(plan).expect("a plan has a postcard encoding"))
+}
+
+fn describe_result(result: &Option<ExecutionResult>) -> String {
+    let Some(ExecutionResult { outcome, trace_hash, .. }) = result else {
+        return "gave no result".to_owned();
+    };
+    let outcome = match outcome {
+        Outcome::Pass => "passed".to_owned(),
+        Outcome::Fail(violation) => format!("failed `{}` ({})", violation.oracle, violation.kind),
+        Outcome::HarnessError(error) => format!("was the harness error `{}`", error.reason),
+    };
+    format!("{outcome} with the trace hash {trace_hash}")
+}
