@@ -11,7 +11,13 @@ pub(super) fn is_edit(step: &Step) -> bool {
 }
 
 pub(super) fn is_keyed_fault(step: &Step) -> bool {
-    matches!(step.action, Action::MessageFault(MessageFaultPlan { message: MessageSelector::Key(_), .. }))
+    matches!(
+        step.action,
+        Action::MessageFault(MessageFaultPlan {
+            message: MessageSelector::Key(_),
+            ..
+        })
+    )
 }
 
 pub(super) fn remove_steps(plan: &mut Plan, ids: &BTreeSet<StepId>) {
@@ -22,12 +28,20 @@ pub(super) fn remove_steps(plan: &mut Plan, ids: &BTreeSet<StepId>) {
 pub(super) fn retain_clients(plan: &mut Plan, is_retained: impl Fn(&ClientPlan) -> bool) {
     plan.clients.retain(is_retained);
     let clients: BTreeSet<ClientId> = plan.clients.iter().map(|client| client.id).collect();
-    plan.steps.retain(|step| step.action.list_clients().all(|client| clients.contains(&client)));
+    plan.steps.retain(|step| {
+        step.action
+            .list_clients()
+            .all(|client| clients.contains(&client))
+    });
 }
 
 /// Removes the other notebooks, their edits, and the clients that have no notebook left.
 pub(super) fn retain_notebooks(plan: &mut Plan, is_retained: impl Fn(NotebookId) -> bool) {
-    plan.steps.retain(|step| step.action.get_edit().is_none_or(|edit| is_retained(edit.notebook)));
+    plan.steps.retain(|step| {
+        step.action
+            .get_edit()
+            .is_none_or(|edit| is_retained(edit.notebook))
+    });
     for client in &mut plan.clients {
         client.notebooks.retain(|&notebook| is_retained(notebook));
     }
@@ -71,11 +85,16 @@ pub(super) fn map_times(plan: &mut Plan, map_time: impl Fn(VirtualTime) -> Virtu
 }
 
 /// Replaces each gap between two consecutive times of [`list_times`], given its index and length.
-pub(super) fn map_gaps(plan: &mut Plan, map_gap: impl Fn(usize, VirtualDuration) -> VirtualDuration) {
+pub(super) fn map_gaps(
+    plan: &mut Plan,
+    map_gap: impl Fn(usize, VirtualDuration) -> VirtualDuration,
+) {
     let times = list_times(plan);
     let mut new_times = vec![VirtualTime::default()];
     for (index, pair) in times.windows(2).enumerate() {
         new_times.push(new_times[index] + map_gap(index, pair[1] - pair[0]));
     }
-    map_times(plan, |time| new_times[times.partition_point(|&other| other < time)]);
+    map_times(plan, |time| {
+        new_times[times.partition_point(|&other| other < time)]
+    });
 }

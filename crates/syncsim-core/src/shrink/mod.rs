@@ -56,10 +56,12 @@ pub fn shrink_plan<X: CandidateExecutor>(
         if executor_error.is_some() {
             return Err(Stopped);
         }
-        executor.execute_candidate(plan, fired_faults).map_err(|error| {
-            executor_error = Some(error);
-            Stopped
-        })
+        executor
+            .execute_candidate(plan, fired_faults)
+            .map_err(|error| {
+                executor_error = Some(error);
+                Stopped
+            })
     };
     let outcome = match run_search(&mut execute, contract, plan, options) {
         Ok(shrunk_failure) => ShrinkOutcome::Shrunk(Box::new(shrunk_failure)),

@@ -52,19 +52,46 @@ pub(super) struct Search<'a, 'e> {
 
 impl<'a, 'e> Search<'a, 'e> {
     /// Executes the original plan. The error says how it ended if it did not fail.
-    pub fn start(execute: &'a mut Execute<'e>, contract: Contract, plan: &Plan, options: ShrinkOptions) -> Result<Self, String> {
+    pub fn start(
+        execute: &'a mut Execute<'e>,
+        contract: Contract,
+        plan: &Plan,
+        options: ShrinkOptions,
+    ) -> Result<Self, String> {
         let result = execute(plan, None).ok().flatten();
-        let Some(ExecutionResult { outcome: Outcome::Fail(violation), event_count, .. }) = result else {
-            return Err(format!("the original plan did not fail again; it {}", describe_result(&result)));
+        let Some(ExecutionResult {
+            outcome: Outcome::Fail(violation),
+            event_count,
+            ..
+        }) = result
+        else {
+            return Err(format!(
+                "the original plan did not fail again; it {}",
+                describe_result(&result)
+            ));
         };
-        let factor = if options.is_thorough { THOROUGH_BUDGET_FACTOR } else { 1 };
+        let factor = if options.is_thorough {
+            THOROUGH_BUDGET_FACTOR
+        } else {
+            1
+        };
         Ok(Self {
             execute,
             contract,
-            best: FailingPlan { plan: plan.clone(), violation: *violation, event_count },
+            best: FailingPlan {
+                plan: plan.clone(),
+                violation: *violation,
+                event_count,
+            },
             tried_plans: BTreeSet::from([hash_plan(plan)]),
-            next_step_id: plan.steps.iter().map(|step| step.id.0 + 1).max().unwrap_or(0),
-            remaining_work: factor * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, event_count)),
+            next_step_id: plan
+                .steps
+                .iter()
+                .map(|step| step.id.0 + 1)
+                .max()
+                .unwrap_or(0),
+            remaining_work: factor
+                * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, event_count)),
             execution_count: 1,
             event_count,
         })
@@ -83,14 +110,15 @@ impl<'a, 'e> Search<'a, 'e> {
         self.best.plan.steps.iter().find(|step| step.id.0 == edit.0)
     }
 
-    /// Returns the event count of the best plan.
-    pub fn get_event_count(&self) -> u64 {
-        self.best.event_count
-    }
-
     /// Returns the IDs of the best plan's steps that match `predicate`.
     pub fn list_step_ids(&self, predicate: impl Fn(&Step) -> bool) -> Vec<StepId> {
-        self.best.plan.steps.iter().filter(|step| predicate(step)).map(|step| step.id).collect()
+        self.best
+            .plan
+            .steps
+            .iter()
+            .filter(|step| predicate(step))
+            .map(|step| step.id)
+            .collect()
     }
 
     pub fn allocate_step_id(&mut self) -> StepId {
@@ -111,10 +139,16 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 
     /// Like [`Search::try_change`] for one step, which need not exist any more.
-    pub fn try_step_change(&mut self, id: StepId, change_step: impl FnOnce(&mut Step)) -> SearchResult<bool> {
+    pub fn try_step_change(
+        &mut self,
+        id: StepId,
+        change_step: impl FnOnce(&mut Step),
+    ) -> SearchResult<bool> {
         self.try_change(|plan| {
-if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) { change_step(step); }
-})
+            if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) {
+                change_step(step);
+            }
+        })
     }
 
     /// Like [`Search::try_change`], without the rule about the witness edit.
@@ -124,8 +158,16 @@ if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) { change_st
             return Ok(false);
         }
         match self.execute_bounded(&mut candidate, None)? {
-            Some(ExecutionResult { outcome: Outcome::Fail(violation), event_count, .. }) if self.is_same_failure(&violation) => {
-                self.best = FailingPlan { plan: candidate, violation: *violation, event_count };
+            Some(ExecutionResult {
+                outcome: Outcome::Fail(violation),
+                event_count,
+                ..
+            }) if self.is_same_failure(&violation) => {
+                self.best = FailingPlan {
+                    plan: candidate,
+                    violation: *violation,
+                    event_count,
+                };
                 Ok(true)
             }
             _ => Ok(false),
@@ -134,7 +176,10 @@ if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) { change_st
 
     /// Runs `explore`, which may accept larger plans, and keeps its result only if that has fewer
     /// steps than the best plan had before.
-    pub fn try_detour(&mut self, explore: impl FnOnce(&mut Self) -> SearchResult) -> SearchResult<bool> {
+    pub fn try_detour(
+        &mut self,
+        explore: impl FnOnce(&mut Self) -> SearchResult,
+    ) -> SearchResult<bool> {
         let previous = self.best.clone();
         let result = explore(self);
         let is_smaller = self.best.plan.steps.len() < previous.plan.steps.len();
@@ -151,22 +196,35 @@ if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) { change_st
         Ok(fired_faults)
     }
 
-    fn execute_bounded(&mut self, plan: &mut Plan, fired_faults: Option<&mut Vec<FiredFault>>) -> SearchResult<Option<ExecutionResult>> {
+    fn execute_bounded(
+        &mut self,
+        plan: &mut Plan,
+        fired_faults: Option<&mut Vec<FiredFault>>,
+    ) -> SearchResult<Option<ExecutionResult>> {
         if self.remaining_work == 0 {
             return Err(Stopped);
         }
         let original_limit = plan.event_limit;
-        let event_limit = original_limit.min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count);
+        let event_limit =
+            original_limit.min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count);
         plan.event_limit = event_limit;
         let result = self.execute_counted(plan, fired_faults)?;
         plan.event_limit = original_limit;
         // An execution without a result has used a whole CPU timeout.
-        let work = result.as_ref().map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |result| compute_work(plan, result.event_count));
+        let work = result
+            .as_ref()
+            .map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |result| {
+                compute_work(plan, result.event_count)
+            });
         self.remaining_work = self.remaining_work.saturating_sub(work);
         Ok(result)
     }
 
-    fn execute_counted(&mut self, plan: &Plan, fired_faults: Option<&mut Vec<FiredFault>>) -> SearchResult<Option<ExecutionResult>> {
+    fn execute_counted(
+        &mut self,
+        plan: &Plan,
+        fired_faults: Option<&mut Vec<FiredFault>>,
+    ) -> SearchResult<Option<ExecutionResult>> {
         let result = (self.execute)(plan, fired_faults)?;
         self.execution_count += 1;
         self.event_count += result.as_ref().map_or(0, |result| result.event_count);
@@ -182,10 +240,16 @@ if let Some(step) = plan.steps.iter_mut().find(|step| step.id == id) { change_st
         let plan = self.best.plan.clone();
         let [first, second] = [(); 2].map(|()| self.execute_counted(&plan, None).ok().flatten());
         match (&first, &second) {
-            (Some(ExecutionResult { outcome: Outcome::Fail(violation), trace_hash, .. }), Some(repetition))
-                if self.is_same_failure(violation)
-                    && repetition.trace_hash == *trace_hash
-                    && matches!(&repetition.outcome, Outcome::Fail(other) if self.is_same_failure(other)) =>
+            (
+                Some(ExecutionResult {
+                    outcome: Outcome::Fail(violation),
+                    trace_hash,
+                    ..
+                }),
+                Some(repetition),
+            ) if self.is_same_failure(violation)
+                && repetition.trace_hash == *trace_hash
+                && matches!(&repetition.outcome, Outcome::Fail(other) if self.is_same_failure(other)) =>
             {
                 Ok(ShrunkFailure {
                     status,
@@ -216,7 +280,12 @@ fn hash_plan(plan: &Plan) -> u128 {
 }
 
 fn describe_result(result: &Option<ExecutionResult>) -> String {
-    let Some(ExecutionResult { outcome, trace_hash, .. }) = result else {
+    let Some(ExecutionResult {
+        outcome,
+        trace_hash,
+        ..
+    }) = result
+    else {
         return "gave no result".to_owned();
     };
     let outcome = match outcome {

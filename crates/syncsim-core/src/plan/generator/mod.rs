@@ -18,10 +18,10 @@ mod phases;
 mod sessions;
 mod workload;
 
-use self::features::FeatureSelection;
-pub use self::features::{DisabledFeatures, list_disabled_features};
-pub(crate) use self::features::is_fault_allowed;
 pub(crate) use self::edit_kinds::{ItemEffect, get_item_effect};
+use self::features::FeatureSelection;
+pub(crate) use self::features::is_fault_allowed;
+pub use self::features::{DisabledFeatures, list_disabled_features};
 use self::moments::Moments;
 use self::notebooks::Notebooks;
 use super::{

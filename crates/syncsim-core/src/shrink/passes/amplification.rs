@@ -17,21 +17,36 @@ pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
         let id = search.allocate_step_id();
         try_amplification(search, |plan| {
             plan.steps.retain(|step| !matches!(&step.action, Action::FaultPoint { name: other, .. } if *other == name));
-            let action = Action::FaultPoint { name, probability: Probability::ONE };
-            plan.steps.insert(0, Step { id, at: VirtualTime::default(), action });
+            let action = Action::FaultPoint {
+                name,
+                probability: Probability::ONE,
+            };
+            plan.steps.insert(
+                0,
+                Step {
+                    id,
+                    at: VirtualTime::default(),
+                    action,
+                },
+            );
         })?;
     }
     for size_bytes in LARGE_EDIT_BYTES {
         try_amplification(search, |plan| {
             for step in &mut plan.steps {
-                change_edit(step, |edit| edit.size_bytes = edit.size_bytes.max(size_bytes));
+                change_edit(step, |edit| {
+                    edit.size_bytes = edit.size_bytes.max(size_bytes)
+                });
             }
         })?;
     }
     Ok(())
 }
 
-fn try_amplification(search: &mut Search<'_, '_>, amplify_plan: impl FnOnce(&mut Plan)) -> SearchResult<bool> {
+fn try_amplification(
+    search: &mut Search<'_, '_>,
+    amplify_plan: impl FnOnce(&mut Plan),
+) -> SearchResult<bool> {
     search.try_detour(|search| {
         if search.try_change(amplify_plan)? {
             remove_step_chunks(search, usize::MAX)?;

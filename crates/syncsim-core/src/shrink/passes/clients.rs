@@ -15,7 +15,11 @@ pub(super) fn remove_clients(search: &mut Search<'_, '_>, max_chunk_count: usize
     let remove_from_plan = |plan: &mut _, removed: &BTreeSet<ClientId>| {
         retain_clients(plan, |client| !removed.contains(&client.id));
     };
-    search.remove_elements(list_other_clients(search), max_chunk_count, remove_from_plan)?;
+    search.remove_elements(
+        list_other_clients(search),
+        max_chunk_count,
+        remove_from_plan,
+    )?;
     if search.get_plan().clients.len() <= MAX_EXHAUSTIVE_CLIENT_COUNT {
         for client in list_witness_clients(search) {
             search.try_change(|plan| remove_from_plan(plan, &[client].into()))?;

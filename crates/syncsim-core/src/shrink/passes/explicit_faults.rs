@@ -18,7 +18,14 @@ fn is_random_condition(step: &Step) -> bool {
 }
 
 fn is_random_latency(step: &Step) -> bool {
-    is_random_condition(step) && matches!(step.action, Action::Network { condition: NetworkCondition::Latency(_), .. })
+    is_random_condition(step)
+        && matches!(
+            step.action,
+            Action::Network {
+                condition: NetworkCondition::Latency(_),
+                ..
+            }
+        )
 }
 
 pub(super) fn create_fault_step(search: &mut Search<'_, '_>, fired: &FiredFault) -> Step {
@@ -45,10 +52,16 @@ pub(super) fn make_faults_explicit(search: &mut Search<'_, '_>) -> SearchResult 
         return Ok(());
     }
     for includes_latency in [false, has_random_latency] {
-        let included = fired_faults.iter().filter(|fired| includes_latency || !fired.is_latency);
-        let steps: Vec<_> = included.map(|fired| create_fault_step(search, fired)).collect();
+        let included = fired_faults
+            .iter()
+            .filter(|fired| includes_latency || !fired.is_latency);
+        let steps: Vec<_> = included
+            .map(|fired| create_fault_step(search, fired))
+            .collect();
         let is_accepted = search.try_change(|plan| {
-            plan.steps.retain(|step| !is_random_condition(step) && !matches!(step.action, Action::MessageFault(_)));
+            plan.steps.retain(|step| {
+                !is_random_condition(step) && !matches!(step.action, Action::MessageFault(_))
+            });
             plan.steps.extend(steps);
         })?;
         if is_accepted {

@@ -23,12 +23,17 @@ pub(super) fn select_messages_by_position(search: &mut Search<'_, '_>) -> Search
 }
 
 fn convert_selector(step: &mut Step, fired_faults: &[FiredFault]) {
-    let Action::MessageFault(plan) = &mut step.action else { return };
+    let Action::MessageFault(plan) = &mut step.action else {
+        return;
+    };
     let is_selected = |fired: &&FiredFault| {
-        (fired.from, fired.to, MessageSelector::Key(fired.key)) == (plan.from, plan.to, plan.message)
+        (fired.from, fired.to, MessageSelector::Key(fired.key))
+            == (plan.from, plan.to, plan.message)
     };
     if let Some(fired) = fired_faults.iter().find(is_selected) {
         step.at = fired.time;
-        plan.message = MessageSelector::Next { skip_count: fired.skip_count };
+        plan.message = MessageSelector::Next {
+            skip_count: fired.skip_count,
+        };
     }
 }

@@ -48,7 +48,10 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
     }
 }
 
-fn repeat_until_unchanged(search: &mut Search<'_, '_>, run_pass: fn(&mut Search<'_, '_>) -> SearchResult) -> SearchResult {
+fn repeat_until_unchanged(
+    search: &mut Search<'_, '_>,
+    run_pass: fn(&mut Search<'_, '_>) -> SearchResult,
+) -> SearchResult {
     loop {
         let previous_plan = search.get_plan().clone();
         run_pass(search)?;

@@ -13,10 +13,16 @@ use crate::trace::FiredFault;
 
 const MAX_MESSAGE_COUNT: usize = 48;
 /// Longer than a gap between rounded steps, and longer than a typical retry interval.
-const DELAYS: [VirtualDuration; 2] = [VirtualDuration::from_millis(1_500), VirtualDuration::from_secs(20)];
+const DELAYS: [VirtualDuration; 2] = [
+    VirtualDuration::from_millis(1_500),
+    VirtualDuration::from_secs(20),
+];
 
 fn is_network_fault(step: &Step) -> bool {
-    matches!(step.action, Action::Network { .. } | Action::MessageFault(_))
+    matches!(
+        step.action,
+        Action::Network { .. } | Action::MessageFault(_)
+    )
 }
 
 pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchResult {
@@ -27,15 +33,31 @@ pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchRe
         return Ok(());
     }
     // A latency condition makes the simulator report every message.
-    let condition = NetworkCondition::Latency(Distribution::Constant(crate::simulator::PROMPT_LATENCY));
-    let action = Action::Network { from: None, to: None, duration: None, condition };
-    base_plan.steps.insert(0, Step { id: search.allocate_step_id(), at: VirtualTime::default(), action });
+    let condition =
+        NetworkCondition::Latency(Distribution::Constant(crate::simulator::PROMPT_LATENCY));
+    let action = Action::Network {
+        from: None,
+        to: None,
+        duration: None,
+        condition,
+    };
+    base_plan.steps.insert(
+        0,
+        Step {
+            id: search.allocate_step_id(),
+            at: VirtualTime::default(),
+            action,
+        },
+    );
     let messages = search.list_fired_faults(base_plan)?;
     let faults = [
         (FaultKind::MessageLoss, MessageFault::Drop),
         (FaultKind::MessageReordering, MessageFault::Delay(DELAYS[0])),
         (FaultKind::MessageReordering, MessageFault::Delay(DELAYS[1])),
-        (FaultKind::MessageDuplication, MessageFault::Duplicate(DELAYS[0])),
+        (
+            FaultKind::MessageDuplication,
+            MessageFault::Duplicate(DELAYS[0]),
+        ),
     ];
     for (kind, fault) in faults {
         if !is_fault_allowed(&search.contract, kind) {

@@ -7,11 +7,31 @@ use crate::time::VirtualDuration;
 const SECOND: VirtualDuration = VirtualDuration::from_secs(1);
 
 /// Returns the round durations below `duration`, ascending from `min`.
-pub(super) fn list_round_durations(min: VirtualDuration, duration: VirtualDuration) -> impl Iterator<Item = VirtualDuration> {
+pub(super) fn list_round_durations(
+    min: VirtualDuration,
+    duration: VirtualDuration,
+) -> impl Iterator<Item = VirtualDuration> {
     const ROUND_MILLISECONDS: [u64; 15] = [
-        0, 1, 10, 20, 100, 1_000, 5_000, 10_000, 30_000, 60_000, 120_000, 600_000, 3_600_000, 86_400_000, 604_800_000,
+        0,
+        1,
+        10,
+        20,
+        100,
+        1_000,
+        5_000,
+        10_000,
+        30_000,
+        60_000,
+        120_000,
+        600_000,
+        3_600_000,
+        86_400_000,
+        604_800_000,
     ];
-    ROUND_MILLISECONDS.map(VirtualDuration::from_millis).into_iter().filter(move |round| (min..duration).contains(round))
+    ROUND_MILLISECONDS
+        .map(VirtualDuration::from_millis)
+        .into_iter()
+        .filter(move |round| (min..duration).contains(round))
 }
 
 /// Caps all gaps at once: at a few round trips, above the transport timeout, or at an hour.
@@ -34,10 +54,18 @@ pub(super) fn round_gaps(search: &mut Search<'_, '_>) -> SearchResult {
     // From the end, because a gap that becomes 0 changes the indexes of the later ones.
     for (gap_index, pair) in times.windows(2).enumerate().rev() {
         let gap = pair[1] - pair[0];
-        if list_round_durations(gap, gap + VirtualDuration(1)).next().is_some() && gap <= SECOND {
+        if list_round_durations(gap, gap + VirtualDuration(1))
+            .next()
+            .is_some()
+            && gap <= SECOND
+        {
             continue;
         }
-        let min = if gap < SECOND { VirtualDuration::ZERO } else { SECOND };
+        let min = if gap < SECOND {
+            VirtualDuration::ZERO
+        } else {
+            SECOND
+        };
         let whole_milliseconds = VirtualDuration(gap.0 / 1_000 * 1_000);
         for new_gap in list_round_durations(min, gap).chain([whole_milliseconds]) {
             let map_gap = |index, gap| if index == gap_index { new_gap } else { gap };

@@ -32,12 +32,25 @@ pub(super) fn slice_to_witness(search: &mut Search<'_, '_>) -> SearchResult {
 
 /// Returns the clients that the violation names, and the author of its edit.
 pub(super) fn list_witness_clients(search: &Search<'_, '_>) -> BTreeSet<ClientId> {
-    let authors = search.get_witness_step().into_iter().flat_map(|step| step.action.list_clients());
-    search.get_witness().clients.iter().copied().chain(authors).collect()
+    let authors = search
+        .get_witness_step()
+        .into_iter()
+        .flat_map(|step| step.action.list_clients());
+    search
+        .get_witness()
+        .clients
+        .iter()
+        .copied()
+        .chain(authors)
+        .collect()
 }
 
 /// Adds members of `notebook` until there are two clients, because most failures need an observer.
-fn add_peer(plan: &Plan, clients: &BTreeSet<ClientId>, notebook: Option<NotebookId>) -> BTreeSet<ClientId> {
+fn add_peer(
+    plan: &Plan,
+    clients: &BTreeSet<ClientId>,
+    notebook: Option<NotebookId>,
+) -> BTreeSet<ClientId> {
     let mut clients = clients.clone();
     let edits = plan.steps.iter().filter_map(|step| step.action.get_edit());
     for edit in edits.filter(|edit| notebook.is_none_or(|notebook| notebook == edit.notebook)) {
@@ -49,17 +62,31 @@ fn add_peer(plan: &Plan, clients: &BTreeSet<ClientId>, notebook: Option<Notebook
 }
 
 fn list_authors(plan: &Plan, item: ItemId) -> BTreeSet<ClientId> {
-    let edits = plan.steps.iter().filter_map(|step| Some((step.id, step.action.get_edit()?)));
+    let edits = plan
+        .steps
+        .iter()
+        .filter_map(|step| Some((step.id, step.action.get_edit()?)));
     let edits = edits.filter(|(id, edit)| id.0 == item.0 || edit.target == Some(item));
     edits.map(|(_, edit)| edit.client).collect()
 }
 
-fn slice_plan(plan: &mut Plan, notebook: Option<NotebookId>, clients: Option<&BTreeSet<ClientId>>, item: Option<ItemId>) {
+fn slice_plan(
+    plan: &mut Plan,
+    notebook: Option<NotebookId>,
+    clients: Option<&BTreeSet<ClientId>>,
+    item: Option<ItemId>,
+) {
     if let Some(notebook) = notebook {
         retain_notebooks(plan, |other| other == notebook);
     }
     if let Some(item) = item {
-        plan.steps.retain(|step| step.id.0 == item.0 || step.action.get_edit().is_none_or(|edit| edit.target == Some(item)));
+        plan.steps.retain(|step| {
+            step.id.0 == item.0
+                || step
+                    .action
+                    .get_edit()
+                    .is_none_or(|edit| edit.target == Some(item))
+        });
     }
     if let Some(clients) = clients {
         retain_clients(plan, |client| clients.contains(&client.id));

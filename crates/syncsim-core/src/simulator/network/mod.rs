@@ -5,6 +5,7 @@ mod connection;
 mod message;
 mod payloads;
 
-pub(super) use self::conditions::{Conditions, PROMPT_LATENCY};
+pub(super) use self::conditions::Conditions;
+pub(crate) use self::conditions::PROMPT_LATENCY;
 pub(super) use self::connection::{Connection, EndState};
 pub(super) use self::payloads::{PayloadId, Payloads};
