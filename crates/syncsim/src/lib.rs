@@ -11,3 +11,8 @@ pub use syncsim_core::engine::*;
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId, Seed};
 pub use syncsim_core::model;
 pub use syncsim_core::time::VirtualDuration;
+
+/// Compiles the examples of the engine guide.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/engine-guide.md")]
+struct EngineGuide;
