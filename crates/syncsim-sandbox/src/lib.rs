@@ -1,1 +1,66 @@
 //! Process isolation and containment of nondeterminism for syncsim runners.
+//!
+//! A native runner is a fork server: each task runs in a fork of a single-threaded parent that has
+//! run no engine code. A wasm runner gets a new instance for each task. Both targets export the
+//! same functions to the code that runs inside a task.
+//!
+//! Engine authors use this crate only through `syncsim::define_main!`.
+#![allow(unsafe_code)]
+
+mod heap;
+#[cfg(unix)]
+mod native;
+#[cfg(target_family = "wasm")]
+mod wasm;
+
+pub use syncsim_core::runner::protocol::PROTOCOL_VERSION;
+use syncsim_core::runner::protocol::TaskSettings;
+
+#[cfg(unix)]
+pub use self::native::*;
+#[cfg(target_family = "wasm")]
+pub use self::wasm::*;
+
+/// The only input of a task, whichever command asked for it.
+#[derive(Clone, Copy, Debug)]
+pub struct TaskBytes<'a> {
+    /// An encoded `EngineConfiguration`.
+    pub configuration: &'a [u8],
+    /// An encoded plan, or `None` if the task is to describe the engine.
+    pub plan: Option<&'a [u8]>,
+    pub settings: TaskSettings,
+}
+
+/// What a runner executable hosts.
+#[derive(Clone, Copy, Debug)]
+pub struct RunnerDefinition {
+    /// Runs one task and writes its messages with [`write_message`].
+    pub run_task: fn(TaskBytes<'_>),
+    /// True if the engine is a child process, which only its language's SDK contains.
+    pub has_child_process: bool,
+}
+
+/// Emits what must exist once in a runner: the marker section, the allocator and the overrides.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! define_runner {
+    ($definition:expr) => {
+        #[cfg(not(test))]
+        #[allow(unsafe_code)]
+        const _: () = {
+            #[used]
+            #[cfg_attr(target_vendor = "apple", unsafe(link_section = "__DATA,__syncsim"))]
+            #[cfg_attr(not(target_vendor = "apple"), unsafe(link_section = ".syncsim"))]
+            static MARKER: [u8; 4] = $crate::PROTOCOL_VERSION.to_le_bytes();
+
+            #[global_allocator]
+            static ALLOCATOR: $crate::Allocator = $crate::Allocator;
+
+            $crate::define_overrides!();
+        };
+
+        fn main() {
+            $crate::run_main($definition)
+        }
+    };
+}

@@ -1,6 +1,7 @@
 //! Deterministic simulation testing for offline-first sync engines.
 
 pub mod ambient;
+pub mod runner;
 pub mod runtime;
 
 pub use syncsim_core::contract::{

@@ -71,11 +71,9 @@ impl fmt::Display for Divergence {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "the executions diverge at event {} (virtual time {}), in the ",
-            self.event_index, self.time
+            "the executions diverge in the {} handler of {} (event {}, virtual time {})",
+            self.handler, self.node, self.event_index, self.time
         )?;
-        self.handler.serialize(&mut *formatter)?;
-        write!(formatter, " handler of {}", self.node)?;
         for (label, record) in std::iter::zip(["first: ", "second:"], &self.records) {
             match record {
                 Some(record) => write!(

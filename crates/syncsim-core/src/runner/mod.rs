@@ -2,6 +2,10 @@
 
 mod digest;
 mod divergence;
+pub mod progress;
+pub mod protocol;
+pub mod session;
+pub mod termination;
 
 use std::fmt;
 

@@ -1,0 +1,235 @@
+//! The executor's side of the protocol, whatever carries it.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use super::protocol::{
+    EngineConfiguration, MessageBuffer, PlanRequest, RunnerError, TaskInput, TaskMessage,
+    TaskOutput, TaskRequest, TaskSettings, decode_value, encode_value,
+};
+use super::termination::{SourceFrame, Termination};
+use super::{Attempt, ContainmentLevel, EngineDescription};
+use crate::id::Seed;
+use crate::plan::Plan;
+use crate::result::Outcome;
+use crate::scenario::Scenario;
+
+/// What to execute.
+#[derive(Clone, Copy, Debug)]
+pub enum PlanSource<'a> {
+    /// The build's own generator makes the plan.
+    Seed(&'a Scenario, Seed),
+    Plan(&'a Plan),
+}
+
+/// A started native or wasm runner.
+pub trait TaskRunner: Send {
+    /// Returns an encoded plan.
+    fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, RunnerError>;
+
+    /// Runs one task, passes its output to `stream`, and cancels it when `stream` breaks.
+    fn run_task(
+        &mut self,
+        request: TaskRequest<'_>,
+        stream: &mut TaskStream<'_>,
+    ) -> Result<Termination, RunnerError>;
+
+    fn resolve_backtrace(&mut self, _termination: &Termination) -> Vec<SourceFrame> {
+        Vec::new()
+    }
+}
+
+/// Receives every message of a task but the last.
+pub type MessageVisitor<'a> = &'a mut dyn FnMut(TaskMessage<'_>) -> ControlFlow<()>;
+
+/// Decodes the output of one task.
+pub struct TaskStream<'a> {
+    buffer: MessageBuffer,
+    visit_message: MessageVisitor<'a>,
+    output: Option<Result<TaskOutput, RunnerError>>,
+    is_canceled: bool,
+}
+
+impl TaskStream<'_> {
+    pub fn push_chunk(&mut self, chunk: &[u8]) -> ControlFlow<()> {
+        self.buffer.push_chunk(chunk);
+        while let Some(bytes) = self.buffer.pop_message() {
+            match decode_value(bytes) {
+                Ok(TaskMessage::Finished(output)) => self.output = Some(output),
+                Ok(message) => {
+                    self.is_canceled = (self.visit_message)(message).is_break();
+                    if self.is_canceled {
+                        return ControlFlow::Break(());
+                    }
+                }
+                Err(error) => {
+                    self.output = Some(Err(error));
+                    return ControlFlow::Break(());
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// A runner whose engine has accepted its configuration.
+pub struct Session {
+    runner: Box<dyn TaskRunner>,
+    configuration: Vec<u8>,
+    description: EngineDescription,
+}
+
+impl Session {
+    /// Asks the engine to describe itself.
+    pub fn start(
+        mut runner: Box<dyn TaskRunner>,
+        configuration: &EngineConfiguration,
+        platform: String,
+        containment_level: ContainmentLevel,
+    ) -> Result<Self, RunnerError> {
+        let configuration = encode_value(configuration);
+        let request = TaskRequest {
+            configuration: &configuration,
+            input: TaskInput::Describe,
+            settings: TaskSettings::default(),
+        };
+        let ended_task = run_task(&mut *runner, request, &mut |_| ControlFlow::Continue(()))?;
+        let Some(TaskOutput::Description {
+            engine_name,
+            model_name,
+            checks_convergence_only,
+            contract,
+        }) = ended_task.output
+        else {
+            return Err(describe_start_failure(ended_task.into_attempt(&mut *runner)));
+        };
+        let description = EngineDescription {
+            engine_name,
+            model_name,
+            checks_convergence_only,
+            contract,
+            platform,
+            containment_level,
+        };
+        Ok(Self {
+            runner,
+            configuration,
+            description,
+        })
+    }
+
+    pub fn get_description(&self) -> &EngineDescription {
+        &self.description
+    }
+
+    pub fn generate_plan(&mut self, scenario: &Scenario, seed: Seed) -> Result<Plan, RunnerError> {
+        let request = build_plan_request(&self.description, scenario, seed);
+        decode_value(&self.runner.generate_plan(request)?)
+    }
+
+    /// Returns `None` if `visit_message` ended the execution early.
+    pub fn execute(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+        visit_message: MessageVisitor<'_>,
+    ) -> Result<Option<Attempt>, RunnerError> {
+        let request = TaskRequest {
+            configuration: &self.configuration,
+            input: build_input(&self.description, source),
+            settings,
+        };
+        let ended_task = run_task(&mut *self.runner, request, visit_message)?;
+        Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
+    }
+
+    /// Executes with a visitor that cannot end the execution.
+    pub fn execute_to_end(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+        mut visit_message: impl FnMut(TaskMessage<'_>),
+    ) -> Result<Attempt, RunnerError> {
+        let attempt = self.execute(source, settings, &mut |message| {
+            visit_message(message);
+            ControlFlow::Continue(())
+        })?;
+        Ok(attempt.expect("the visitor never breaks"))
+    }
+
+    /// Returns the encoded `TaskRequest` that `execute` would send.
+    pub fn encode_request(&self, source: PlanSource<'_>, settings: TaskSettings) -> Vec<u8> {
+        encode_value(&TaskRequest {
+            configuration: &self.configuration,
+            input: build_input(&self.description, source),
+            settings,
+        })
+    }
+}
+
+fn build_plan_request<'a>(
+    description: &'a EngineDescription,
+    scenario: &'a Scenario,
+    seed: Seed,
+) -> PlanRequest<'a> {
+    PlanRequest {
+        scenario: Cow::Borrowed(scenario),
+        contract: Cow::Borrowed(&description.contract),
+        seed,
+    }
+}
+
+fn build_input<'a>(description: &'a EngineDescription, source: PlanSource<'a>) -> TaskInput<'a> {
+    match source {
+        PlanSource::Seed(scenario, seed) => {
+            TaskInput::Seed(build_plan_request(description, scenario, seed))
+        }
+        PlanSource::Plan(plan) => TaskInput::Plan(encode_value(plan).into()),
+    }
+}
+
+struct EndedTask {
+    termination: Termination,
+    output: Option<TaskOutput>,
+    is_canceled: bool,
+}
+
+fn run_task(
+    runner: &mut dyn TaskRunner,
+    request: TaskRequest<'_>,
+    visit_message: MessageVisitor<'_>,
+) -> Result<EndedTask, RunnerError> {
+    let mut stream = TaskStream {
+        buffer: MessageBuffer::default(),
+        visit_message,
+        output: None,
+        is_canceled: false,
+    };
+    Ok(EndedTask {
+        termination: runner.run_task(request, &mut stream)?,
+        output: stream.output.transpose()?,
+        is_canceled: stream.is_canceled,
+    })
+}
+
+impl EndedTask {
+    fn into_attempt(self, runner: &mut dyn TaskRunner) -> Attempt {
+        if let Some(TaskOutput::Result(result)) = self.output {
+            return self.termination.into_attempt(Some(result), &[]);
+        }
+        let frames = runner.resolve_backtrace(&self.termination);
+        self.termination.into_attempt(None, &frames)
+    }
+}
+
+fn describe_start_failure(attempt: Attempt) -> RunnerError {
+    let cause = match attempt {
+        Attempt::Failed(attempt) => return RunnerError::Host(attempt.message),
+        Attempt::Completed(report) => match report.result.outcome {
+            Outcome::Fail(violation) => violation.message,
+            Outcome::HarnessError(error) => error.message,
+            Outcome::Pass => "it sent no description".into(),
+        },
+    };
+    RunnerError::InvalidInput(format!("the engine cannot be configured: {cause}"))
+}

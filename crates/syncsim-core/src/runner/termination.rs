@@ -1,0 +1,182 @@
+//! How a task's process or wasm instance ended, and the attempt that follows from it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::progress::ProgressSnapshot;
+use super::protocol::encode_value;
+use super::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
+use crate::id::TraceHash;
+use crate::result::{
+    Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Termination {
+    pub cause: TerminationCause,
+    /// Innermost first: addresses in the runner file of the instructions that were executing.
+    pub backtrace: Vec<u64>,
+    pub progress: ProgressSnapshot,
+    pub cpu_micros: u64,
+    pub peak_memory_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TerminationCause {
+    /// The task wrote its `Finished` message.
+    Finished,
+    Panic {
+        location: String,
+        message: String,
+    },
+    /// The engine ended the process. The text holds no ID, such as `abort` or `exit with status 0`.
+    Crash(String),
+    StackOverflow,
+    /// One handler of a wasm build used up its fuel.
+    FuelExhausted,
+    /// Containment stopped an operation, which the text describes: `spawned a thread`.
+    Trap(String),
+    MemoryLimit,
+    /// The text says which timeout expired.
+    Timeout(String),
+    /// Something outside the engine ended the task.
+    Killed(String),
+}
+
+impl TerminationCause {
+    pub fn from_panic(panic: &std::panic::PanicHookInfo<'_>) -> Self {
+        let location = panic.location();
+        Self::Panic {
+            location: location.map_or("an unknown location".into(), |location| {
+                format!("{}:{}", location.file(), location.line())
+            }),
+            message: format!("{:.4000}", panic.payload_as_str().unwrap_or("no message")),
+        }
+    }
+}
+
+/// A resolved frame of a backtrace.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SourceFrame {
+    pub function: String,
+    /// `file:line`, if the runner has line tables.
+    pub location: Option<String>,
+    /// False for frames of the standard library and of dependencies from a registry.
+    pub is_engine_code: bool,
+}
+
+impl fmt::Display for SourceFrame {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.location {
+            Some(location) => write!(formatter, "{} at {location}", self.function),
+            None => formatter.write_str(&self.function),
+        }
+    }
+}
+
+impl Termination {
+    /// Returns the attempt of a task that wrote `result` before it ended, or did not.
+    pub fn into_attempt(self, result: Option<ExecutionResult>, frames: &[SourceFrame]) -> Attempt {
+        let result = match (result, self.classify(frames)) {
+            (Some(result), _) => result,
+            (None, Ok(outcome)) => self.build_result(outcome),
+            (None, Err(attempt)) => return Attempt::Failed(attempt),
+        };
+        let coverage = Coverage {
+            clock_call_count: result.coverage.clock_call_count + self.progress.clock_call_count,
+            entropy_call_count: result.coverage.entropy_call_count
+                + self.progress.entropy_call_count,
+            ..result.coverage
+        };
+        Attempt::Completed(Box::new(ExecutionReport {
+            result: ExecutionResult { coverage, ..result },
+            checkpoints: self.progress.checkpoints,
+            cpu_micros: self.cpu_micros,
+            peak_memory_bytes: self.peak_memory_bytes,
+        }))
+    }
+
+    /// Engine crashes and deterministic limits are outcomes. Everything else is a failed attempt.
+    fn classify(&self, frames: &[SourceFrame]) -> Result<Outcome, FailedAttempt> {
+        let handler = self.describe_handler();
+        let source_line = describe_source_line(frames);
+        let fail = |kind: String, detail: &str| {
+            let message = format!("{kind} {handler}{detail}");
+            let mut violation = Violation::new(Oracle::EngineError, kind, message);
+            violation.details = frames.iter().map(SourceFrame::to_string).collect();
+            Ok(Outcome::Fail(violation))
+        };
+        let harness_error =
+            |reason, message| Ok(Outcome::HarnessError(HarnessError { reason, message }));
+        let fail_attempt = |cause, detail: &str| {
+            Err(FailedAttempt {
+                cause,
+                message: format!("{detail} {handler}"),
+                cpu_micros: self.cpu_micros,
+            })
+        };
+        match &self.cause {
+            TerminationCause::Panic { location, message } => {
+                fail(format!("panic at {location}"), &format!(": {message}"))
+            }
+            TerminationCause::Crash(name) => fail(format!("{name}{source_line}"), ""),
+            TerminationCause::StackOverflow => fail("stack overflow".into(), ""),
+            TerminationCause::FuelExhausted => fail("fuel exhausted".into(), ""),
+            TerminationCause::Trap(operation) => {
+                let mut message = format!("the engine {operation}{source_line} {handler}");
+                message.extend(frames.iter().map(|frame| format!("\n  {frame}")));
+                harness_error(HarnessErrorReason::Nondeterminism, message)
+            }
+            TerminationCause::MemoryLimit => harness_error(
+                HarnessErrorReason::MemoryLimit,
+                format!("the execution exceeded its memory limit {handler}"),
+            ),
+            TerminationCause::Timeout(detail) => {
+                fail_attempt(AttemptFailureCause::CpuTimeout, detail)
+            }
+            TerminationCause::Killed(detail) => fail_attempt(AttemptFailureCause::Killed, detail),
+            TerminationCause::Finished => {
+                fail_attempt(AttemptFailureCause::Killed, "the result was lost")
+            }
+        }
+    }
+
+    /// Returns the result of an execution that ended inside a handler.
+    fn build_result(&self, outcome: Outcome) -> ExecutionResult {
+        let frame = self.progress.frame;
+        let (kind, reason) = match &outcome {
+            Outcome::Fail(violation) => (Some(&violation.kind), None),
+            Outcome::HarnessError(error) => (None, Some(error.reason)),
+            Outcome::Pass => (None, None),
+        };
+        let hash_input = encode_value(&(frame.map(|frame| frame.trace_hash), kind, reason));
+        ExecutionResult {
+            trace_hash: TraceHash(xxh3_128(&hash_input)),
+            outcome,
+            client_count: self.progress.client_count,
+            edit_count: frame.map_or(0, |frame| frame.edit_count),
+            event_count: frame.map_or(0, |frame| frame.event_index + 1),
+            coverage: Coverage::default(),
+        }
+    }
+
+    fn describe_handler(&self) -> String {
+        match self.progress.frame {
+            Some(frame) => format!(
+                "in the {} handler of {} (event {}, virtual time {})",
+                frame.handler, frame.node, frame.event_index, frame.time
+            ),
+            None => "before the first handler".into(),
+        }
+    }
+}
+
+/// Returns ` at file:line` for the innermost frame of the engine's own code, or nothing.
+fn describe_source_line(frames: &[SourceFrame]) -> String {
+    match frames.iter().find(|frame| frame.is_engine_code) {
+        Some(frame) => format!(" at {}", frame.location.as_ref().unwrap_or(&frame.function)),
+        None => String::new(),
+    }
+}

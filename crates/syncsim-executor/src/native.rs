@@ -1,0 +1,91 @@
+//! A native runner that is restarted after it has died.
+
+use std::sync::Arc;
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
+use syncsim_core::runner::session::{TaskRunner, TaskStream};
+use syncsim_core::runner::termination::{SourceFrame, Termination};
+use syncsim_sandbox::RunnerProcess;
+
+use crate::extraction::Extraction;
+use crate::symbols::Symbolizer;
+use crate::{AbortHandle, Build, ExecutorError};
+
+pub struct NativeRunner {
+    build: Build,
+    level: ContainmentLevel,
+    abort_handle: AbortHandle,
+    /// `None` after a fault of the host.
+    process: Option<(RunnerProcess, Arc<Extraction>)>,
+    symbolizer: Symbolizer,
+}
+
+type StartedProcess = ((RunnerProcess, Arc<Extraction>), ContainmentReport);
+
+fn start_process(
+    build: &Build,
+    level: Option<ContainmentLevel>,
+    abort_handle: &AbortHandle,
+) -> Result<StartedProcess, ExecutorError> {
+    let extraction = Extraction::get_or_create(build)?;
+    let (process, report) = RunnerProcess::start(
+        &extraction.get_runner_path(),
+        &extraction.get_files_directory(),
+        level,
+    )?;
+    abort_handle.set_process(process.create_abort_handle()?);
+    Ok(((process, extraction), report))
+}
+
+impl NativeRunner {
+    pub fn start(
+        build: &Build,
+        level: Option<ContainmentLevel>,
+        abort_handle: &AbortHandle,
+    ) -> Result<(Self, ContainmentReport), ExecutorError> {
+        let (process, report) = start_process(build, level, abort_handle)?;
+        let runner = Self {
+            build: build.clone(),
+            level: report.level,
+            abort_handle: abort_handle.clone(),
+            process: Some(process),
+            symbolizer: Symbolizer::new(build),
+        };
+        Ok((runner, report))
+    }
+
+    fn call_process<T>(
+        &mut self,
+        call: impl FnOnce(&mut RunnerProcess) -> Result<T, ExecutorError>,
+    ) -> Result<T, ExecutorError> {
+        self.abort_handle.check_not_aborted()?;
+        let mut process = match self.process.take() {
+            Some(process) => process,
+            None => start_process(&self.build, Some(self.level), &self.abort_handle)?.0,
+        };
+        let result = call(&mut process.0);
+        if matches!(result, Ok(_) | Err(ExecutorError::InvalidInput(_))) {
+            self.process = Some(process);
+        }
+        result
+    }
+}
+
+impl TaskRunner for NativeRunner {
+    fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
+        self.call_process(|process| process.generate_plan(request))
+    }
+
+    fn run_task(
+        &mut self,
+        request: TaskRequest<'_>,
+        stream: &mut TaskStream<'_>,
+    ) -> Result<Termination, ExecutorError> {
+        self.call_process(|process| process.run_task(request, stream))
+    }
+
+    fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {
+        self.symbolizer.resolve_backtrace(termination)
+    }
+}

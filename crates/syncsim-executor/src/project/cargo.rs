@@ -1,0 +1,148 @@
+//! Compiles the runner of a Cargo package.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use serde::Deserialize;
+
+use super::BuildTarget;
+use crate::Build;
+use crate::ExecutorError::{self, InvalidInput};
+
+/// The `bin` directory of the Rust toolchain for wasm builds, if it is not the one in `PATH`.
+const WASM_TOOLCHAIN_VARIABLE: &str = "SYNCSIM_WASM_TOOLCHAIN";
+const WASM_TARGET: &str = "wasm32-unknown-unknown";
+/// Profiles of their own leave the artifacts of the user's `cargo build` and `cargo test` valid.
+const RELEASE_PROFILE: &[&str] = &[
+    "--profile=syncsim",
+    "--config=profile.syncsim.inherits='release'",
+    "--config=profile.syncsim.debug='line-tables-only'",
+    "--config=profile.syncsim.strip='none'",
+    "--config=profile.syncsim.split-debuginfo='off'",
+];
+const DEBUG_PROFILE: &[&str] = &[
+    "--profile=syncsim-debug",
+    "--config=profile.syncsim-debug.inherits='dev'",
+    "--config=profile.syncsim-debug.opt-level=0",
+    "--config=profile.syncsim-debug.debug=true",
+    "--config=profile.syncsim-debug.strip='none'",
+    "--config=profile.syncsim-debug.split-debuginfo='off'",
+];
+const LINUX_FLAGS: &[&str] = &[
+    // Code addresses are then fixed even where a container forbids `personality`.
+    "-Crelocation-model=static",
+    "-Clink-arg=-Wl,--compress-debug-sections=zlib",
+];
+const WASM_FLAGS: &[&str] = &["-Clink-arg=-zstack-size=1048576", "-Clink-arg=--stack-first"];
+const GETRANDOM_BACKEND: &str =
+    r#"--config=target.wasm32-unknown-unknown.rustflags=['--cfg=getrandom_backend="custom"']"#;
+
+#[derive(Deserialize)]
+struct Metadata {
+    packages: Vec<Package>,
+}
+
+#[derive(Deserialize)]
+struct Package {
+    manifest_path: PathBuf,
+    default_run: Option<String>,
+    targets: Vec<Target>,
+}
+
+#[derive(Deserialize)]
+struct Target {
+    name: String,
+    kind: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Artifact {
+    executable: PathBuf,
+}
+
+pub fn build_cargo_project(
+    directory: &Path,
+    target: BuildTarget,
+    is_debug: bool,
+) -> Result<Build, ExecutorError> {
+    let binary_name = select_binary(directory, target)?;
+    let mut command = create_cargo_command(directory, target)?;
+    command
+        .args(["rustc", "--message-format=json-render-diagnostics", "--bin", &binary_name])
+        .args(if is_debug { DEBUG_PROFILE } else { RELEASE_PROFILE });
+    let mut advice = String::new();
+    if target == BuildTarget::Wasm {
+        command.args(["--target", WASM_TARGET, GETRANDOM_BACKEND, "--"]).args(WASM_FLAGS);
+        advice = format!(
+            "; if the target is missing, run `rustup target add {WASM_TARGET}` or set \
+             {WASM_TOOLCHAIN_VARIABLE} to the `bin` directory of a toolchain that has it"
+        );
+    } else if cfg!(target_os = "linux") {
+        command.arg("--").args(LINUX_FLAGS);
+    }
+    let output = run_cargo(&mut command, directory, &advice)?;
+    let artifact = (output.lines().rev())
+        .find_map(|line| serde_json::from_str::<Artifact>(line).ok())
+        .ok_or_else(|| InvalidInput(format!("cargo built no executable for {binary_name}")))?;
+    Build::open(&artifact.executable)
+}
+
+/// Returns the package's only binary, its only binary named `*runner`, or its `default-run`.
+fn select_binary(directory: &Path, target: BuildTarget) -> Result<String, ExecutorError> {
+    let mut command = create_cargo_command(directory, target)?;
+    command.args(["metadata", "--no-deps", "--format-version=1"]);
+    let metadata: Metadata = serde_json::from_str(&run_cargo(&mut command, directory, "")?)
+        .map_err(|error| InvalidInput(format!("cannot parse `cargo metadata`: {error}")))?;
+    let manifest_path = directory.join("Cargo.toml");
+    let package = (metadata.packages.into_iter())
+        .find(|package| package.manifest_path.canonicalize().ok() == manifest_path.canonicalize().ok())
+        .ok_or_else(|| {
+            InvalidInput(format!(
+                "{} is a workspace; pass the directory of the package that has the runner",
+                manifest_path.display()
+            ))
+        })?;
+    let names: Vec<_> = (package.targets.iter())
+        .filter(|target| target.kind == ["bin"])
+        .map(|target| &target.name)
+        .collect();
+    let runner_names: Vec<_> = names.iter().filter(|name| name.ends_with("runner")).collect();
+    match (names.as_slice(), runner_names.as_slice(), &package.default_run) {
+        (&[name], _, _) | (_, &[&name], _) | (_, _, Some(name)) => Ok(name.clone()),
+        _ => Err(InvalidInput(format!(
+            "{} has the binaries {names:?}; expected one binary that calls `syncsim::define_main!`, \
+             or among several, one whose name ends in `runner`",
+            manifest_path.display()
+        ))),
+    }
+}
+
+fn create_cargo_command(directory: &Path, target: BuildTarget) -> Result<Command, ExecutorError> {
+    let mut command = Command::new("cargo");
+    if target == BuildTarget::Wasm
+        && let Some(toolchain) = std::env::var_os(WASM_TOOLCHAIN_VARIABLE)
+    {
+        let toolchain = std::path::absolute(&toolchain).map_err(|error| {
+            InvalidInput(format!("invalid {WASM_TOOLCHAIN_VARIABLE} {toolchain:?}: {error}"))
+        })?;
+        command = Command::new(toolchain.join("cargo"));
+        command.env("RUSTC", toolchain.join("rustc"));
+    }
+    command.current_dir(directory).stdin(Stdio::null()).stderr(Stdio::inherit());
+    Ok(command)
+}
+
+/// Returns cargo's stdout. `advice` is appended to the message of a failed build.
+fn run_cargo(command: &mut Command, directory: &Path, advice: &str) -> Result<String, ExecutorError> {
+    let output = command.output().map_err(|error| {
+        InvalidInput(format!("cannot run {:?}: {error}; install Rust", command.get_program()))
+    })?;
+    if !output.status.success() {
+        return Err(InvalidInput(format!(
+            "cargo failed in {} ({}){advice}",
+            directory.display(),
+            output.status
+        )));
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}

@@ -1,0 +1,165 @@
+//! Resolves a backtrace to source lines with the line tables of the runner file.
+//!
+//! The frames become part of a result, so they may depend only on the build and the plan.
+
+use std::sync::Arc;
+
+use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
+use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
+
+use crate::Build;
+
+const MAX_FRAME_COUNT: usize = 24;
+/// Parts of the paths and names of functions that are syncsim's.
+const HARNESS_PATTERNS: [&str; 6] = [
+    "syncsim-core/src/",
+    "syncsim-sandbox/src/",
+    "syncsim/src/runner/",
+    "syncsim_core::",
+    "syncsim_sandbox::",
+    "syncsim::runner::",
+];
+const STANDARD_LIBRARY_PATHS: [&str; 3] = ["/rustc/", "/rust/deps/", "/rustlib/"];
+const STANDARD_LIBRARY_NAMES: [&str; 5] = ["std::", "core::", "alloc::", "__rust", "rust_"];
+
+type Reader = gimli::EndianArcSlice<gimli::LittleEndian>;
+
+/// Loads the tables on first use, which most campaigns never need.
+pub struct Symbolizer {
+    build: Build,
+    tables: Option<Tables>,
+}
+
+struct Tables {
+    lines: Option<addr2line::Context<Reader>>,
+    /// Start addresses and mangled names, ascending.
+    functions: Vec<(u64, String)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    Harness,
+    StandardLibrary,
+    Dependency,
+    Engine,
+}
+
+impl Symbolizer {
+    pub fn new(build: &Build) -> Self {
+        Self {
+            build: build.clone(),
+            tables: None,
+        }
+    }
+
+    /// Returns the frames of the engine and its dependencies, innermost first.
+    pub fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {
+        if termination.backtrace.is_empty() {
+            return Vec::new();
+        }
+        let tables = (self.tables).get_or_insert_with(|| Tables::load(self.build.get_runner()));
+        let mut frames: Vec<_> = (termination.backtrace.iter())
+            .flat_map(|&address| tables.resolve_address(address))
+            .filter(|(origin, _)| matches!(origin, Origin::Dependency | Origin::Engine))
+            .map(|(_, frame)| frame)
+            .collect();
+        if termination.cause == TerminationCause::StackOverflow {
+            // Where the stack ends depends on tracing and on libc, but the recursion does not.
+            frames.sort();
+            frames = (frames.chunk_by(PartialEq::eq))
+                .filter(|repetitions| repetitions.len() > 2)
+                .map(|repetitions| repetitions[0].clone())
+                .collect();
+        }
+        // A long chain of library frames must not displace the engine's line.
+        let engine_index = frames.iter().position(|frame| frame.is_engine_code);
+        frames.drain(..engine_index.unwrap_or(0).saturating_sub(MAX_FRAME_COUNT / 2));
+        frames.truncate(MAX_FRAME_COUNT);
+        frames
+    }
+}
+
+impl Tables {
+    fn load(runner: &[u8]) -> Self {
+        let file = object::File::parse(runner).expect("the build has inspected its runner");
+        let load_section = |id: gimli::SectionId| {
+            let section = file.section_by_name(id.name());
+            let bytes = section.and_then(|section| section.uncompressed_data().ok());
+            Ok(Reader::new(Arc::from(bytes.unwrap_or_default()), gimli::LittleEndian))
+        };
+        let mut functions: Vec<_> = (file.symbols())
+            .filter(|symbol| symbol.kind() == SymbolKind::Text && symbol.size() > 0)
+            .filter_map(|symbol| Some((symbol.address(), symbol.name().ok()?.to_owned())))
+            .collect();
+        functions.sort();
+        Self {
+            lines: gimli::Dwarf::load(load_section).and_then(addr2line::Context::from_dwarf).ok(),
+            functions,
+        }
+    }
+
+    /// Returns the inlined frames at `address` and the function that contains them.
+    fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
+        let mut frames = self.list_source_lines(address).unwrap_or_default();
+        let index = self.functions.partition_point(|(start, _)| *start <= address);
+        if let Some((_, symbol)) = index.checked_sub(1).map(|index| &self.functions[index]) {
+            // Line tables have only unqualified names.
+            let name = addr2line::demangle_auto(symbol.into(), None).into_owned();
+            let location = frames.pop().and_then(|(_, location)| location);
+            frames.push((name, location));
+        }
+        let directory = self.find_compilation_directory(address).unwrap_or_default();
+        let build_frame = |(function, location): (String, Option<String>)| {
+            let origin = classify_frame(&function, location.as_deref());
+            let location = location.map(|location| match location.strip_prefix(&directory) {
+                Some(relative) if origin == Origin::Engine => relative.to_owned(),
+                _ => location,
+            });
+            let frame = SourceFrame {
+                function,
+                location,
+                is_engine_code: origin == Origin::Engine,
+            };
+            (origin, frame)
+        };
+        frames.into_iter().map(build_frame).collect()
+    }
+
+    /// Returns function names with their `file:line`.
+    fn list_source_lines(&self, address: u64) -> Option<Vec<(String, Option<String>)>> {
+        let mut iterator = self.lines.as_ref()?.find_frames(address).skip_all_loads().ok()?;
+        let mut frames = Vec::new();
+        while let Some(frame) = iterator.next().ok()? {
+            let name = (frame.function).and_then(|name| Some(name.demangle().ok()?.into_owned()));
+            let location = frame.location.and_then(|location| {
+                Some(match location.line {
+                    Some(line) => format!("{}:{line}", location.file?),
+                    None => location.file?.to_owned(),
+                })
+            });
+            frames.push((name.unwrap_or_else(|| "unknown function".into()), location));
+        }
+        Some(frames)
+    }
+
+    fn find_compilation_directory(&self, address: u64) -> Option<String> {
+        let unit = self.lines.as_ref()?.find_dwarf_and_unit(address).skip_all_loads()?;
+        Some(format!("{}/", String::from_utf8_lossy(unit.comp_dir.as_ref()?)))
+    }
+}
+
+fn classify_frame(function: &str, location: Option<&str>) -> Origin {
+    let function = function.trim_start_matches('<');
+    let contains_any = |text: &str, parts: &[&str]| parts.iter().any(|part| text.contains(part));
+    let starts_with_any = |prefixes: &[&str]| prefixes.iter().any(|name| function.starts_with(name));
+    match location {
+        Some(path) if contains_any(path, &STANDARD_LIBRARY_PATHS) => Origin::StandardLibrary,
+        Some(path) if contains_any(path, &HARNESS_PATTERNS) => Origin::Harness,
+        Some(path) if path.contains("/registry/src/") => Origin::Dependency,
+        Some(_) => Origin::Engine,
+        None if starts_with_any(&STANDARD_LIBRARY_NAMES) => Origin::StandardLibrary,
+        // Unmangled names are libc overrides and the C runtime's entry points.
+        None if starts_with_any(&HARNESS_PATTERNS) || !function.contains("::") => Origin::Harness,
+        None => Origin::Engine,
+    }
+}

@@ -1,0 +1,208 @@
+//! The engine's stack and heaps at fixed addresses, and the global allocator that selects a heap.
+//!
+//! The fork server and the observer use the system's heap. So the engine's heaps are empty at the
+//! start of each task, and neither earlier tasks nor tracing can move the engine's addresses.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::{map_memory, platform, terminate_task};
+use crate::heap::Heap;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The top of the stack shares a huge page with the start of the heap, so that a small execution
+/// takes one page fault for both.
+const STACK_BYTES: usize = (8 << 20) + (128 << 10);
+const GUARD_BYTES: usize = 1 << 20;
+/// These addresses are free even in a 39-bit address space.
+const STACK_ADDRESS: usize = 0x20_0000_0000;
+/// The C heap starts below a huge page, because most Rust engines allocate only a few bytes there.
+const C_HEAP_ADDRESS: usize = 0x30_0000_0000 - (256 << 10);
+const MAX_HEAP_BYTES: u64 = 60 << 30;
+
+/// A reserved address range that one heap grows into.
+pub struct Arena {
+    start: AtomicUsize,
+    used_bytes: AtomicUsize,
+}
+
+static RUST_ARENA: Arena = Arena::new();
+/// `malloc` has a heap of its own, so that the C library's version cannot move Rust's addresses.
+pub static C_ARENA: Arena = Arena::new();
+// SAFETY: `Arena::grow` hands out each part of its own mapping once.
+static mut RUST_HEAP: Heap = unsafe { Heap::new(|byte_count| RUST_ARENA.grow(byte_count)) };
+// SAFETY: as above.
+static mut C_HEAP: Heap = unsafe { Heap::new(|byte_count| C_ARENA.grow(byte_count)) };
+
+/// True only in a contained task, which cannot spawn threads, and outside its observer.
+static IS_ENGINE_HEAP_SELECTED: AtomicBool = AtomicBool::new(false);
+/// The limit of both arenas together.
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
+static STACK_START: AtomicUsize = AtomicUsize::new(0);
+
+impl Arena {
+    const fn new() -> Self {
+        Self {
+            start: AtomicUsize::new(0),
+            used_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    #[inline]
+    pub fn contains(&self, pointer: *mut u8) -> bool {
+        pointer.addr().wrapping_sub(self.start.load(Relaxed)) < self.used_bytes.load(Relaxed)
+    }
+
+    fn grow(&self, byte_count: usize) -> (*mut u8, usize) {
+        let total_bytes = RUST_ARENA.used_bytes.load(Relaxed) + C_ARENA.used_bytes.load(Relaxed);
+        if byte_count > LIMIT_BYTES.load(Relaxed) - total_bytes {
+            terminate_task(|| TerminationCause::MemoryLimit);
+        }
+        if self.start.load(Relaxed) == 0 {
+            // Only the C arena is mapped on first use.
+            match map_arena(C_HEAP_ADDRESS, 0) {
+                Ok(start) => self.start.store(start, Relaxed),
+                Err(error) => terminate_task(|| {
+                    TerminationCause::Killed(format!("cannot reserve the C heap: {error}"))
+                }),
+            }
+        }
+        let address = self.start.load(Relaxed) + self.used_bytes.fetch_add(byte_count, Relaxed);
+        (std::ptr::with_exposed_provenance_mut(address), byte_count)
+    }
+}
+
+/// Reserves `prefix_bytes` and the memory limit at `address`, and returns the actual address.
+fn map_arena(address: usize, prefix_bytes: usize) -> io::Result<usize> {
+    let byte_count = (prefix_bytes + LIMIT_BYTES.load(Relaxed)).next_multiple_of(HUGE_PAGE_BYTES);
+    let start = map_memory(address, byte_count, libc::MAP_PRIVATE | libc::MAP_NORESERVE)?;
+    platform::advise_huge_pages(start, byte_count);
+    Ok(start.expose_provenance())
+}
+
+/// Maps the stack and the heap at their fixed addresses and returns the stack.
+///
+/// A `hash_seed` other than 0 shifts both, as a rebuild would.
+pub fn map_engine_memory(limit_bytes: u64, hash_seed: u32) -> io::Result<Range<usize>> {
+    LIMIT_BYTES.store(limit_bytes.min(MAX_HEAP_BYTES) as usize, Relaxed);
+    let stack_bytes = STACK_BYTES + 16 * (hash_seed as usize * 37 % 4096);
+    let stack_start = map_arena(STACK_ADDRESS, stack_bytes)?;
+    STACK_START.store(stack_start, Relaxed);
+    RUST_ARENA.start.store(stack_start + stack_bytes, Relaxed);
+    Ok(stack_start..stack_start + stack_bytes)
+}
+
+/// Maps only a stack, at any address, for a task that keeps the system's heap.
+pub fn map_uncontained_stack() -> io::Result<Range<usize>> {
+    let guard = map_memory(0, GUARD_BYTES + STACK_BYTES, libc::MAP_PRIVATE)?;
+    // SAFETY: the range is the start of a mapping that nothing uses yet.
+    super::check_status(unsafe { libc::mprotect(guard.cast(), GUARD_BYTES, libc::PROT_NONE) })?;
+    let stack_start = guard.expose_provenance() + GUARD_BYTES;
+    STACK_START.store(stack_start, Relaxed);
+    Ok(stack_start..stack_start + STACK_BYTES)
+}
+
+pub fn is_stack_overflow(fault_address: usize) -> bool {
+    (1..=GUARD_BYTES).contains(&STACK_START.load(Relaxed).wrapping_sub(fault_address))
+}
+
+/// Returns true if a new block is on the engine's heap, at the fixed address.
+pub fn has_fixed_addresses() -> bool {
+    let block = std::hint::black_box(Box::into_raw(Box::new(0_u8)));
+    STACK_START.load(Relaxed) == STACK_ADDRESS && RUST_ARENA.contains(block)
+}
+
+/// # Safety
+///
+/// [`map_engine_memory`] must have succeeded, and the process must remain single-threaded.
+pub unsafe fn select_engine_heap() {
+    IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
+}
+
+#[inline]
+pub fn is_engine_heap_selected() -> bool {
+    IS_ENGINE_HEAP_SELECTED.load(Relaxed)
+}
+
+/// Runs `function` with new allocations going to the system's heap instead of the engine's.
+#[inline(never)]
+pub fn run_on_observer_heap<T>(function: &mut dyn FnMut() -> T) -> T {
+    let was_selected = IS_ENGINE_HEAP_SELECTED.swap(false, Relaxed);
+    let output = std::hint::black_box(function)();
+    IS_ENGINE_HEAP_SELECTED.store(was_selected, Relaxed);
+    output
+}
+
+/// # Safety
+///
+/// The engine's heap must be or have been selected. The reference must not outlive one heap call.
+#[inline]
+unsafe fn get_rust_heap() -> &'static mut Heap {
+    // SAFETY: a process that selected the engine's heap has one thread, and heap calls do not nest.
+    unsafe { (&raw mut RUST_HEAP).as_mut().unwrap_unchecked() }
+}
+
+/// # Safety
+///
+/// As for `get_rust_heap`.
+#[inline]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub unsafe fn get_c_heap() -> &'static mut Heap {
+    // SAFETY: as in `get_rust_heap`.
+    unsafe { (&raw mut C_HEAP).as_mut().unwrap_unchecked() }
+}
+
+/// The global allocator of a runner.
+pub struct Allocator;
+
+/// Reports the failure of the system's heap, which `RLIMIT_DATA` limits in an uncontained task.
+fn check_system_block(block: *mut u8) -> *mut u8 {
+    if block.is_null() && super::task::is_task() {
+        terminate_task(|| TerminationCause::MemoryLimit);
+    }
+    block
+}
+
+// SAFETY: a block returns to the heap that it came from, which its address identifies.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's guarantees are those of both heaps.
+        unsafe {
+            if is_engine_heap_selected() {
+                get_rust_heap().allocate(layout)
+            } else {
+                check_system_block(System.alloc(layout))
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: as in `alloc`.
+        unsafe {
+            if RUST_ARENA.contains(block) {
+                get_rust_heap().deallocate(block, layout);
+            } else {
+                System.dealloc(block, layout);
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
+        // SAFETY: as in `alloc`.
+        unsafe {
+            if RUST_ARENA.contains(block) {
+                get_rust_heap().reallocate(block, layout, new_bytes)
+            } else {
+                check_system_block(System.realloc(block, layout, new_bytes))
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Ends a task, and records the cause and a backtrace for a panic, signal, trap or `exit`.
+
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{io, mem, ptr};
+
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::allocator::is_stack_overflow;
+use super::shared::get_shared_state;
+use super::task::is_task;
+use super::{check_status, debugger, map_memory, platform, run_on_observer_heap};
+
+const SIGNAL_STACK_BYTES: usize = 256 << 10;
+const CRASH_SIGNALS: [(c_int, &str); 7] = [
+    (libc::SIGSEGV, "segmentation fault"),
+    (libc::SIGBUS, "bus error"),
+    (libc::SIGILL, "illegal instruction"),
+    (libc::SIGFPE, "arithmetic exception"),
+    (libc::SIGABRT, "abort"),
+    (libc::SIGTRAP, "breakpoint trap"),
+    (libc::SIGSYS, "bad system call"),
+];
+
+static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
+
+/// Installs the handlers in the fork server, from which every task inherits them.
+pub fn install_crash_handlers() -> io::Result<()> {
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        if is_task() {
+            terminate_task(|| TerminationCause::from_panic(information));
+        }
+        default_hook(information);
+    }));
+    let signal_stack = libc::stack_t {
+        ss_sp: map_memory(0, SIGNAL_STACK_BYTES, libc::MAP_PRIVATE)?.cast(),
+        ss_flags: 0,
+        ss_size: SIGNAL_STACK_BYTES,
+    };
+    // SAFETY: the stack is never unmapped, the handlers have the signatures that their flags
+    // require, and a zeroed `sigaction` has an empty mask.
+    unsafe {
+        check_status(libc::sigaltstack(&signal_stack, ptr::null_mut()))?;
+        let mut action: libc::sigaction = mem::zeroed();
+        action.sa_sigaction = handle_signal as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER;
+        for (signal, _) in CRASH_SIGNALS {
+            check_status(libc::sigaction(signal, &action, ptr::null_mut()))?;
+        }
+        check_status(libc::atexit(handle_exit))?;
+    }
+    Ok(())
+}
+
+/// Ends the running task. `get_cause` runs on the observer's heap, as the engine's may be corrupt.
+pub fn terminate_task(mut get_cause: impl FnMut() -> TerminationCause) -> ! {
+    // A second call comes from a fault inside the first, such as in unwinding a corrupt stack.
+    if !IS_TERMINATING.swap(true, Relaxed) {
+        run_on_observer_heap(&mut || {
+            let cause = get_cause();
+            get_shared_state().set_cause(&cause);
+            if cause != TerminationCause::Finished {
+                debugger::stop_if_debugging(&cause);
+                record_backtrace();
+            }
+        });
+    }
+    // SAFETY: `_exit` has no precondition. It skips the engine's exit handlers and destructors.
+    unsafe { libc::_exit(0) }
+}
+
+/// Returns the cause for a signal that the task brought upon itself.
+pub fn describe_signal(signal: c_int) -> TerminationCause {
+    match CRASH_SIGNALS.iter().find(|(number, _)| *number == signal) {
+        Some((_, name)) => TerminationCause::Crash((*name).into()),
+        None => TerminationCause::Killed(format!("the execution was killed by signal {signal}")),
+    }
+}
+
+extern "C" fn handle_exit() {
+    if is_task() && !IS_TERMINATING.swap(true, Relaxed) {
+        run_on_observer_heap(&mut record_backtrace);
+    }
+}
+
+extern "C" fn handle_signal(signal: c_int, details: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes a valid `siginfo_t` and `ucontext_t` to an `SA_SIGINFO` handler.
+    let (details, context) = unsafe { (&*details, &mut *context.cast::<libc::ucontext_t>()) };
+    if platform::handle_containment_signal(details, context) {
+        return;
+    }
+    if !is_task() {
+        // SAFETY: `_exit` has no precondition.
+        unsafe { libc::_exit(128 + signal) }
+    }
+    // SAFETY: both fields are plain integers of a union; `si_code` says which one is meaningful.
+    let (fault_address, sender_id) = unsafe { (details.si_addr().addr(), details.si_pid()) };
+    let is_sent = details.si_code <= 0;
+    terminate_task(|| {
+        if is_sent && sender_id != platform::get_process_id() {
+            TerminationCause::Killed(format!("another process sent signal {signal}"))
+        } else if !is_sent && is_stack_overflow(fault_address) {
+            TerminationCause::StackOverflow
+        } else {
+            describe_signal(signal)
+        }
+    })
+}
+
+type UnwindCallback = extern "C" fn(*mut c_void, *mut c_void) -> c_int;
+
+unsafe extern "C" {
+    fn _Unwind_Backtrace(callback: UnwindCallback, argument: *mut c_void) -> c_int;
+    fn _Unwind_GetIPInfo(context: *mut c_void, is_before_instruction: *mut c_int) -> usize;
+}
+
+/// Records the frames in the runner file. Those of shared libraries would differ between hosts.
+fn record_backtrace() {
+    extern "C" fn record_frame(context: *mut c_void, _: *mut c_void) -> c_int {
+        const URC_END_OF_STACK: c_int = 5;
+        let mut is_before_instruction = 0;
+        // SAFETY: the unwinder passes a valid context.
+        let address = unsafe { _Unwind_GetIPInfo(context, &mut is_before_instruction) };
+        // A return address is one past the call, which may belong to the next source line.
+        let address = address.wrapping_sub(usize::from(is_before_instruction == 0));
+        match platform::find_file_address(address) {
+            Some(address) if !get_shared_state().push_backtrace_address(address) => {
+                URC_END_OF_STACK
+            }
+            _ => 0,
+        }
+    }
+    // SAFETY: the callback ignores its argument. A fault on a corrupt stack ends the task.
+    unsafe { _Unwind_Backtrace(record_frame, ptr::null_mut()) };
+}

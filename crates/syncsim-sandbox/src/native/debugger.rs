@@ -1,0 +1,57 @@
+//! Runs one task without a fork, so that gdb or lldb can follow it.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::protocol::{TaskRequest, decode_value};
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::{crash, server, shared, task};
+use crate::{RunnerDefinition, TaskBytes};
+
+/// The runner's first argument for this mode. The second is a file with an encoded `TaskRequest`.
+pub const DEBUG_ARGUMENT: &str = "debug";
+
+static IS_DEBUGGING: AtomicBool = AtomicBool::new(false);
+
+pub fn run_task_file(definition: RunnerDefinition, path: &Path) -> io::Result<()> {
+    let bytes = std::fs::read(path)
+        .map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))?;
+    let request: TaskRequest<'_> = decode_value(&bytes).map_err(io::Error::other)?;
+    let plan = request.input.get_plan_bytes().map_err(io::Error::other)?;
+    // The level `full` would stop the debugger at every emulated system call.
+    let level = match definition.has_child_process {
+        true => ContainmentLevel::Sdk,
+        false => ContainmentLevel::Reduced,
+    };
+    std::env::set_current_dir(std::path::absolute(path)?.with_file_name("."))?;
+    server::fix_environment(level)?;
+    shared::map_shared_state()?;
+    crash::install_crash_handlers()?;
+    IS_DEBUGGING.store(true, Relaxed);
+    let task = TaskBytes {
+        configuration: request.configuration,
+        plan: plan.as_deref(),
+        settings: request.settings,
+    };
+    task::enter_task(level, &request.settings, &|| (definition.run_task)(task))
+}
+
+/// Prints `reason` and stops in the attached debugger, which can continue from there.
+pub fn stop_in_debugger(reason: std::fmt::Arguments<'_>) {
+    eprintln!("syncsim: {reason}");
+    // SAFETY: both calls are valid for any signal. A debugger sees a signal even if it is ignored.
+    unsafe {
+        libc::signal(libc::SIGTRAP, libc::SIG_IGN);
+        libc::raise(libc::SIGTRAP);
+    }
+}
+
+pub fn stop_if_debugging(cause: &TerminationCause) {
+    if IS_DEBUGGING.load(Relaxed) {
+        stop_in_debugger(format_args!("the execution ends here: {cause:?}"));
+    }
+}

@@ -1,0 +1,181 @@
+//! The libc functions that a runner redefines. Outside a contained task they act as libc's do.
+//!
+//! # Safety
+//!
+//! Every function has the contract of the libc function of the same name.
+#![allow(clippy::missing_safety_doc)]
+
+pub use std::ffi::{c_char, c_int, c_long, c_uint, c_void};
+
+#[cfg(target_env = "gnu")]
+pub use super::malloc::*;
+use super::policy::{answer_overridden_call, is_contained, trap_operation};
+
+/// Defines each listed symbol in the runner, as a call to the function of that name here.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! define_overrides {
+    () => {
+        use $crate::overrides::{c_char, c_int, c_long, c_uint, c_void};
+
+        $crate::define_overrides! {
+            fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize;
+            fn getentropy(buffer: *mut c_void, length: usize) -> c_int;
+            fn clock_gettime(clock: c_int, time: *mut c_void) -> c_int;
+            fn gettimeofday(time: *mut c_void, zone: *mut c_void) -> c_int;
+            fn time(output: *mut i64) -> i64;
+            fn getpid() -> c_int;
+            fn open(path: *const c_char, flags: c_int, mode: c_uint) -> c_int;
+            fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> c_int;
+            fn read(descriptor: c_int, buffer: *mut c_void, length: usize) -> isize;
+            fn close(descriptor: c_int) -> c_int;
+            fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int;
+            fn nanosleep(duration: *const c_void, rest: *mut c_void) -> c_int;
+            fn clock_nanosleep(clock: c_int, flags: c_int, time: *const c_void, rest: *mut c_void) -> c_int;
+            fn pthread_create(thread: *mut c_void, attributes: *const c_void, start: *const c_void, argument: *mut c_void) -> c_int;
+            fn syscall(number: c_long, first: usize, second: usize, third: usize, fourth: usize, fifth: usize, sixth: usize) -> c_long;
+        }
+        #[cfg(target_env = "gnu")]
+        $crate::define_overrides! {
+            fn malloc(size: usize) -> *mut c_void;
+            fn calloc(count: usize, size: usize) -> *mut c_void;
+            fn realloc(block: *mut c_void, size: usize) -> *mut c_void;
+            fn free(block: *mut c_void) -> ();
+            fn memalign(alignment: usize, size: usize) -> *mut c_void;
+            fn aligned_alloc(alignment: usize, size: usize) -> *mut c_void;
+            fn posix_memalign(output: *mut *mut c_void, alignment: usize, size: usize) -> c_int;
+            fn malloc_usable_size(block: *mut c_void) -> usize;
+        }
+    };
+    ($(fn $name:ident($($parameter:ident: $kind:ty),*) -> $output:ty;)+) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($parameter: $kind),*) -> $output {
+            // SAFETY: the callee has the contract of the libc function that this one replaces.
+            unsafe { $crate::overrides::$name($($parameter),*) }
+        }
+    )+};
+}
+
+/// Passes a system call to the policy, and converts its result to libc's convention.
+macro_rules! call_policy {
+    ($number:expr $(, $argument:expr)*) => {{
+        let given: &[usize] = &[$($argument as usize),*];
+        let arguments = std::array::from_fn(|index| given.get(index).copied().unwrap_or(0));
+        // SAFETY: the arguments are valid for the libc function, and so for its system call.
+        set_errno(unsafe { answer_overridden_call($number, arguments) })
+    }};
+}
+
+fn set_errno(value: c_long) -> c_long {
+    if !(-4095..0).contains(&value) {
+        return value;
+    }
+    // SAFETY: `__errno_location` returns the calling thread's variable.
+    unsafe { *libc::__errno_location() = -value as c_int };
+    -1
+}
+
+/// Returns the definition of `name` that the override hides.
+pub(super) fn find_original(name: &std::ffi::CStr) -> *mut c_void {
+    // SAFETY: `name` is a C string.
+    let symbol = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) };
+    assert!(!symbol.is_null(), "a runner must link libc dynamically");
+    symbol
+}
+
+pub unsafe fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize {
+    call_policy!(libc::SYS_getrandom, buffer, length, flags) as isize
+}
+
+pub unsafe fn getentropy(buffer: *mut c_void, length: usize) -> c_int {
+    call_policy!(libc::SYS_getrandom, buffer, length).min(0) as c_int
+}
+
+pub unsafe fn clock_gettime(clock: c_int, time: *mut c_void) -> c_int {
+    call_policy!(libc::SYS_clock_gettime, clock, time) as c_int
+}
+
+pub unsafe fn gettimeofday(time: *mut c_void, zone: *mut c_void) -> c_int {
+    call_policy!(libc::SYS_gettimeofday, time, zone) as c_int
+}
+
+pub unsafe fn time(output: *mut i64) -> i64 {
+    let mut now = [0_i64; 2];
+    call_policy!(libc::SYS_clock_gettime, libc::CLOCK_REALTIME, now.as_mut_ptr());
+    // SAFETY: `output` is null or writable.
+    if let Some(output) = unsafe { output.as_mut() } {
+        *output = now[0];
+    }
+    now[0]
+}
+
+pub unsafe fn getpid() -> c_int {
+    call_policy!(libc::SYS_getpid) as c_int
+}
+
+pub use self::open as open64;
+
+pub unsafe fn open(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
+    call_policy!(libc::SYS_openat, libc::AT_FDCWD, path, flags, mode) as c_int
+}
+
+pub unsafe fn read(descriptor: c_int, buffer: *mut c_void, length: usize) -> isize {
+    call_policy!(libc::SYS_read, descriptor, buffer, length) as isize
+}
+
+pub unsafe fn close(descriptor: c_int) -> c_int {
+    call_policy!(libc::SYS_close, descriptor) as c_int
+}
+
+pub unsafe fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int {
+    call_policy!(libc::SYS_socket, domain, kind, protocol) as c_int
+}
+
+pub unsafe fn nanosleep(duration: *const c_void, rest: *mut c_void) -> c_int {
+    call_policy!(libc::SYS_nanosleep, duration, rest) as c_int
+}
+
+pub unsafe fn clock_nanosleep(
+    clock: c_int,
+    flags: c_int,
+    time: *const c_void,
+    rest: *mut c_void,
+) -> c_int {
+    match call_policy!(libc::SYS_clock_nanosleep, clock, flags, time, rest) {
+        0 => 0,
+        // Unlike the others, this function returns the error number.
+        _ => std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EINVAL),
+    }
+}
+
+pub unsafe fn pthread_create(
+    thread: *mut c_void,
+    attributes: *const c_void,
+    start: *const c_void,
+    argument: *mut c_void,
+) -> c_int {
+    type Create =
+        unsafe extern "C" fn(*mut c_void, *const c_void, *const c_void, *mut c_void) -> c_int;
+    if is_contained() {
+        trap_operation("spawned a thread");
+    }
+    // SAFETY: libc's function has this signature and this function's contract.
+    unsafe {
+        let create = std::mem::transmute::<*mut c_void, Create>(find_original(c"pthread_create"));
+        create(thread, attributes, start, argument)
+    }
+}
+
+/// libc's function is variadic, which on both architectures passes integers as fixed arguments.
+pub unsafe fn syscall(
+    number: c_long,
+    first: usize,
+    second: usize,
+    third: usize,
+    fourth: usize,
+    fifth: usize,
+    sixth: usize,
+) -> c_long {
+    // SAFETY: the caller guarantees that the arguments are valid for the call.
+    set_errno(unsafe { answer_overridden_call(number, [first, second, third, fourth, fifth, sixth]) })
+}

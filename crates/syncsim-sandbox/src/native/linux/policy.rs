@@ -1,0 +1,175 @@
+//! What a contained task gets for each system call: an answer from the simulation, or a trap.
+//!
+//! Calls arrive here from the libc overrides and, at the level `full`, from the filter's `SIGSYS`.
+
+use std::ffi::{CStr, c_int, c_long};
+use std::ptr::with_exposed_provenance_mut;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::registers::{Arguments, call_kernel};
+use crate::native::crash::describe_signal;
+use crate::native::{get_progress, terminate_task};
+
+/// What opening `/dev/urandom` returns. No real descriptor is this high.
+pub const ENTROPY_DESCRIPTOR: c_int = 0x3fff_0000;
+pub const FUTEX_OPERATION_MASK: c_int = 0x7f;
+/// Above the kernel's highest ID, so that no signal to it can reach a real process.
+const SIMULATED_PROCESS_ID: c_long = 0x3fff_0000;
+
+static IS_CONTAINED: AtomicBool = AtomicBool::new(false);
+
+pub fn enable_overrides() {
+    IS_CONTAINED.store(true, Relaxed);
+}
+
+pub fn is_contained() -> bool {
+    IS_CONTAINED.load(Relaxed)
+}
+
+pub fn trap_operation(operation: &str) -> ! {
+    terminate_task(|| TerminationCause::Trap(operation.into()))
+}
+
+/// Performs a call that a libc override intercepted. An error is `-errno`.
+///
+/// # Safety
+///
+/// The arguments must be valid for the call.
+pub unsafe fn answer_overridden_call(number: c_long, arguments: Arguments) -> c_long {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        let answer = is_contained().then(|| answer_call(number, arguments));
+        answer.flatten().unwrap_or_else(|| call_kernel(number, arguments))
+    }
+}
+
+/// Answers a call that the filter did not allow. An error is `-errno`.
+///
+/// # Safety
+///
+/// The arguments must be valid for the call.
+pub unsafe fn answer_filtered_call(number: c_long, arguments: Arguments) -> c_long {
+    let descriptor = arguments[0] as c_int;
+    let is_standard_stream = matches!(descriptor, 0..=2 | ENTROPY_DESCRIPTOR);
+    match number {
+        // `SIGSYS` must stay unblocked, or the next filtered call would kill the task silently.
+        libc::SYS_rt_sigprocmask => 0,
+        // Debug builds of the standard library check each descriptor before closing it.
+        libc::SYS_fcntl => 0,
+        _ if !is_contained() => -c_long::from(libc::ENOSYS),
+        // Whether output goes to a terminal depends on the command, so the engine may not know.
+        libc::SYS_ioctl if is_standard_stream => -c_long::from(libc::ENOTTY),
+        libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_lseek
+            if is_standard_stream =>
+        {
+            -c_long::from(libc::ESPIPE)
+        }
+        // `abort` and `raise` signal the calling thread.
+        libc::SYS_tgkill => terminate_task(|| describe_signal(arguments[2] as c_int)),
+        libc::SYS_tkill | libc::SYS_kill => {
+            terminate_task(|| describe_signal(arguments[1] as c_int))
+        }
+        // SAFETY: guaranteed by the caller.
+        _ => unsafe { answer_call(number, arguments) }.unwrap_or_else(|| {
+            terminate_task(|| TerminationCause::Trap(describe_call(number)))
+        }),
+    }
+}
+
+/// Returns `None` for a call that is neither answered nor known to be nondeterministic.
+unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
+    let [first, second, third, fourth, ..] = arguments;
+    let is_entropy_descriptor = first as c_int == ENTROPY_DESCRIPTOR;
+    // SAFETY: each pointer is used as the kernel would use it for that call.
+    unsafe {
+        Some(match number {
+            libc::SYS_getrandom => answer_entropy(first, second),
+            libc::SYS_read if is_entropy_descriptor => answer_entropy(second, third),
+            libc::SYS_close if is_entropy_descriptor => 0,
+            libc::SYS_clock_gettime => write_time(second, read_clock(first as c_int), 1_000),
+            libc::SYS_gettimeofday => write_time(first, get_progress().answer_wall_clock(), 1),
+            libc::SYS_clock_getres => write_time(second, 1, 1_000),
+            libc::SYS_getpid | libc::SYS_gettid => SIMULATED_PROCESS_ID,
+            libc::SYS_openat => open_file(second),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open => open_file(first),
+            libc::SYS_futex => answer_futex(second as c_int, fourth != 0),
+            libc::SYS_nanosleep | libc::SYS_clock_nanosleep => trap_operation("slept"),
+            libc::SYS_socket | libc::SYS_socketpair => trap_operation("opened a socket"),
+            _ => return None,
+        })
+    }
+}
+
+unsafe fn answer_entropy(address: usize, byte_count: usize) -> c_long {
+    if byte_count > 0 {
+        let start = with_exposed_provenance_mut::<u8>(address);
+        // SAFETY: the caller passes a writable buffer, which is initialized before it is borrowed.
+        unsafe {
+            start.write_bytes(0, byte_count);
+            get_progress().answer_entropy(std::slice::from_raw_parts_mut(start, byte_count));
+        }
+    }
+    byte_count as c_long
+}
+
+fn read_clock(clock: libc::clockid_t) -> u64 {
+    match clock {
+        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_TAI => {
+            get_progress().answer_wall_clock()
+        }
+        _ => get_progress().answer_monotonic_clock(),
+    }
+}
+
+/// Writes a `timespec` or a `timeval`, which differ only in the unit of their second field.
+unsafe fn write_time(address: usize, micros: u64, units_per_microsecond: u64) -> c_long {
+    let fields = [micros / 1_000_000, micros % 1_000_000 * units_per_microsecond];
+    if address != 0 {
+        // SAFETY: the caller passes null or a writable structure of two 64-bit fields.
+        unsafe { with_exposed_provenance_mut::<[u64; 2]>(address).write(fields) };
+    }
+    0
+}
+
+unsafe fn open_file(path_address: usize) -> c_long {
+    // SAFETY: the caller passes a C string.
+    let path = unsafe { CStr::from_ptr(with_exposed_provenance_mut(path_address)) };
+    if path == c"/dev/urandom" || path == c"/dev/random" {
+        return ENTROPY_DESCRIPTOR.into();
+    }
+    terminate_task(|| {
+        TerminationCause::Trap(format!("opened the file \"{:.1000}\"", path.to_string_lossy()))
+    })
+}
+
+/// A task has one thread, so nothing can end a wait but its timeout.
+fn answer_futex(operation: c_int, has_timeout: bool) -> c_long {
+    match operation & FUTEX_OPERATION_MASK {
+        libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET if has_timeout => trap_operation("slept"),
+        libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET => {
+            terminate_task(|| TerminationCause::Crash("deadlock".into()))
+        }
+        _ => 0,
+    }
+}
+
+fn describe_call(number: c_long) -> String {
+    let operation = match number {
+        libc::SYS_clone | libc::SYS_clone3 | libc::SYS_execve => "spawned a thread or process",
+        libc::SYS_epoll_create1 | libc::SYS_eventfd2 | libc::SYS_io_uring_setup => {
+            "started an I/O event loop"
+        }
+        libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_faccessat | libc::SYS_getcwd => {
+            "accessed the file system"
+        }
+        libc::SYS_sched_getaffinity | libc::SYS_sysinfo | libc::SYS_uname => {
+            "read a property of the host"
+        }
+        _ => "called the operating system",
+    };
+    format!("{operation} (system call {number})")
+}

@@ -1,0 +1,88 @@
+//! The native runner: a fork server, the task that it forks, and the executor's end of the socket.
+
+mod allocator;
+mod crash;
+mod debugger;
+#[cfg(target_os = "linux")]
+#[path = "linux/mod.rs"]
+mod platform;
+#[cfg(not(target_os = "linux"))]
+#[path = "portable.rs"]
+mod platform;
+mod process;
+mod self_test;
+mod server;
+mod shared;
+mod supervisor;
+mod task;
+
+use std::process::exit;
+
+pub use self::allocator::{Allocator, run_on_observer_heap};
+pub use self::crash::terminate_task;
+pub use self::debugger::{DEBUG_ARGUMENT, stop_in_debugger};
+#[doc(hidden)]
+pub use self::platform::overrides;
+pub use self::process::{AbortHandle, RunnerProcess};
+pub use self::shared::{get_progress, write_message};
+pub use self::task::spawn_child_process;
+use crate::RunnerDefinition;
+
+const SERVE_ARGUMENT: &str = "serve";
+/// Serves with address space layout randomization left on, for the level `off`.
+const SERVE_UNCONTAINED_ARGUMENT: &str = "serve-uncontained";
+
+/// The `main` function of a runner.
+pub fn run_main(definition: RunnerDefinition) {
+    let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+    let result = match arguments.as_slice() {
+        [mode] if mode == SERVE_ARGUMENT => {
+            if !definition.has_child_process {
+                platform::disable_address_randomization();
+            }
+            server::serve_requests(definition)
+        }
+        [mode] if mode == SERVE_UNCONTAINED_ARGUMENT => server::serve_requests(definition),
+        [mode, path] if mode == DEBUG_ARGUMENT => debugger::run_task_file(definition, path.as_ref()),
+        _ => {
+            eprintln!("This is a syncsim runner. Use it with `syncsim run --engine PATH`.");
+            exit(2)
+        }
+    };
+    if let Err(error) = result {
+        eprintln!("syncsim runner: {error}");
+        exit(3)
+    }
+}
+
+/// Called before every handler. Only the wasm runner has work to do there.
+#[inline]
+pub fn enter_handler() {}
+
+/// Converts the return value of a libc function that sets `errno`.
+fn check_status(status: libc::c_int) -> std::io::Result<libc::c_int> {
+    if status < 0 {
+        Err(std::io::Error::last_os_error())
+    } else {
+        Ok(status)
+    }
+}
+
+/// Maps zeroed, writable memory that is never unmapped. `address` is a hint, or 0 for any.
+fn map_memory(address: usize, byte_count: usize, flags: libc::c_int) -> std::io::Result<*mut u8> {
+    // SAFETY: without `MAP_FIXED`, a new anonymous mapping replaces no other.
+    let start = unsafe {
+        libc::mmap(
+            std::ptr::without_provenance_mut(address),
+            byte_count,
+            libc::PROT_READ | libc::PROT_WRITE,
+            flags | libc::MAP_ANONYMOUS,
+            -1,
+            0,
+        )
+    };
+    if start == libc::MAP_FAILED {
+        return Err(std::io::Error::last_os_error());
+    }
+    Ok(start.cast())
+}

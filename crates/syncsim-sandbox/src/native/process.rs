@@ -1,0 +1,191 @@
+//! The executor's end of a native runner.
+
+use std::io::{self, BufReader, ErrorKind, Write};
+use std::net::Shutdown;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::protocol::{
+    ContainmentReport, PlanRequest, Request, Response, RunnerError, TaskRequest, append_message,
+    decode_value,
+};
+use syncsim_core::runner::session::{TaskRunner, TaskStream};
+use syncsim_core::runner::termination::Termination;
+
+use super::server::read_message;
+use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_SPAWN_ATTEMPT_COUNT: u32 = 500;
+
+/// A running fork server. It exits, with its task, as soon as this value or its process is gone.
+pub struct RunnerProcess {
+    child: Child,
+    socket: BufReader<UnixStream>,
+    buffer: Vec<u8>,
+}
+
+/// Ends a [`RunnerProcess`] from another thread.
+pub struct AbortHandle(UnixStream);
+
+impl AbortHandle {
+    pub fn abort(&self) {
+        // The only error is that the runner has already gone.
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+impl RunnerProcess {
+    /// Starts `executable` in `directory`, at `level` or at the best one that the host has.
+    pub fn start(
+        executable: &Path,
+        directory: &Path,
+        level: Option<ContainmentLevel>,
+    ) -> Result<(Self, ContainmentReport), RunnerError> {
+        let mut process = Self::spawn(executable, directory, level).map_err(|error| {
+            let message = format!("cannot start the runner {}: {error}", executable.display());
+            match error.kind() {
+                ErrorKind::NotFound | ErrorKind::PermissionDenied => {
+                    RunnerError::IncompatibleHost(message)
+                }
+                _ => RunnerError::Host(message),
+            }
+        })?;
+        process.set_read_timeout(Some(START_TIMEOUT))?;
+        process.send_request(&Request::Start(level))?;
+        let Response::Started(report) = process.receive_response()? else {
+            return Err(report_unexpected_response());
+        };
+        process.set_read_timeout(None)?;
+        Ok((process, report))
+    }
+
+    pub fn create_abort_handle(&self) -> Result<AbortHandle, RunnerError> {
+        let socket = self.socket.get_ref().try_clone();
+        socket.map(AbortHandle).map_err(report_socket_error)
+    }
+
+    fn spawn(
+        executable: &Path,
+        directory: &Path,
+        level: Option<ContainmentLevel>,
+    ) -> io::Result<Self> {
+        let (socket, runner_socket) = UnixStream::pair()?;
+        let mut command = Command::new(std::path::absolute(executable)?);
+        command
+            .arg0("syncsim-runner")
+            .arg(match level {
+                Some(ContainmentLevel::Off) => SERVE_UNCONTAINED_ARGUMENT,
+                _ => SERVE_ARGUMENT,
+            })
+            .current_dir(directory)
+            .stdin(OwnedFd::from(runner_socket))
+            .stdout(Stdio::null())
+            // Ctrl-C must reach the executor alone, which then ends the runner.
+            .process_group(0);
+        // A fork by another thread may briefly hold the descriptor that wrote the executable.
+        let mut attempt_count = 1;
+        let child = loop {
+            match command.spawn() {
+                Err(error)
+                    if error.kind() == ErrorKind::ExecutableFileBusy
+                        && attempt_count < MAX_SPAWN_ATTEMPT_COUNT =>
+                {
+                    attempt_count += 1;
+                    std::thread::sleep(Duration::from_millis(2));
+                }
+                result => break result?,
+            }
+        };
+        Ok(Self {
+            child,
+            socket: BufReader::with_capacity(128 << 10, socket),
+            buffer: Vec::new(),
+        })
+    }
+
+    fn set_read_timeout(&self, timeout: Option<Duration>) -> Result<(), RunnerError> {
+        let result = self.socket.get_ref().set_read_timeout(timeout);
+        result.map_err(report_socket_error)
+    }
+
+    fn send_request(&mut self, request: &Request<'_>) -> Result<(), RunnerError> {
+        self.buffer.clear();
+        append_message(&mut self.buffer, request);
+        let result = self.socket.get_mut().write_all(&self.buffer);
+        result.map_err(|error| self.report_lost_runner(&error))
+    }
+
+    fn receive_response(&mut self) -> Result<Response<'_>, RunnerError> {
+        if let Err(error) = read_message(&mut self.socket, &mut self.buffer) {
+            return Err(self.report_lost_runner(&error));
+        }
+        match decode_value(&self.buffer)? {
+            Response::Error(error) => Err(error),
+            response => Ok(response),
+        }
+    }
+
+    fn report_lost_runner(&mut self, error: &io::Error) -> RunnerError {
+        let status = self.stop().map_or_else(|error| error.to_string(), |status| status.to_string());
+        RunnerError::Host(format!("the runner stopped answering ({error}; {status})"))
+    }
+
+    fn stop(&mut self) -> io::Result<std::process::ExitStatus> {
+        // The running task has asked the kernel for a `SIGKILL` when the server dies.
+        self.child.kill()?;
+        self.child.wait()
+    }
+}
+
+impl TaskRunner for RunnerProcess {
+    fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, RunnerError> {
+        self.send_request(&Request::GeneratePlan(request))?;
+        match self.receive_response()? {
+            Response::Plan(bytes) => Ok(bytes.to_vec()),
+            _ => Err(report_unexpected_response()),
+        }
+    }
+
+    fn run_task(
+        &mut self,
+        request: TaskRequest<'_>,
+        stream: &mut TaskStream<'_>,
+    ) -> Result<Termination, RunnerError> {
+        self.send_request(&Request::RunTask(request))?;
+        let mut is_canceled = false;
+        loop {
+            match self.receive_response()? {
+                Response::Output(_) if is_canceled => {}
+                Response::Output(chunk) => {
+                    is_canceled = stream.push_chunk(chunk).is_break();
+                    if is_canceled {
+                        self.send_request(&Request::Cancel)?;
+                    }
+                }
+                Response::Terminated(termination) => return Ok(termination),
+                _ => return Err(report_unexpected_response()),
+            }
+        }
+    }
+}
+
+impl Drop for RunnerProcess {
+    fn drop(&mut self) {
+        // An error means that the runner has already been reaped.
+        let _ = self.stop();
+    }
+}
+
+fn report_socket_error(error: io::Error) -> RunnerError {
+    RunnerError::Host(format!("cannot use the runner's socket: {error}"))
+}
+
+fn report_unexpected_response() -> RunnerError {
+    RunnerError::Host("the runner's response does not match the request".into())
+}

@@ -1,0 +1,116 @@
+//! Proves which containment mechanisms work on this host, by exercising each one in a task.
+
+use std::hash::RandomState;
+use std::hint::black_box;
+use std::io;
+use std::time::{Instant, SystemTime};
+
+use syncsim_core::runner::protocol::{ContainmentReport, RunnerError, TaskSettings};
+use syncsim_core::runner::termination::{Termination, TerminationCause};
+use syncsim_core::runner::{ContainmentLevel, MechanismStatus};
+
+use super::supervisor::Supervisor;
+use super::{allocator, get_progress, platform, terminate_task};
+use crate::RunnerDefinition;
+
+/// A task that exercises one mechanism.
+pub struct Probe {
+    pub name: &'static str,
+    /// The lowest level that needs the mechanism.
+    pub level: ContainmentLevel,
+    pub body: fn(),
+    pub is_success: fn(&Termination) -> bool,
+}
+
+const PORTABLE_PROBES: [Probe; 3] = [
+    Probe {
+        name: "clock overrides",
+        level: ContainmentLevel::Reduced,
+        body: || {
+            black_box(Instant::now());
+            require(SystemTime::now() == SystemTime::UNIX_EPOCH);
+        },
+        is_success: |task| has_finished(task) && task.progress.clock_call_count == 2,
+    },
+    Probe {
+        name: "entropy overrides",
+        level: ContainmentLevel::Reduced,
+        // This also fails if the server has created a hash map, whose keys a task would inherit.
+        body: || {
+            black_box(RandomState::new());
+            require(get_progress().take_snapshot().entropy_call_count == 1);
+            platform::call_dynamic_entropy_source();
+        },
+        is_success: |task| has_finished(task) && task.progress.entropy_call_count == 2,
+    },
+    Probe {
+        name: "fixed heap and stack addresses",
+        level: ContainmentLevel::Full,
+        body: || require(allocator::has_fixed_addresses()),
+        is_success: has_finished,
+    },
+];
+
+/// Fails the running probe unless `condition` holds.
+pub fn require(condition: bool) {
+    if !condition {
+        terminate_task(|| TerminationCause::Killed("the probe failed".into()));
+    }
+}
+
+pub fn has_finished(task: &Termination) -> bool {
+    task.cause == TerminationCause::Finished
+}
+
+/// Returns `requested_level`, or the best level if it is `None`, provided that it works.
+pub fn select_level(
+    supervisor: &mut Supervisor,
+    definition: RunnerDefinition,
+    requested_level: Option<ContainmentLevel>,
+) -> io::Result<Result<ContainmentReport, RunnerError>> {
+    use ContainmentLevel::{Full, Off, Reduced, Sdk};
+    let untested = |level| ContainmentReport {
+        level,
+        mechanisms: Vec::new(),
+    };
+    Ok(match (definition.has_child_process, requested_level) {
+        (true, None | Some(Sdk)) => Ok(untested(Sdk)),
+        (false, Some(Off)) => Ok(untested(Off)),
+        (false, None | Some(Reduced | Full)) => test_mechanisms(supervisor, requested_level)?,
+        (has_child_process, Some(level)) => Err(RunnerError::InvalidInput(format!(
+            "this build has no containment level `{level}`; it has {}",
+            if has_child_process { "only `sdk`" } else { "`full`, `reduced` and `off`" }
+        ))),
+    })
+}
+
+fn test_mechanisms(
+    supervisor: &mut Supervisor,
+    requested_level: Option<ContainmentLevel>,
+) -> io::Result<Result<ContainmentReport, RunnerError>> {
+    let (mut mechanisms, mut failed_probes) = (Vec::new(), Vec::new());
+    for probe in PORTABLE_PROBES.iter().chain(platform::PROBES) {
+        let task = supervisor.run_task(&TaskSettings::default(), &probe.body, &mut |_| Ok(()))?;
+        let is_working = (probe.is_success)(&task);
+        mechanisms.push(MechanismStatus {
+            name: probe.name.into(),
+            is_working,
+        });
+        failed_probes.extend((!is_working).then_some(probe));
+    }
+    let level = requested_level.unwrap_or(if failed_probes.is_empty() {
+        ContainmentLevel::Full
+    } else {
+        ContainmentLevel::Reduced
+    });
+    let missing_names: Vec<_> = (failed_probes.iter())
+        .filter_map(|probe| (probe.level <= level).then_some(probe.name))
+        .collect();
+    if missing_names.is_empty() {
+        return Ok(Ok(ContainmentReport { level, mechanisms }));
+    }
+    Ok(Err(RunnerError::IncompatibleHost(format!(
+        "the containment level `{level}` failed its self-test on this host, which lacks: {}",
+        missing_names.join(", ")
+    ))))
+}

@@ -1,0 +1,165 @@
+//! The fork server: answers an executor's requests and runs no engine code itself.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::protocol::{
+    ContainmentReport, LENGTH_PREFIX_BYTES, Request, Response, RunnerError, TaskRequest,
+    append_message, decode_value,
+};
+
+use super::supervisor::Supervisor;
+use super::{check_status, crash, platform, self_test, shared};
+use crate::{RunnerDefinition, TaskBytes};
+
+/// Output is sent once this much has accumulated, or together with the termination.
+const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
+
+struct Server {
+    definition: RunnerDefinition,
+    supervisor: Supervisor,
+    socket: File,
+    responses: Vec<u8>,
+}
+
+/// Serves the socket that is this process's stdin until the executor closes it.
+pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
+    let socket = take_socket()?;
+    shared::map_shared_state()?;
+    crash::install_crash_handlers()?;
+    platform::configure_server();
+    let mut server = Server {
+        definition,
+        supervisor: Supervisor::new(socket.as_raw_fd()),
+        socket,
+        responses: Vec::new(),
+    };
+    let mut request = Vec::new();
+    loop {
+        // The socket is unbuffered, so that a `Cancel` stays visible to the supervisor.
+        let result = read_message(&mut server.socket, &mut request)
+            .and_then(|()| server.answer_request(&request));
+        match result {
+            Err(error) if is_disconnection(&error) => return Ok(()),
+            result => result?,
+        }
+    }
+}
+
+fn is_disconnection(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+}
+
+/// Reads the encoding of one message into `message`.
+pub fn read_message(reader: &mut impl Read, message: &mut Vec<u8>) -> io::Result<()> {
+    let mut prefix = [0; LENGTH_PREFIX_BYTES];
+    reader.read_exact(&mut prefix)?;
+    message.resize(u32::from_le_bytes(prefix) as usize, 0);
+    reader.read_exact(message)
+}
+
+/// Moves the socket away from stdin, where an engine could read from it.
+fn take_socket() -> io::Result<File> {
+    let socket = io::stdin().as_fd().try_clone_to_owned()?;
+    let null_device = File::open("/dev/null")?;
+    // SAFETY: stdin is not owned by any Rust value.
+    check_status(unsafe { libc::dup2(null_device.as_raw_fd(), libc::STDIN_FILENO) })?;
+    Ok(socket.into())
+}
+
+/// Removes what differs between hosts from the environment and the working directory.
+///
+/// The process must be single-threaded.
+pub fn fix_environment(level: ContainmentLevel) -> io::Result<()> {
+    let is_sdk = level == ContainmentLevel::Sdk;
+    let is_kept = |name: &[u8]| {
+        is_sdk && (matches!(name, b"PATH" | b"HOME") || name.starts_with(b"SYNCSIM_"))
+    };
+    let kept: Vec<_> = std::env::vars_os()
+        .filter(|(name, _)| is_kept(name.as_encoded_bytes()))
+        .chain([("TZ".into(), "UTC".into()), ("LC_ALL".into(), "C".into())])
+        .collect();
+    // SAFETY: no other thread can read the environment.
+    unsafe {
+        platform::clear_environment();
+        for (name, value) in kept {
+            std::env::set_var(name, value);
+        }
+    }
+    if is_sdk {
+        return Ok(());
+    }
+    std::env::set_current_dir("/")
+}
+
+impl Server {
+    fn answer_request(&mut self, request: &[u8]) -> io::Result<()> {
+        let plan_bytes;
+        let response = match decode_value(request) {
+            Ok(Request::Start(level)) => self.start(level)?.map(Response::Started),
+            Ok(Request::GeneratePlan(request)) => {
+                plan_bytes = request.generate_plan_bytes();
+                plan_bytes.as_deref().map(Response::Plan).map_err(Clone::clone)
+            }
+            Ok(Request::RunTask(request)) => self.run_task(&request)?,
+            Ok(Request::Cancel) => return Ok(()),
+            Err(error) => Err(error),
+        };
+        append_message(&mut self.responses, &response.unwrap_or_else(Response::Error));
+        self.socket.write_all(&self.responses)?;
+        self.responses.clear();
+        Ok(())
+    }
+
+    fn start(
+        &mut self,
+        requested_level: Option<ContainmentLevel>,
+    ) -> io::Result<Result<ContainmentReport, RunnerError>> {
+        let report = self_test::select_level(&mut self.supervisor, self.definition, requested_level)?;
+        if let Ok(ContainmentReport { level, .. }) = report {
+            self.supervisor.level = level;
+            if level != ContainmentLevel::Off {
+                fix_environment(level)?;
+            }
+            match level {
+                ContainmentLevel::Full => platform::install_system_call_filter()?,
+                ContainmentLevel::Sdk => platform::become_subreaper(),
+                _ => {}
+            }
+        }
+        Ok(report)
+    }
+
+    fn run_task(
+        &mut self,
+        request: &TaskRequest<'_>,
+    ) -> io::Result<Result<Response<'static>, RunnerError>> {
+        let plan = match request.input.get_plan_bytes() {
+            Ok(plan) => plan,
+            Err(error) => return Ok(Err(error)),
+        };
+        let task = TaskBytes {
+            configuration: request.configuration,
+            plan: plan.as_deref(),
+            settings: request.settings,
+        };
+        let run_task = self.definition.run_task;
+        let mut forward_output = |chunk: &[u8]| {
+            append_message(&mut self.responses, &Response::Output(chunk));
+            if self.responses.len() >= FLUSH_THRESHOLD_BYTES {
+                self.socket.write_all(&self.responses)?;
+                self.responses.clear();
+            }
+            Ok(())
+        };
+        let body = || run_task(task);
+        match self.supervisor.run_task(&request.settings, &body, &mut forward_output) {
+            Ok(termination) => Ok(Ok(Response::Terminated(termination))),
+            Err(error) if is_disconnection(&error) => Err(error),
+            Err(error) => Ok(Err(RunnerError::Host(format!("cannot run a task: {error}")))),
+        }
+    }
+}

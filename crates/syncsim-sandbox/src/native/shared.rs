@@ -1,0 +1,140 @@
+//! The memory that a task shares with the fork server. It survives any death of the task.
+//!
+//! Messages go into a ring, which the task writes to a pipe whenever it is full. The server reads
+//! the rest from the ring after the task has ended, so a crash loses no trace record.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::{Mutex, OnceLock};
+
+use syncsim_core::runner::progress::Progress;
+use syncsim_core::runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::{map_memory, run_on_observer_heap, terminate_task};
+
+const RING_BYTES: usize = 64 << 10;
+const MAX_CAUSE_BYTES: usize = 32 << 10;
+const MAX_BACKTRACE_LENGTH: usize = 128;
+
+/// All zeros is the initial state. A task that passes touches only the first page.
+#[repr(C)]
+pub struct SharedState {
+    pub progress: Progress,
+    /// The process that the task spawned, or 0.
+    pub child_process_id: AtomicI32,
+    written_bytes: AtomicUsize,
+    cause_bytes: AtomicUsize,
+    backtrace_length: AtomicUsize,
+    backtrace: [AtomicU64; MAX_BACKTRACE_LENGTH],
+    ring: [AtomicU8; RING_BYTES],
+    cause: [AtomicU8; MAX_CAUSE_BYTES],
+}
+
+static SHARED_STATE: OnceLock<&SharedState> = OnceLock::new();
+/// The task's end of the pipe, and the buffer in which a message is encoded.
+static OUTPUT: Mutex<(Option<File>, Vec<u8>)> = Mutex::new((None, Vec::new()));
+
+pub fn map_shared_state() -> io::Result<()> {
+    let start = map_memory(0, size_of::<SharedState>(), libc::MAP_SHARED)?;
+    // SAFETY: the mapping is aligned, zeroed and never unmapped, and the type holds only atomics.
+    SHARED_STATE.get_or_init(|| unsafe { &*start.cast::<SharedState>() });
+    Ok(())
+}
+
+#[inline]
+pub fn get_shared_state() -> &'static SharedState {
+    SHARED_STATE.get().expect("the process is a syncsim runner")
+}
+
+#[inline]
+pub fn get_progress() -> &'static Progress {
+    &get_shared_state().progress
+}
+
+pub fn set_output_pipe(pipe: File) {
+    OUTPUT.lock().expect("no writer panicked").0 = Some(pipe);
+}
+
+/// Sends `message` to the executor.
+pub fn write_message(message: &TaskMessage<'_>) {
+    run_on_observer_heap(&mut || {
+        let (pipe, buffer) = &mut *OUTPUT.lock().expect("no writer panicked");
+        buffer.clear();
+        append_message(buffer, message);
+        if let Err(error) = get_shared_state().append_output(buffer, pipe.as_ref()) {
+            terminate_task(|| TerminationCause::Killed(format!("cannot write output: {error}")));
+        }
+    });
+}
+
+fn store_bytes(target: &[AtomicU8], bytes: &[u8]) {
+    std::iter::zip(target, bytes).for_each(|(target, &byte)| target.store(byte, Relaxed));
+}
+
+fn load_bytes(source: &[AtomicU8]) -> Vec<u8> {
+    source.iter().map(|byte| byte.load(Relaxed)).collect()
+}
+
+impl SharedState {
+    pub fn reset(&self) {
+        self.progress.reset();
+        self.child_process_id.store(0, Relaxed);
+        for length in [&self.written_bytes, &self.cause_bytes, &self.backtrace_length] {
+            length.store(0, Relaxed);
+        }
+    }
+
+    fn append_output(&self, mut bytes: &[u8], pipe: Option<&File>) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let written_bytes = self.written_bytes.load(Relaxed);
+            let free_space = &self.ring[written_bytes % RING_BYTES..];
+            let head;
+            (head, bytes) = bytes.split_at(bytes.len().min(free_space.len()));
+            store_bytes(free_space, head);
+            self.written_bytes.store(written_bytes + head.len(), Release);
+            if head.len() == free_space.len()
+                && let Some(mut pipe) = pipe
+            {
+                pipe.write_all(&load_bytes(&self.ring))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the output after the `received_bytes` that came through the pipe.
+    pub fn read_remaining_output(&self, received_bytes: usize) -> Vec<u8> {
+        let remaining_bytes = self.written_bytes.load(Acquire).saturating_sub(received_bytes);
+        let rest = &self.ring[received_bytes % RING_BYTES..];
+        load_bytes(&rest[..remaining_bytes.min(rest.len())])
+    }
+
+    pub fn set_cause(&self, cause: &TerminationCause) {
+        let bytes = encode_value(cause);
+        store_bytes(&self.cause, &bytes);
+        self.cause_bytes.store(bytes.len(), Release);
+    }
+
+    pub fn get_cause(&self) -> Option<TerminationCause> {
+        let bytes = load_bytes(self.cause.get(..self.cause_bytes.load(Acquire))?);
+        decode_value(&bytes).ok()
+    }
+
+    /// Returns false if the backtrace is full.
+    pub fn push_backtrace_address(&self, address: u64) -> bool {
+        let length = self.backtrace_length.load(Relaxed);
+        let Some(slot) = self.backtrace.get(length) else {
+            return false;
+        };
+        slot.store(address, Relaxed);
+        self.backtrace_length.store(length + 1, Release);
+        true
+    }
+
+    pub fn get_backtrace(&self) -> Vec<u64> {
+        let addresses = self.backtrace.iter().map(|address| address.load(Relaxed));
+        addresses.take(self.backtrace_length.load(Acquire)).collect()
+    }
+}

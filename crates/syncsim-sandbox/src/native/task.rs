@@ -1,0 +1,85 @@
+//! What a forked child does before it enters the task, and what a task may ask of its process.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::protocol::TaskSettings;
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::shared::get_shared_state;
+use super::{allocator, check_status, platform, terminate_task};
+
+/// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
+const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
+
+static IS_TASK: AtomicBool = AtomicBool::new(false);
+
+/// Returns false in the fork server.
+pub fn is_task() -> bool {
+    IS_TASK.load(Relaxed)
+}
+
+/// Contains this process, which must be single-threaded, and runs `body` on the engine's stack.
+pub fn enter_task(level: ContainmentLevel, settings: &TaskSettings, body: &dyn Fn()) -> ! {
+    IS_TASK.store(true, Relaxed);
+    let is_contained = matches!(level, ContainmentLevel::Reduced | ContainmentLevel::Full);
+    let stack = prepare_memory(is_contained, settings).unwrap_or_else(|error| {
+        terminate_task(|| TerminationCause::Killed(format!("cannot reserve memory: {error}")))
+    });
+    if level == ContainmentLevel::Full {
+        platform::trap_cycle_counter();
+    }
+    if is_contained {
+        platform::enable_overrides();
+        // SAFETY: the memory is mapped, and the overrides trap the creation of a thread.
+        unsafe { allocator::select_engine_heap() };
+    }
+    let stack_start = std::ptr::with_exposed_provenance_mut(stack.start);
+    // SAFETY: the stack is mapped, aligned and unused, and a panic ends the task without unwinding.
+    unsafe { psm::on_stack(stack_start, stack.len(), body) };
+    terminate_task(|| TerminationCause::Finished)
+}
+
+/// Limits the task's memory and returns its stack.
+fn prepare_memory(is_contained: bool, settings: &TaskSettings) -> io::Result<Range<usize>> {
+    let limit_bytes = settings.limits.memory_limit_bytes;
+    // A contained task reserves the limit for each of its two heaps and enforces it by itself.
+    let data_bytes = limit_bytes
+        .saturating_mul(if is_contained { 2 } else { 1 })
+        .saturating_add(DATA_LIMIT_MARGIN_BYTES);
+    let data_limit = libc::rlimit {
+        rlim_cur: data_bytes,
+        rlim_max: data_bytes,
+    };
+    // SAFETY: the argument is a valid `rlimit`. The call fails only if the limit is already lower.
+    unsafe { libc::setrlimit(libc::RLIMIT_DATA, &data_limit) };
+    if is_contained {
+        allocator::map_engine_memory(limit_bytes, settings.hash_seed)
+    } else {
+        allocator::map_uncontained_stack()
+    }
+}
+
+/// Spawns the one child process of a task at the containment level `sdk`.
+///
+/// The child ends with the task, and its CPU time counts towards the task's.
+pub fn spawn_child_process(command: &mut Command) -> io::Result<Child> {
+    let parent_id = platform::get_process_id();
+    // SAFETY: the closure only makes system calls, which is safe between `fork` and `exec`.
+    unsafe { command.pre_exec(move || platform::exit_with_parent(parent_id)) };
+    let child = command.spawn()?;
+    get_shared_state().child_process_id.store(child.id() as libc::pid_t, Relaxed);
+    Ok(child)
+}
+
+/// Sends both output streams to the server's stderr, or to its stdout, which is `/dev/null`.
+pub fn redirect_engine_output(is_shown: bool) -> io::Result<()> {
+    let (source, target) = if is_shown { (2, 1) } else { (1, 2) };
+    // SAFETY: the standard streams are not owned by any Rust value.
+    check_status(unsafe { libc::dup2(source, target) }).map(drop)
+}

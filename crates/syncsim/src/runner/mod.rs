@@ -1,0 +1,155 @@
+//! The `main` function of a runner: an executable that holds the simulator and one engine.
+
+mod observer;
+
+use std::collections::BTreeMap;
+use std::hash::RandomState;
+use std::hint::black_box;
+
+use syncsim_core::model::Model;
+use syncsim_core::plan::Plan;
+use syncsim_core::random::RandomKey;
+use syncsim_core::runner::protocol::{
+    EngineConfiguration, TaskMessage, TaskSettings, decode_value,
+};
+pub use syncsim_core::runner::protocol::{RunnerError, TaskOutput};
+use syncsim_core::runner::termination::TerminationCause;
+use syncsim_core::simulator::execute_plan_without_cleanup;
+#[cfg(unix)]
+pub use syncsim_sandbox::spawn_child_process;
+#[doc(hidden)]
+pub use syncsim_sandbox::{RunnerDefinition, define_runner};
+use syncsim_sandbox::{TaskBytes, get_progress, terminate_task, write_message};
+
+use self::observer::TaskObserver;
+use crate::{Engine, EngineOptions};
+
+/// Defines the `main` function of a runner for an [`Engine`].
+///
+/// It also defines the global allocator and replaces libc's clock and entropy functions, so use it
+/// in a binary of its own. Reports name the engine after the Cargo package, unless `name` is given.
+///
+/// | Form | Use |
+/// | --- | --- |
+/// | `define_main!(MyEngine)` | One engine. |
+/// | `define_main!(MyEngine, name = "notes")` | The same, with an explicit name. |
+/// | `define_main!(select: run)` | `run` is a [`TaskFunction`] that chooses an engine at run time. |
+/// | `define_main!(child_process: run)` | The same for an engine in a child process, which only its own SDK contains. |
+#[macro_export]
+macro_rules! define_main {
+    (select: $run:expr) => {
+        $crate::define_main!(@define $run, false);
+    };
+    (child_process: $run:expr) => {
+        $crate::define_main!(@define $run, true);
+    };
+    (@define $run:expr, $has_child_process:literal) => {
+        $crate::runner::define_runner!($crate::runner::RunnerDefinition {
+            run_task: |bytes| $crate::runner::run_task(bytes, $run),
+            has_child_process: $has_child_process,
+        });
+    };
+    ($engine:ty) => {
+        $crate::define_main!($engine, name = env!("CARGO_PKG_NAME"));
+    };
+    ($engine:ty, name = $name:expr) => {
+        $crate::define_main!(select: |task| {
+            let engine = <$engine as $crate::Engine>::configure(task.get_options())?;
+            task.run(&engine, $name)
+        });
+    };
+}
+
+/// Creates an engine and passes it to [`Task::run`]. It is called in a new process for each task.
+pub type TaskFunction = fn(Task) -> Result<TaskOutput, RunnerError>;
+
+/// A request to execute one plan, or to describe the engine.
+pub struct Task {
+    configuration: EngineConfiguration,
+    plan: Option<Plan>,
+    settings: TaskSettings,
+}
+
+impl Task {
+    pub fn get_options(&self) -> &EngineOptions {
+        &self.configuration.options
+    }
+
+    /// The build's metadata, such as the major version of its language runtime.
+    pub fn get_metadata(&self) -> &BTreeMap<String, String> {
+        &self.configuration.metadata
+    }
+
+    pub fn get_memory_limit_bytes(&self) -> u64 {
+        self.settings.limits.memory_limit_bytes
+    }
+
+    /// Runs the task on `engine`. The engine's nodes are not dropped, as the process exits next.
+    pub fn run<E: Engine>(self, engine: &E, engine_name: &str) -> Result<TaskOutput, RunnerError> {
+        let Some(plan) = self.plan else {
+            return Ok(TaskOutput::Description {
+                engine_name: engine_name.into(),
+                model_name: E::Model::NAME.into(),
+                checks_convergence_only: engine.checks_convergence_only(),
+                contract: engine.get_contract(),
+            });
+        };
+        let observer = Box::new(TaskObserver::new(self.settings, plan.barrier));
+        let result = execute_plan_without_cleanup(engine, &plan, observer);
+        std::mem::forget(plan);
+        if self.settings.breakpoint_event_index.is_some() {
+            eprintln!("syncsim: trace hash {}, {:?}", result.trace_hash, result.outcome);
+        }
+        Ok(TaskOutput::Result(result))
+    }
+}
+
+/// The one entry of every task, so that all commands give the engine the same addresses.
+#[doc(hidden)]
+pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction) {
+    let output = decode_task(bytes).and_then(|task| {
+        if let Some(plan) = &task.plan {
+            seed_hash_maps(RandomKey::from_seed(plan.seed).derive(task.settings.hash_seed.into()));
+            get_progress().begin_plan(plan.seed, plan.clients.len() as u32);
+        }
+        function(task)
+    });
+    write_message(&TaskMessage::Finished(output));
+}
+
+fn decode_task(bytes: TaskBytes<'_>) -> Result<Task, RunnerError> {
+    Ok(Task {
+        configuration: decode_value(bytes.configuration)?,
+        plan: bytes.plan.map(decode_value).transpose()?,
+        settings: bytes.settings,
+    })
+}
+
+/// Draws the keys of `HashMap` now, so that they do not depend on which handler first needs them.
+fn seed_hash_maps(key: RandomKey) {
+    get_progress().set_random_key(key);
+    if cfg!(target_family = "wasm") {
+        // There, the standard library derives the keys from the address of a new allocation.
+        for _ in 0..key.draw_below(1024) {
+            black_box(Box::leak(Box::new(0_u8)));
+        }
+    }
+    black_box(RandomState::new());
+}
+
+/// Ends the execution as a failed attempt, which says nothing about the seed and is retried.
+pub fn abandon_execution(message: &str) -> ! {
+    terminate_task(|| TerminationCause::Killed(format!("{message:.4000}")))
+}
+
+/// Ends the execution with the harness error `memory_limit`.
+pub fn report_memory_limit() -> ! {
+    terminate_task(|| TerminationCause::MemoryLimit)
+}
+
+/// Ends the execution with the harness error `nondeterminism`.
+///
+/// `operation` completes the sentence "the engine ...", as `opened a socket` does.
+pub fn report_containment_trap(operation: &str) -> ! {
+    terminate_task(|| TerminationCause::Trap(format!("{operation:.4000}")))
+}

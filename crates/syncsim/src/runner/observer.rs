@@ -1,0 +1,103 @@
+//! Publishes an execution's progress, and streams what the executor asked for.
+
+use std::fmt;
+
+use syncsim_core::id::NodeId;
+use syncsim_core::runner::Checkpoints;
+use syncsim_core::runner::progress::Progress;
+use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
+use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
+use syncsim_sandbox::{
+    enter_handler, get_progress, run_on_observer_heap, stop_in_debugger, write_message,
+};
+
+pub struct TaskObserver {
+    progress: &'static Progress,
+    settings: TaskSettings,
+    barrier: VirtualTime,
+    checkpoint_count: usize,
+    /// Handlers before this time need nothing but their frame published.
+    next_inspection_time: VirtualTime,
+}
+
+impl TaskObserver {
+    pub fn new(settings: TaskSettings, barrier: VirtualTime) -> Self {
+        Self {
+            progress: get_progress(),
+            settings,
+            barrier,
+            checkpoint_count: 0,
+            next_inspection_time: VirtualTime(0),
+        }
+    }
+
+    fn get_checkpoint_time(&self) -> VirtualTime {
+        match self.checkpoint_count {
+            Checkpoints::COUNT => VirtualTime(u64::MAX),
+            index => Checkpoints::get_time(index, self.barrier),
+        }
+    }
+
+    #[cold]
+    fn inspect_frame(&mut self, frame: &HandlerFrame) {
+        while self.checkpoint_count < Checkpoints::COUNT && frame.time >= self.get_checkpoint_time() {
+            self.progress.set_checkpoint(self.checkpoint_count, frame.trace_hash);
+            self.checkpoint_count += 1;
+        }
+        if self.settings.streams_frames {
+            write_message(&TaskMessage::Frame(*frame));
+        } else if self.settings.breakpoint_event_index == Some(frame.event_index) {
+            stop_in_debugger(format_args!(
+                "event {} is next: the {} handler of {} at virtual time {}",
+                frame.event_index, frame.handler, frame.node, frame.time
+            ));
+        } else if self.settings.breakpoint_event_index.is_none() {
+            self.next_inspection_time = self.get_checkpoint_time();
+        }
+    }
+}
+
+impl Observer for TaskObserver {
+    fn get_interest(&self) -> Interest {
+        Interest {
+            trace: self.settings.streams_trace,
+            fired_faults: self.settings.streams_fired_faults,
+        }
+    }
+
+    fn enter_handler(&mut self, frame: &HandlerFrame) {
+        self.progress.set_frame(frame);
+        enter_handler();
+        if frame.time >= self.next_inspection_time {
+            self.inspect_frame(frame);
+        }
+    }
+
+    fn record_trace(&mut self, record: &TraceRecord<'_>) {
+        run_on_observer_heap(&mut || write_message(&TaskMessage::Trace(record.clone())));
+    }
+
+    fn record_log(
+        &mut self,
+        event_index: u64,
+        time: VirtualTime,
+        node: NodeId,
+        message: fmt::Arguments<'_>,
+    ) {
+        run_on_observer_heap(&mut || {
+            // Formatting runs engine code, which must not draw entropy that a plain run would not.
+            let message = self.progress.preserve_counters(|| message.to_string()).into();
+            write_message(&TaskMessage::Trace(TraceRecord {
+                event_index,
+                time,
+                node: Some(node),
+                event: TraceEvent::Log { message },
+            }));
+        });
+    }
+
+    fn record_fired_fault(&mut self, fault: &FiredFault) {
+        write_message(&TaskMessage::FiredFault(*fault));
+    }
+}
