@@ -77,7 +77,15 @@ impl Build {
             body.extend_from_slice(bytes);
         }
         let checksum = blake3::hash(&body);
-        Self::parse([MAGIC, &FORMAT_VERSION.to_le_bytes(), checksum.as_bytes(), &body].concat())
+        Self::parse(
+            [
+                MAGIC,
+                &FORMAT_VERSION.to_le_bytes(),
+                checksum.as_bytes(),
+                &body,
+            ]
+            .concat(),
+        )
     }
 
     /// Reads a build file, or wraps a bare runner.
@@ -193,7 +201,9 @@ impl Build {
 
 /// Returns the manifest and the offset of the runner.
 fn parse_header(bytes: &[u8]) -> Result<(Manifest, usize), ExecutorError> {
-    let (version, rest) = bytes[MAGIC.len()..].split_first_chunk().ok_or_else(report_corruption)?;
+    let (version, rest) = bytes[MAGIC.len()..]
+        .split_first_chunk()
+        .ok_or_else(report_corruption)?;
     let version = u32::from_le_bytes(*version);
     if version != FORMAT_VERSION {
         return Err(InvalidInput(format!(

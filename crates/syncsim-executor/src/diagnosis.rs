@@ -137,7 +137,8 @@ impl Executor {
                 hash_seed,
                 ..create_settings(limits)
             };
-            if let Attempt::Completed(report) = self.session.execute_to_end(source, settings, |_| {})?
+            if let Attempt::Completed(report) =
+                self.session.execute_to_end(source, settings, |_| {})?
                 && let Outcome::Fail(other) = report.result.outcome
                 && (other.oracle, &other.kind) == (violation.oracle, &violation.kind)
             {
@@ -172,10 +173,19 @@ impl Executor {
         let files_directory = directory.join("files");
         let task_path = files_directory.join(".syncsim-task");
         write_build(&self.build, &runner_path, &files_directory)
-            .and_then(|()| std::fs::write(&task_path, self.session.encode_request(source, settings)))
+            .and_then(|()| {
+                std::fs::write(&task_path, self.session.encode_request(source, settings))
+            })
             .map_err(|error| {
-                ExecutorError::InvalidInput(format!("cannot write to {}: {error}", directory.display()))
+                ExecutorError::InvalidInput(format!(
+                    "cannot write to {}: {error}",
+                    directory.display()
+                ))
             })?;
-        Ok(vec![runner_path.into(), DEBUG_ARGUMENT.into(), task_path.into()])
+        Ok(vec![
+            runner_path.into(),
+            DEBUG_ARGUMENT.into(),
+            task_path.into(),
+        ])
     }
 }

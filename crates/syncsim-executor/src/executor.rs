@@ -5,13 +5,15 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
+use syncsim_core::contract::Contract;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_core::runner::session::Session;
 use syncsim_core::runner::{
-    Attempt, AttemptFailureCause, ContainmentLevel, EngineDescription, ExecutionLimits, FailedAttempt, MechanismStatus,
+    Attempt, AttemptFailureCause, ContainmentLevel, EngineDescription, ExecutionLimits,
+    FailedAttempt, MechanismStatus,
 };
 use syncsim_core::scenario::Scenario;
 use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
@@ -79,7 +81,12 @@ impl Executor {
         let platform = build.get_platform().into();
         Ok(Self {
             build: build.clone(),
-            session: Session::start(Box::new(runner), build.get_configuration(), platform, report.level)?,
+            session: Session::start(
+                Box::new(runner),
+                build.get_configuration(),
+                platform,
+                report.level,
+            )?,
             mechanisms: report.mechanisms,
             abort_handle,
         })
@@ -111,7 +118,8 @@ impl Executor {
         source: PlanSource<'_>,
         limits: ExecutionLimits,
     ) -> Result<Attempt, ExecutorError> {
-        self.session.execute_to_end(source, create_settings(limits), |_| {})
+        self.session
+            .execute_to_end(source, create_settings(limits), |_| {})
     }
 
     /// Streams the trace. Returns `None` if `visit_record` ended the execution early.
@@ -127,10 +135,11 @@ impl Executor {
             streams_trace: true,
             ..create_settings(limits)
         };
-        self.session.execute(source, settings, &mut |message| match message {
-            TaskMessage::Trace(record) => visit_record(record),
-            _ => ControlFlow::Continue(()),
-        })
+        self.session
+            .execute(source, settings, &mut |message| match message {
+                TaskMessage::Trace(record) => visit_record(record),
+                _ => ControlFlow::Continue(()),
+            })
     }
 
     /// The inner error means that the original plan gave no result, or that a candidate was killed.
@@ -170,6 +179,10 @@ struct Candidates<'a> {
 impl CandidateExecutor for Candidates<'_> {
     type Error = Result<FailedAttempt, ExecutorError>;
 
+    fn get_contract(&self) -> Contract {
+        self.session.get_description().contract.clone()
+    }
+
     fn execute_candidate(
         &mut self,
         plan: &Plan,
@@ -186,10 +199,13 @@ impl CandidateExecutor for Candidates<'_> {
                 faults.push(fault);
             }
         };
-        let attempt = self.session.execute_to_end(PlanSource::Plan(plan), settings, collect_fault);
+        let attempt = self
+            .session
+            .execute_to_end(PlanSource::Plan(plan), settings, collect_fault);
         match attempt.map_err(Err)? {
             Attempt::Completed(report) => {
-                self.original_cpu_millis.get_or_insert(report.cpu_micros / 1_000);
+                self.original_cpu_millis
+                    .get_or_insert(report.cpu_micros / 1_000);
                 Ok(Some(report.result))
             }
             // A candidate that hangs does not fail in the same way. But a kill says nothing about

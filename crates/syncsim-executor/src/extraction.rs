@@ -60,7 +60,11 @@ impl Extraction {
             directory,
             _lock: lock,
         };
-        write_build(build, &extraction.get_runner_path(), &extraction.get_files_directory())?;
+        write_build(
+            build,
+            &extraction.get_runner_path(),
+            &extraction.get_files_directory(),
+        )?;
         Ok(extraction)
     }
 
@@ -89,7 +93,10 @@ pub fn write_build(build: &Build, runner_path: &Path, files_directory: &Path) ->
 /// Deletes the extractions of processes that were killed. Errors only leave them in place.
 fn delete_abandoned_directories(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().starts_with(DIRECTORY_PREFIX)
+        if entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with(DIRECTORY_PREFIX)
             && let Ok(lock) = File::open(entry.path().join(LOCK_FILE_NAME))
             && lock.try_lock().is_ok()
         {
@@ -105,7 +112,11 @@ mod tests {
     #[test]
     fn only_unlocked_extractions_are_deleted() {
         let parent = tempfile::tempdir().unwrap();
-        let names = [format!("{DIRECTORY_PREFIX}a"), format!("{DIRECTORY_PREFIX}b"), "c".into()];
+        let names = [
+            format!("{DIRECTORY_PREFIX}a"),
+            format!("{DIRECTORY_PREFIX}b"),
+            "c".into(),
+        ];
         let directories = names.map(|name| parent.path().join(name));
         let locks = directories.each_ref().map(|directory| {
             fs::create_dir(directory).unwrap();
@@ -113,6 +124,9 @@ mod tests {
         });
         locks[0].lock().unwrap();
         delete_abandoned_directories(parent.path());
-        assert_eq!(directories.map(|directory| directory.exists()), [true, false, true]);
+        assert_eq!(
+            directories.map(|directory| directory.exists()),
+            [true, false, true]
+        );
     }
 }

@@ -73,7 +73,11 @@ impl Symbolizer {
         }
         // A long chain of library frames must not displace the engine's line.
         let engine_index = frames.iter().position(|frame| frame.is_engine_code);
-        frames.drain(..engine_index.unwrap_or(0).saturating_sub(MAX_FRAME_COUNT / 2));
+        frames.drain(
+            ..engine_index
+                .unwrap_or(0)
+                .saturating_sub(MAX_FRAME_COUNT / 2),
+        );
         frames.truncate(MAX_FRAME_COUNT);
         frames
     }
@@ -85,7 +89,10 @@ impl Tables {
         let load_section = |id: gimli::SectionId| {
             let section = file.section_by_name(id.name());
             let bytes = section.and_then(|section| section.uncompressed_data().ok());
-            Ok(Reader::new(Arc::from(bytes.unwrap_or_default()), gimli::LittleEndian))
+            Ok(Reader::new(
+                Arc::from(bytes.unwrap_or_default()),
+                gimli::LittleEndian,
+            ))
         };
         let mut functions: Vec<_> = (file.symbols())
             .filter(|symbol| symbol.kind() == SymbolKind::Text && symbol.size() > 0)
@@ -93,7 +100,9 @@ impl Tables {
             .collect();
         functions.sort();
         Self {
-            lines: gimli::Dwarf::load(load_section).and_then(addr2line::Context::from_dwarf).ok(),
+            lines: gimli::Dwarf::load(load_section)
+                .and_then(addr2line::Context::from_dwarf)
+                .ok(),
             functions,
         }
     }
@@ -101,7 +110,9 @@ impl Tables {
     /// Returns the inlined frames at `address` and the function that contains them.
     fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
         let mut frames = self.list_source_lines(address).unwrap_or_default();
-        let index = self.functions.partition_point(|(start, _)| *start <= address);
+        let index = self
+            .functions
+            .partition_point(|(start, _)| *start <= address);
         if let Some((_, symbol)) = index.checked_sub(1).map(|index| &self.functions[index]) {
             // Line tables have only unqualified names.
             let name = addr2line::demangle_auto(symbol.into(), None).into_owned();
@@ -127,7 +138,12 @@ impl Tables {
 
     /// Returns function names with their `file:line`.
     fn list_source_lines(&self, address: u64) -> Option<Vec<(String, Option<String>)>> {
-        let mut iterator = self.lines.as_ref()?.find_frames(address).skip_all_loads().ok()?;
+        let mut iterator = self
+            .lines
+            .as_ref()?
+            .find_frames(address)
+            .skip_all_loads()
+            .ok()?;
         let mut frames = Vec::new();
         while let Some(frame) = iterator.next().ok()? {
             let name = (frame.function).and_then(|name| Some(name.demangle().ok()?.into_owned()));
@@ -143,15 +159,23 @@ impl Tables {
     }
 
     fn find_compilation_directory(&self, address: u64) -> Option<String> {
-        let unit = self.lines.as_ref()?.find_dwarf_and_unit(address).skip_all_loads()?;
-        Some(format!("{}/", String::from_utf8_lossy(unit.comp_dir.as_ref()?)))
+        let unit = self
+            .lines
+            .as_ref()?
+            .find_dwarf_and_unit(address)
+            .skip_all_loads()?;
+        Some(format!(
+            "{}/",
+            String::from_utf8_lossy(unit.comp_dir.as_ref()?)
+        ))
     }
 }
 
 fn classify_frame(function: &str, location: Option<&str>) -> Origin {
     let function = function.trim_start_matches('<');
     let contains_any = |text: &str, parts: &[&str]| parts.iter().any(|part| text.contains(part));
-    let starts_with_any = |prefixes: &[&str]| prefixes.iter().any(|name| function.starts_with(name));
+    let starts_with_any =
+        |prefixes: &[&str]| prefixes.iter().any(|name| function.starts_with(name));
     match location {
         Some(path) if contains_any(path, &STANDARD_LIBRARY_PATHS) => Origin::StandardLibrary,
         Some(path) if contains_any(path, &HARNESS_PATTERNS) => Origin::Harness,

@@ -128,7 +128,10 @@ impl Heap {
             let new = Layout::from_size_align_unchecked(new_bytes, old.align());
             match (get_class(old), get_class(new)) {
                 (Some(old_class), Some(new_class)) if old_class == new_class => block,
-                (None, None) => self.large_blocks.realloc(block, old.size(), old.align(), new_bytes),
+                (None, None) => {
+                    self.large_blocks
+                        .realloc(block, old.size(), old.align(), new_bytes)
+                }
                 _ => {
                     let moved = self.allocate(new);
                     if !moved.is_null() {

@@ -74,7 +74,12 @@ fn get_heap(is_engine_heap: bool) -> *mut Heap {
 }
 
 fn find_heap(block: *mut u8) -> *mut Heap {
-    get_heap(block.addr().wrapping_sub((&raw const OBSERVER_MEMORY).addr()) >= OBSERVER_HEAP_BYTES)
+    get_heap(
+        block
+            .addr()
+            .wrapping_sub((&raw const OBSERVER_MEMORY).addr())
+            >= OBSERVER_HEAP_BYTES,
+    )
 }
 
 // SAFETY: an instance has one thread, and a block returns to the heap that it came from.
@@ -162,7 +167,9 @@ pub fn run_main(definition: RunnerDefinition) {
     let request = decode_value(&request).expect("the executor checked the protocol version");
     IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
     match request {
-        Request::GeneratePlan(request) => write_output(&encode_value(&request.generate_plan_bytes())),
+        Request::GeneratePlan(request) => {
+            write_output(&encode_value(&request.generate_plan_bytes()))
+        }
         Request::RunTask(request) => {
             let plan = read_input(PLAN_INPUT);
             (definition.run_task)(TaskBytes {

@@ -101,7 +101,9 @@ impl Session {
             contract,
         }) = ended_task.output
         else {
-            return Err(describe_start_failure(ended_task.into_attempt(&mut *runner)));
+            return Err(describe_start_failure(
+                ended_task.into_attempt(&mut *runner),
+            ));
         };
         let description = EngineDescription {
             engine_name,

@@ -33,7 +33,10 @@ const LINUX_FLAGS: &[&str] = &[
     "-Crelocation-model=static",
     "-Clink-arg=-Wl,--compress-debug-sections=zlib",
 ];
-const WASM_FLAGS: &[&str] = &["-Clink-arg=-zstack-size=1048576", "-Clink-arg=--stack-first"];
+const WASM_FLAGS: &[&str] = &[
+    "-Clink-arg=-zstack-size=1048576",
+    "-Clink-arg=--stack-first",
+];
 const GETRANDOM_BACKEND: &str =
     r#"--config=target.wasm32-unknown-unknown.rustflags=['--cfg=getrandom_backend="custom"']"#;
 
@@ -68,11 +71,22 @@ pub fn build_cargo_project(
     let binary_name = select_binary(directory, target)?;
     let mut command = create_cargo_command(directory, target)?;
     command
-        .args(["rustc", "--message-format=json-render-diagnostics", "--bin", &binary_name])
-        .args(if is_debug { DEBUG_PROFILE } else { RELEASE_PROFILE });
+        .args([
+            "rustc",
+            "--message-format=json-render-diagnostics",
+            "--bin",
+            &binary_name,
+        ])
+        .args(if is_debug {
+            DEBUG_PROFILE
+        } else {
+            RELEASE_PROFILE
+        });
     let mut advice = String::new();
     if target == BuildTarget::Wasm {
-        command.args(["--target", WASM_TARGET, GETRANDOM_BACKEND, "--"]).args(WASM_FLAGS);
+        command
+            .args(["--target", WASM_TARGET, GETRANDOM_BACKEND, "--"])
+            .args(WASM_FLAGS);
         advice = format!(
             "; if the target is missing, run `rustup target add {WASM_TARGET}` or set \
              {WASM_TOOLCHAIN_VARIABLE} to the `bin` directory of a toolchain that has it"
@@ -95,7 +109,9 @@ fn select_binary(directory: &Path, target: BuildTarget) -> Result<String, Execut
         .map_err(|error| InvalidInput(format!("cannot parse `cargo metadata`: {error}")))?;
     let manifest_path = directory.join("Cargo.toml");
     let package = (metadata.packages.into_iter())
-        .find(|package| package.manifest_path.canonicalize().ok() == manifest_path.canonicalize().ok())
+        .find(|package| {
+            package.manifest_path.canonicalize().ok() == manifest_path.canonicalize().ok()
+        })
         .ok_or_else(|| {
             InvalidInput(format!(
                 "{} is a workspace; pass the directory of the package that has the runner",
@@ -106,8 +122,15 @@ fn select_binary(directory: &Path, target: BuildTarget) -> Result<String, Execut
         .filter(|target| target.kind == ["bin"])
         .map(|target| &target.name)
         .collect();
-    let runner_names: Vec<_> = names.iter().filter(|name| name.ends_with("runner")).collect();
-    match (names.as_slice(), runner_names.as_slice(), &package.default_run) {
+    let runner_names: Vec<_> = names
+        .iter()
+        .filter(|name| name.ends_with("runner"))
+        .collect();
+    match (
+        names.as_slice(),
+        runner_names.as_slice(),
+        &package.default_run,
+    ) {
         (&[name], _, _) | (_, &[&name], _) | (_, _, Some(name)) => Ok(name.clone()),
         _ => Err(InvalidInput(format!(
             "{} has the binaries {names:?}; expected one binary that calls `syncsim::define_main!`, \
@@ -123,19 +146,31 @@ fn create_cargo_command(directory: &Path, target: BuildTarget) -> Result<Command
         && let Some(toolchain) = std::env::var_os(WASM_TOOLCHAIN_VARIABLE)
     {
         let toolchain = std::path::absolute(&toolchain).map_err(|error| {
-            InvalidInput(format!("invalid {WASM_TOOLCHAIN_VARIABLE} {toolchain:?}: {error}"))
+            InvalidInput(format!(
+                "invalid {WASM_TOOLCHAIN_VARIABLE} {toolchain:?}: {error}"
+            ))
         })?;
         command = Command::new(toolchain.join("cargo"));
         command.env("RUSTC", toolchain.join("rustc"));
     }
-    command.current_dir(directory).stdin(Stdio::null()).stderr(Stdio::inherit());
+    command
+        .current_dir(directory)
+        .stdin(Stdio::null())
+        .stderr(Stdio::inherit());
     Ok(command)
 }
 
 /// Returns cargo's stdout. `advice` is appended to the message of a failed build.
-fn run_cargo(command: &mut Command, directory: &Path, advice: &str) -> Result<String, ExecutorError> {
+fn run_cargo(
+    command: &mut Command,
+    directory: &Path,
+    advice: &str,
+) -> Result<String, ExecutorError> {
     let output = command.output().map_err(|error| {
-        InvalidInput(format!("cannot run {:?}: {error}; install Rust", command.get_program()))
+        InvalidInput(format!(
+            "cannot run {:?}: {error}; install Rust",
+            command.get_program()
+        ))
     })?;
     if !output.status.success() {
         return Err(InvalidInput(format!(

@@ -6,9 +6,6 @@ mod debugger;
 #[cfg(target_os = "linux")]
 #[path = "linux/mod.rs"]
 mod platform;
-#[cfg(not(target_os = "linux"))]
-#[path = "portable.rs"]
-mod platform;
 mod process;
 mod self_test;
 mod server;
@@ -43,7 +40,9 @@ pub fn run_main(definition: RunnerDefinition) {
             server::serve_requests(definition)
         }
         [mode] if mode == SERVE_UNCONTAINED_ARGUMENT => server::serve_requests(definition),
-        [mode, path] if mode == DEBUG_ARGUMENT => debugger::run_task_file(definition, path.as_ref()),
+        [mode, path] if mode == DEBUG_ARGUMENT => {
+            debugger::run_task_file(definition, path.as_ref())
+        }
         _ => {
             eprintln!("This is a syncsim runner. Use it with `syncsim run --engine PATH`.");
             exit(2)

@@ -132,7 +132,9 @@ impl RunnerProcess {
     }
 
     fn report_lost_runner(&mut self, error: &io::Error) -> RunnerError {
-        let status = self.stop().map_or_else(|error| error.to_string(), |status| status.to_string());
+        let status = self
+            .stop()
+            .map_or_else(|error| error.to_string(), |status| status.to_string());
         RunnerError::Host(format!("the runner stopped answering ({error}; {status})"))
     }
 

@@ -79,7 +79,11 @@ pub fn select_level(
         (false, None | Some(Reduced | Full)) => test_mechanisms(supervisor, requested_level)?,
         (has_child_process, Some(level)) => Err(RunnerError::InvalidInput(format!(
             "this build has no containment level `{level}`; it has {}",
-            if has_child_process { "only `sdk`" } else { "`full`, `reduced` and `off`" }
+            if has_child_process {
+                "only `sdk`"
+            } else {
+                "`full`, `reduced` and `off`"
+            }
         ))),
     })
 }

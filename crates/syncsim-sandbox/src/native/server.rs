@@ -102,13 +102,19 @@ impl Server {
             Ok(Request::Start(level)) => self.start(level)?.map(Response::Started),
             Ok(Request::GeneratePlan(request)) => {
                 plan_bytes = request.generate_plan_bytes();
-                plan_bytes.as_deref().map(Response::Plan).map_err(Clone::clone)
+                plan_bytes
+                    .as_deref()
+                    .map(Response::Plan)
+                    .map_err(Clone::clone)
             }
             Ok(Request::RunTask(request)) => self.run_task(&request)?,
             Ok(Request::Cancel) => return Ok(()),
             Err(error) => Err(error),
         };
-        append_message(&mut self.responses, &response.unwrap_or_else(Response::Error));
+        append_message(
+            &mut self.responses,
+            &response.unwrap_or_else(Response::Error),
+        );
         self.socket.write_all(&self.responses)?;
         self.responses.clear();
         Ok(())
@@ -118,7 +124,8 @@ impl Server {
         &mut self,
         requested_level: Option<ContainmentLevel>,
     ) -> io::Result<Result<ContainmentReport, RunnerError>> {
-        let report = self_test::select_level(&mut self.supervisor, self.definition, requested_level)?;
+        let report =
+            self_test::select_level(&mut self.supervisor, self.definition, requested_level)?;
         if let Ok(ContainmentReport { level, .. }) = report {
             self.supervisor.level = level;
             if level != ContainmentLevel::Off {
@@ -156,10 +163,15 @@ impl Server {
             Ok(())
         };
         let body = || run_task(task);
-        match self.supervisor.run_task(&request.settings, &body, &mut forward_output) {
+        match self
+            .supervisor
+            .run_task(&request.settings, &body, &mut forward_output)
+        {
             Ok(termination) => Ok(Ok(Response::Terminated(termination))),
             Err(error) if is_disconnection(&error) => Err(error),
-            Err(error) => Ok(Err(RunnerError::Host(format!("cannot run a task: {error}")))),
+            Err(error) => Ok(Err(RunnerError::Host(format!(
+                "cannot run a task: {error}"
+            )))),
         }
     }
 }

@@ -82,7 +82,11 @@ impl SharedState {
     pub fn reset(&self) {
         self.progress.reset();
         self.child_process_id.store(0, Relaxed);
-        for length in [&self.written_bytes, &self.cause_bytes, &self.backtrace_length] {
+        for length in [
+            &self.written_bytes,
+            &self.cause_bytes,
+            &self.backtrace_length,
+        ] {
             length.store(0, Relaxed);
         }
     }
@@ -94,7 +98,8 @@ impl SharedState {
             let head;
             (head, bytes) = bytes.split_at(bytes.len().min(free_space.len()));
             store_bytes(free_space, head);
-            self.written_bytes.store(written_bytes + head.len(), Release);
+            self.written_bytes
+                .store(written_bytes + head.len(), Release);
             if head.len() == free_space.len()
                 && let Some(mut pipe) = pipe
             {
@@ -106,7 +111,10 @@ impl SharedState {
 
     /// Returns the output after the `received_bytes` that came through the pipe.
     pub fn read_remaining_output(&self, received_bytes: usize) -> Vec<u8> {
-        let remaining_bytes = self.written_bytes.load(Acquire).saturating_sub(received_bytes);
+        let remaining_bytes = self
+            .written_bytes
+            .load(Acquire)
+            .saturating_sub(received_bytes);
         let rest = &self.ring[received_bytes % RING_BYTES..];
         load_bytes(&rest[..remaining_bytes.min(rest.len())])
     }
@@ -135,6 +143,8 @@ impl SharedState {
 
     pub fn get_backtrace(&self) -> Vec<u64> {
         let addresses = self.backtrace.iter().map(|address| address.load(Relaxed));
-        addresses.take(self.backtrace_length.load(Acquire)).collect()
+        addresses
+            .take(self.backtrace_length.load(Acquire))
+            .collect()
     }
 }

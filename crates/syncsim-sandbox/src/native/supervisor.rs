@@ -122,7 +122,11 @@ impl Supervisor {
     ) -> io::Result<Option<TerminationCause>> {
         loop {
             // After the end of the stream the process is usually about to exit.
-            let interval_millis = if task.pipe.is_some() { POLL_INTERVAL_MILLIS } else { 1 };
+            let interval_millis = if task.pipe.is_some() {
+                POLL_INTERVAL_MILLIS
+            } else {
+                1
+            };
             let pipe_descriptor = task.pipe.as_ref().map_or(-1, AsRawFd::as_raw_fd);
             let [is_canceled, has_output] =
                 poll_descriptors([self.socket, pipe_descriptor], interval_millis)?;
@@ -186,7 +190,9 @@ impl RunningTask {
         let blocked_timeout_millis =
             (cpu_timeout_millis / BLOCKED_TIMEOUT_DIVISOR).max(MIN_BLOCKED_TIMEOUT_MILLIS);
         if cpu_micros / 1_000 > cpu_timeout_millis {
-            Some(format!("the execution exceeded its CPU timeout of {cpu_timeout_millis} ms"))
+            Some(format!(
+                "the execution exceeded its CPU timeout of {cpu_timeout_millis} ms"
+            ))
         } else if self.blocked_millis > blocked_timeout_millis {
             Some(format!(
                 "the execution was blocked for {blocked_timeout_millis} ms without using the CPU"

@@ -73,7 +73,9 @@ pub fn spawn_child_process(command: &mut Command) -> io::Result<Child> {
     // SAFETY: the closure only makes system calls, which is safe between `fork` and `exec`.
     unsafe { command.pre_exec(move || platform::exit_with_parent(parent_id)) };
     let child = command.spawn()?;
-    get_shared_state().child_process_id.store(child.id() as libc::pid_t, Relaxed);
+    get_shared_state()
+        .child_process_id
+        .store(child.id() as libc::pid_t, Relaxed);
     Ok(child)
 }
 

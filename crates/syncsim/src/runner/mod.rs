@@ -98,7 +98,10 @@ impl Task {
         let result = execute_plan_without_cleanup(engine, &plan, observer);
         std::mem::forget(plan);
         if self.settings.breakpoint_event_index.is_some() {
-            eprintln!("syncsim: trace hash {}, {:?}", result.trace_hash, result.outcome);
+            eprintln!(
+                "syncsim: trace hash {}, {:?}",
+                result.trace_hash, result.outcome
+            );
         }
         Ok(TaskOutput::Result(result))
     }

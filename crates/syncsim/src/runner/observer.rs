@@ -41,8 +41,10 @@ impl TaskObserver {
 
     #[cold]
     fn inspect_frame(&mut self, frame: &HandlerFrame) {
-        while self.checkpoint_count < Checkpoints::COUNT && frame.time >= self.get_checkpoint_time() {
-            self.progress.set_checkpoint(self.checkpoint_count, frame.trace_hash);
+        while self.checkpoint_count < Checkpoints::COUNT && frame.time >= self.get_checkpoint_time()
+        {
+            self.progress
+                .set_checkpoint(self.checkpoint_count, frame.trace_hash);
             self.checkpoint_count += 1;
         }
         if self.settings.streams_frames {
@@ -87,7 +89,10 @@ impl Observer for TaskObserver {
     ) {
         run_on_observer_heap(&mut || {
             // Formatting runs engine code, which must not draw entropy that a plain run would not.
-            let message = self.progress.preserve_counters(|| message.to_string()).into();
+            let message = self
+                .progress
+                .preserve_counters(|| message.to_string())
+                .into();
             write_message(&TaskMessage::Trace(TraceRecord {
                 event_index,
                 time,

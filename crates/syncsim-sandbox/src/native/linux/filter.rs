@@ -61,7 +61,12 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
     for (number, argument_index, comparison, value) in [
         (libc::SYS_read, 0, Ne, ENTROPY_DESCRIPTOR),
         (libc::SYS_close, 0, Ne, ENTROPY_DESCRIPTOR),
-        (libc::SYS_futex, 1, MaskedEq(FUTEX_OPERATION_MASK as u64), libc::FUTEX_WAKE),
+        (
+            libc::SYS_futex,
+            1,
+            MaskedEq(FUTEX_OPERATION_MASK as u64),
+            libc::FUTEX_WAKE,
+        ),
         (libc::SYS_clone, 0, Eq, libc::SIGCHLD),
         (libc::SYS_kill, 1, Eq, libc::SIGKILL),
         // The CPU clock of a process has a negative ID.
@@ -72,7 +77,13 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
         rules.insert(number, vec![SeccompRule::new(vec![condition])?]);
     }
     let architecture = std::env::consts::ARCH.try_into()?;
-    SeccompFilter::new(rules, SeccompAction::Trap, SeccompAction::Allow, architecture)?.try_into()
+    SeccompFilter::new(
+        rules,
+        SeccompAction::Trap,
+        SeccompAction::Allow,
+        architecture,
+    )?
+    .try_into()
 }
 
 /// Filters this process and its later forks. It needs no privilege and cannot be undone.
@@ -93,7 +104,13 @@ pub fn install_system_call_filter() -> io::Result<()> {
     ];
     // SAFETY: `program` describes `instructions`, whose elements have the kernel's layout.
     let status = unsafe {
-        check_status(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_usize, 0_usize, 0_usize, 0_usize))?;
+        check_status(libc::prctl(
+            libc::PR_SET_NO_NEW_PRIVS,
+            1_usize,
+            0_usize,
+            0_usize,
+            0_usize,
+        ))?;
         super::call_kernel(libc::SYS_seccomp, arguments)
     };
     match status {

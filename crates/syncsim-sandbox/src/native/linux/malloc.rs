@@ -69,8 +69,9 @@ pub unsafe fn memalign(alignment: usize, size: usize) -> *mut c_void {
         if !is_engine_heap_selected() {
             return __libc_memalign(alignment, size);
         }
-        get_layout(alignment.max(MIN_ALIGNMENT), size)
-            .map_or(null_mut(), |layout| write_header(get_c_heap().allocate(layout), layout))
+        get_layout(alignment.max(MIN_ALIGNMENT), size).map_or(null_mut(), |layout| {
+            write_header(get_c_heap().allocate(layout), layout)
+        })
     }
 }
 

@@ -149,7 +149,14 @@ pub fn read_cpu_micros(process_id: libc::pid_t) -> Option<u64> {
     // SAFETY: all zeros is a valid `timespec`, and the kernel writes only to it.
     unsafe {
         let mut time: libc::timespec = std::mem::zeroed();
-        let arguments = [clock as usize, (&raw mut time).expose_provenance(), 0, 0, 0, 0];
+        let arguments = [
+            clock as usize,
+            (&raw mut time).expose_provenance(),
+            0,
+            0,
+            0,
+            0,
+        ];
         (call_kernel(libc::SYS_clock_gettime, arguments) == 0)
             .then(|| time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000)
     }
@@ -182,7 +189,10 @@ pub fn call_dynamic_entropy_source() {
 }
 
 /// Emulates or traps a filtered system call or instruction. Returns false for other signals.
-pub fn handle_containment_signal(details: &libc::siginfo_t, context: &mut libc::ucontext_t) -> bool {
+pub fn handle_containment_signal(
+    details: &libc::siginfo_t,
+    context: &mut libc::ucontext_t,
+) -> bool {
     const SYS_SECCOMP: c_int = 1;
     match (details.si_signo, details.si_code) {
         (libc::SIGSYS, SYS_SECCOMP) => {
@@ -236,5 +246,9 @@ pub fn find_file_address(address: usize) -> Option<u64> {
     let contains_address = |segment: &libc::Elf64_Phdr| {
         segment.p_type == libc::PT_LOAD && address.wrapping_sub(segment.p_vaddr) < segment.p_memsz
     };
-    executable.segments.iter().any(contains_address).then_some(address)
+    executable
+        .segments
+        .iter()
+        .any(contains_address)
+        .then_some(address)
 }

@@ -101,7 +101,11 @@ pub unsafe fn gettimeofday(time: *mut c_void, zone: *mut c_void) -> c_int {
 
 pub unsafe fn time(output: *mut i64) -> i64 {
     let mut now = [0_i64; 2];
-    call_policy!(libc::SYS_clock_gettime, libc::CLOCK_REALTIME, now.as_mut_ptr());
+    call_policy!(
+        libc::SYS_clock_gettime,
+        libc::CLOCK_REALTIME,
+        now.as_mut_ptr()
+    );
     // SAFETY: `output` is null or writable.
     if let Some(output) = unsafe { output.as_mut() } {
         *output = now[0];
@@ -144,7 +148,9 @@ pub unsafe fn clock_nanosleep(
     match call_policy!(libc::SYS_clock_nanosleep, clock, flags, time, rest) {
         0 => 0,
         // Unlike the others, this function returns the error number.
-        _ => std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EINVAL),
+        _ => std::io::Error::last_os_error()
+            .raw_os_error()
+            .unwrap_or(libc::EINVAL),
     }
 }
 
@@ -177,5 +183,7 @@ pub unsafe fn syscall(
     sixth: usize,
 ) -> c_long {
     // SAFETY: the caller guarantees that the arguments are valid for the call.
-    set_errno(unsafe { answer_overridden_call(number, [first, second, third, fourth, fifth, sixth]) })
+    set_errno(unsafe {
+        answer_overridden_call(number, [first, second, third, fourth, fifth, sixth])
+    })
 }

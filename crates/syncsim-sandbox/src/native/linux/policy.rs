@@ -42,7 +42,9 @@ pub unsafe fn answer_overridden_call(number: c_long, arguments: Arguments) -> c_
     // SAFETY: guaranteed by the caller.
     unsafe {
         let answer = is_contained().then(|| answer_call(number, arguments));
-        answer.flatten().unwrap_or_else(|| call_kernel(number, arguments))
+        answer
+            .flatten()
+            .unwrap_or_else(|| call_kernel(number, arguments))
     }
 }
 
@@ -73,9 +75,8 @@ pub unsafe fn answer_filtered_call(number: c_long, arguments: Arguments) -> c_lo
             terminate_task(|| describe_signal(arguments[1] as c_int))
         }
         // SAFETY: guaranteed by the caller.
-        _ => unsafe { answer_call(number, arguments) }.unwrap_or_else(|| {
-            terminate_task(|| TerminationCause::Trap(describe_call(number)))
-        }),
+        _ => unsafe { answer_call(number, arguments) }
+            .unwrap_or_else(|| terminate_task(|| TerminationCause::Trap(describe_call(number)))),
     }
 }
 
@@ -127,7 +128,10 @@ fn read_clock(clock: libc::clockid_t) -> u64 {
 
 /// Writes a `timespec` or a `timeval`, which differ only in the unit of their second field.
 unsafe fn write_time(address: usize, micros: u64, units_per_microsecond: u64) -> c_long {
-    let fields = [micros / 1_000_000, micros % 1_000_000 * units_per_microsecond];
+    let fields = [
+        micros / 1_000_000,
+        micros % 1_000_000 * units_per_microsecond,
+    ];
     if address != 0 {
         // SAFETY: the caller passes null or a writable structure of two 64-bit fields.
         unsafe { with_exposed_provenance_mut::<[u64; 2]>(address).write(fields) };
@@ -142,7 +146,10 @@ unsafe fn open_file(path_address: usize) -> c_long {
         return ENTROPY_DESCRIPTOR.into();
     }
     terminate_task(|| {
-        TerminationCause::Trap(format!("opened the file \"{:.1000}\"", path.to_string_lossy()))
+        TerminationCause::Trap(format!(
+            "opened the file \"{:.1000}\"",
+            path.to_string_lossy()
+        ))
     })
 }
 

@@ -45,7 +45,10 @@ mod architecture {
     pub fn read_system_call(context: &libc::ucontext_t) -> (c_long, Arguments) {
         let read = |register| context.uc_mcontext.gregs[register as usize];
         let registers = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
-        (read(REG_RAX), registers.map(|register| read(register) as usize))
+        (
+            read(REG_RAX),
+            registers.map(|register| read(register) as usize),
+        )
     }
 
     pub fn write_return_value(context: &mut libc::ucontext_t, value: c_long) {
@@ -69,7 +72,10 @@ mod architecture {
 
     pub fn read_system_call(context: &libc::ucontext_t) -> (c_long, Arguments) {
         let registers = &context.uc_mcontext.regs;
-        (registers[8] as c_long, std::array::from_fn(|index| registers[index] as usize))
+        (
+            registers[8] as c_long,
+            std::array::from_fn(|index| registers[index] as usize),
+        )
     }
 
     pub fn write_return_value(context: &mut libc::ucontext_t, value: c_long) {
