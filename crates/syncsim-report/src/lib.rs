@@ -1,1 +1,15 @@
-//! JSON, JUnit and HTML output of syncsim campaigns.
+//! The outputs of a campaign: `summary.json`, `junit.xml`, `report.html`, and the text that
+//! `replay` and `trace` print. This crate only formats; it executes nothing and opens no file.
+//!
+//! Every string that comes from an engine is untrusted. It passes through
+//! [`text::escape_control_characters`] and then through the escaping of the output format.
+
+pub mod diagram;
+pub mod explanation;
+pub mod group;
+pub mod html;
+pub mod junit;
+pub mod summary;
+pub mod text;
+pub mod trace_json;
+pub mod trace_text;

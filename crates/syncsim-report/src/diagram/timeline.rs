@@ -1,0 +1,353 @@
+//! Turns a trace into the entries of a sequence diagram.
+//!
+//! Most of a trace is heartbeats and polls. Every entry belongs to a causal chain: a step, start or
+//! timer, and all messages that follow from it. A chain that a timer began is idle unless it writes to
+//! storage, acknowledges an edit or meets a fault; the layout replaces idle chains with one line.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::engine::{CloseReason, ConnectionId};
+use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, StepId};
+use syncsim_core::plan::{Action, Plan, Step};
+use syncsim_core::result::Witness;
+use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
+
+use crate::text::format_quantity;
+use crate::trace_text::{EventText, describe_close_reason, describe_drop, get_level_name};
+
+const MAX_CLIENT_LANE_COUNT: usize = 7;
+/// Bounds memory for an engine that never stops sending.
+const MAX_ENTRY_COUNT: usize = 200_000;
+const MAX_PAYLOAD_TEXT_BYTES: usize = 400;
+
+/// A period in which a device is not working normally.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Outage {
+    Offline,
+    Suspended,
+    Stopped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum EntryKind {
+    /// A box on the node's lane. `class` is its CSS class.
+    Note {
+        class: &'static str,
+        text: String,
+        tooltip: String,
+    },
+    /// A line across all lanes.
+    Banner {
+        class: &'static str,
+        text: String,
+    },
+    OutageChange {
+        outage: Outage,
+        is_active: bool,
+    },
+    Send {
+        message: MessageKey,
+    },
+    Delivery {
+        message: MessageKey,
+        from: NodeId,
+        label: String,
+    },
+    Drop {
+        message: MessageKey,
+        to: NodeId,
+        label: &'static str,
+    },
+}
+
+pub(super) struct Entry {
+    pub time: VirtualTime,
+    pub node: NodeId,
+    pub chain_index: usize,
+    pub kind: EntryKind,
+}
+
+#[derive(Default)]
+pub(super) struct Chain {
+    /// The timer that began the chain, for as long as the chain is idle.
+    pub idle_timer: Option<String>,
+    pub is_witness: bool,
+}
+
+/// The entries of one execution. Pass it every trace record in order.
+pub struct Timeline {
+    pub(super) lanes: Vec<NodeId>,
+    pub(super) omitted_client_count: usize,
+    pub(super) entries: Vec<Entry>,
+    pub(super) chains: Vec<Chain>,
+    numbered_steps: BTreeMap<StepId, (usize, Step)>,
+    witness_edit: Option<EditId>,
+    current_chains: BTreeMap<NodeId, usize>,
+    message_chains: BTreeMap<MessageKey, usize>,
+    connection_chains: BTreeMap<ConnectionId, usize>,
+}
+
+impl Timeline {
+    pub fn new(plan: &Plan, witness: &Witness) -> Self {
+        let mut clients: Vec<ClientId> = plan.clients.iter().map(|client| client.id).collect();
+        clients.sort_by_key(|client| !witness.clients.contains(client));
+        clients.truncate(MAX_CLIENT_LANE_COUNT);
+        clients.sort();
+        let mut lanes: Vec<NodeId> = clients.iter().map(|&client| client.into()).collect();
+        lanes.insert(clients.len().div_ceil(2), NodeId::Backend);
+        let numbered_steps = plan.steps.iter().zip(1..);
+        Self {
+            lanes,
+            omitted_client_count: plan.clients.len() - clients.len(),
+            entries: Vec::new(),
+            chains: vec![Chain::default()],
+            numbered_steps: numbered_steps
+                .map(|(step, number)| (step.id, (number, step.clone())))
+                .collect(),
+            witness_edit: witness.edit,
+            current_chains: BTreeMap::new(),
+            message_chains: BTreeMap::new(),
+            connection_chains: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_record(&mut self, record: &TraceRecord<'_>) {
+        if self.is_truncated() {
+            return;
+        }
+        let node = record.node.unwrap_or(NodeId::Backend);
+        let chain_index = self.follow_chain(node, &record.event);
+        let is_banner = matches!(
+            record.event,
+            TraceEvent::Step { .. } | TraceEvent::Phase { .. }
+        );
+        if !is_banner && !self.lanes.contains(&node) {
+            return;
+        }
+        let (time, chain_index) = (record.time, if is_banner { 0 } else { chain_index });
+        let outage_changes = list_outage_changes(&record.event).iter();
+        let outage_changes = outage_changes
+            .map(|&(outage, is_active)| EntryKind::OutageChange { outage, is_active });
+        let kinds = self
+            .convert_event(node, record)
+            .into_iter()
+            .chain(outage_changes);
+        self.entries.extend(kinds.map(|kind| Entry {
+            time,
+            node,
+            chain_index,
+            kind,
+        }));
+    }
+
+    pub(super) fn is_truncated(&self) -> bool {
+        self.entries
+            .len()
+            .max(self.chains.len())
+            .max(self.message_chains.len())
+            >= MAX_ENTRY_COUNT
+    }
+
+    /// Returns the chain of `event`, and ends its idleness if the event changes something.
+    fn follow_chain(&mut self, node: NodeId, event: &TraceEvent<'_>) -> usize {
+        let current = self.current_chains.get(&node).copied().unwrap_or(0);
+        let chain_index = match event {
+            TraceEvent::MessageDropped { message, cause, .. } => {
+                let chain_index = self.message_chains.get(message).copied().unwrap_or(current);
+                if *cause == DropCause::Fault {
+                    self.chains[chain_index].idle_timer = None;
+                }
+                return chain_index;
+            }
+            TraceEvent::TimerFired { name } => self.add_chain(Some(name.to_string()), false),
+            TraceEvent::Edit { id, .. } => self.add_chain(None, self.witness_edit == Some(*id)),
+            TraceEvent::MessageSent { message, .. } => {
+                self.message_chains.insert(*message, current);
+                current
+            }
+            TraceEvent::MessageDelivered { message, .. } => {
+                self.message_chains.get(message).copied().unwrap_or(0)
+            }
+            TraceEvent::Connecting { connection, .. } => {
+                self.connection_chains.insert(*connection, current);
+                current
+            }
+            TraceEvent::ConnectionOpened { connection, .. } => {
+                self.connection_chains.get(connection).copied().unwrap_or(0)
+            }
+            TraceEvent::Storage { .. }
+            | TraceEvent::Acknowledged { .. }
+            | TraceEvent::Rejected { .. }
+            | TraceEvent::MessageDuplicated { .. }
+            | TraceEvent::FaultPoint { .. } => {
+                self.chains[current].idle_timer = None;
+                current
+            }
+            event if !list_outage_changes(event).is_empty() => 0,
+            TraceEvent::ConnectionClosed {
+                reason: Some(CloseReason::Reset | CloseReason::TimedOut),
+                ..
+            } => 0,
+            _ => current,
+        };
+        self.current_chains.insert(node, chain_index);
+        chain_index
+    }
+
+    fn add_chain(&mut self, idle_timer: Option<String>, is_witness: bool) -> usize {
+        self.chains.push(Chain {
+            idle_timer,
+            is_witness,
+        });
+        self.chains.len() - 1
+    }
+
+    fn convert_event(&self, node: NodeId, record: &TraceRecord<'_>) -> Option<EntryKind> {
+        let note = |class, text: String| {
+            let tooltip = EventText(&record.event).to_string();
+            Some(EntryKind::Note {
+                class,
+                text,
+                tooltip,
+            })
+        };
+        let is_client = node != NodeId::Backend;
+        match &record.event {
+            TraceEvent::Step { step } => {
+                let (number, step) = self.numbered_steps.get(step)?;
+                let text = format!("Step {number}: {}", step.describe_action());
+                (!matches!(step.action, Action::Edit(_))).then_some(EntryKind::Banner {
+                    class: "step",
+                    text,
+                })
+            }
+            TraceEvent::Phase { name } => describe_phase(name).map(|text| EntryKind::Banner {
+                class: "phase",
+                text: text.to_owned(),
+            }),
+            TraceEvent::Edit { id, kind, .. } => {
+                let number = self
+                    .numbered_steps
+                    .get(&StepId(id.0))
+                    .map_or(0, |step| step.0);
+                let class = if self.witness_edit == Some(*id) {
+                    "edit witness"
+                } else {
+                    "edit"
+                };
+                note(class, format!("Step {number}: {kind} ({id})"))
+            }
+            TraceEvent::Acknowledged { edit, level } => {
+                let class = if self.witness_edit == Some(*edit) {
+                    "acknowledgement witness"
+                } else {
+                    "acknowledgement"
+                };
+                note(
+                    class,
+                    format!("{edit} acknowledged: {}", get_level_name(*level)),
+                )
+            }
+            TraceEvent::Started if record.time == VirtualTime(0) && self.is_first_start(node) => {
+                None
+            }
+            TraceEvent::Crashed
+            | TraceEvent::Wiped
+            | TraceEvent::Restored
+            | TraceEvent::FaultPoint { .. } => note("fault", EventText(&record.event).to_string()),
+            TraceEvent::Started
+            | TraceEvent::Suspended
+            | TraceEvent::Resumed
+            | TraceEvent::Rejected { .. }
+            | TraceEvent::ConnectivityChanged { .. } => {
+                note("state", EventText(&record.event).to_string())
+            }
+            TraceEvent::ConnectionOpened { .. } if is_client => {
+                note("detail", "connected".to_owned())
+            }
+            TraceEvent::ConnectionClosed { reason, .. }
+                if is_client && *reason != Some(CloseReason::Unreachable) =>
+            {
+                note(
+                    "detail",
+                    format!("connection {}", describe_close_reason(*reason)),
+                )
+            }
+            TraceEvent::SyncCompleted => note("detail", "storage synced".to_owned()),
+            TraceEvent::Log { message } => note("detail", format!("log: {message}")),
+            TraceEvent::Digest { notebook, digest } => note(
+                "digest",
+                format!("{notebook}: digest {:08x}", digest.0 >> 96),
+            ),
+            TraceEvent::MessageSent { message, .. } => Some(EntryKind::Send { message: *message }),
+            TraceEvent::MessageDelivered {
+                message,
+                from,
+                payload,
+                ..
+            } if self.lanes.contains(from) => Some(EntryKind::Delivery {
+                message: *message,
+                from: *from,
+                label: describe_payload(payload),
+            }),
+            TraceEvent::MessageDropped { message, to, cause } if self.lanes.contains(to) => {
+                Some(EntryKind::Drop {
+                    message: *message,
+                    to: *to,
+                    label: describe_drop(*cause),
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn is_first_start(&self, node: NodeId) -> bool {
+        let is_outage = |entry: &Entry| {
+            matches!(
+                entry.kind,
+                EntryKind::OutageChange {
+                    outage: Outage::Stopped,
+                    ..
+                }
+            )
+        };
+        !self
+            .entries
+            .iter()
+            .any(|entry| entry.node == node && is_outage(entry))
+    }
+}
+
+fn list_outage_changes(event: &TraceEvent<'_>) -> &'static [(Outage, bool)] {
+    match event {
+        TraceEvent::Started => &[(Outage::Stopped, false)],
+        TraceEvent::Crashed | TraceEvent::Wiped | TraceEvent::Restored => {
+            &[(Outage::Stopped, true)]
+        }
+        TraceEvent::Suspended => &[(Outage::Suspended, true)],
+        TraceEvent::Resumed => &[(Outage::Suspended, false)],
+        TraceEvent::ConnectivityChanged { is_online: false } => &[(Outage::Offline, true)],
+        TraceEvent::ConnectivityChanged { is_online: true } => &[(Outage::Offline, false)],
+        _ => &[],
+    }
+}
+
+fn describe_phase(name: &str) -> Option<&'static str> {
+    match name {
+        "barrier" => Some("Barrier: faults stop and the system settles"),
+        "quiescence" => Some("Settlement timeout: the visible state must not change any more"),
+        "recovery" => Some("Recovery check: nodes restart from their storage"),
+        _ => None,
+    }
+}
+
+/// Returns a text payload itself, and the size of a binary one.
+fn describe_payload(payload: &[u8]) -> String {
+    match str::from_utf8(payload) {
+        Ok(text) if text.len() > 3 && !text.contains(char::is_control) => {
+            text[..text.floor_char_boundary(MAX_PAYLOAD_TEXT_BYTES)].to_owned()
+        }
+        _ => format_quantity(payload.len() as u64, "byte"),
+    }
+}

@@ -1,0 +1,70 @@
+//! A plan as numbered steps, each with what the trace shows about it.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::id::EditId;
+use syncsim_core::plan::Plan;
+use syncsim_core::trace::{TraceEvent, TraceRecord};
+
+use crate::text::{escape_control_characters, format_timestamp, truncate_text};
+use crate::trace_text::get_level_name;
+
+const MAX_EDIT_CHARACTER_COUNT: usize = 200;
+
+/// All text is free of control characters.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExplainedStep {
+    /// The position in the plan, from 1.
+    pub number: usize,
+    pub time: String,
+    pub description: String,
+    /// For an edit: its content and its acknowledgements.
+    pub observations: Vec<String>,
+    /// True for the edit that the oracle's finding is about.
+    pub is_witness: bool,
+}
+
+/// Collects the content and the acknowledgements of edits from a trace.
+#[derive(Default)]
+pub struct StepExplainer {
+    observations: BTreeMap<EditId, Vec<String>>,
+}
+
+impl StepExplainer {
+    pub fn add_record(&mut self, record: &TraceRecord<'_>) {
+        let time = || format_timestamp(record.time.0);
+        let (edit, observation) = match &record.event {
+            TraceEvent::Edit { id, edit, .. } => {
+                let content = truncate_text(edit, MAX_EDIT_CHARACTER_COUNT);
+                (id, format!("{id}: {}", escape_control_characters(&content)))
+            }
+            TraceEvent::Acknowledged { edit, level } => (
+                edit,
+                format!("acknowledged ({}) at {}", get_level_name(*level), time()),
+            ),
+            TraceEvent::Rejected { edit } => (edit, format!("rejected at {}", time())),
+            _ => return,
+        };
+        // An engine may repeat an acknowledgement without bound.
+        let observations = self.observations.entry(*edit).or_default();
+        if observations.len() < 4 {
+            observations.push(observation);
+        }
+    }
+
+    pub fn explain_steps(mut self, plan: &Plan, witness: Option<EditId>) -> Vec<ExplainedStep> {
+        let numbered_steps = plan.steps.iter().zip(1..);
+        numbered_steps
+            .map(|(step, number)| ExplainedStep {
+                number,
+                time: format_timestamp(step.at.0),
+                description: escape_control_characters(&step.describe_action()).into_owned(),
+                observations: self
+                    .observations
+                    .remove(&EditId(step.id.0))
+                    .unwrap_or_default(),
+                is_witness: witness == Some(EditId(step.id.0)),
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! Collects a stream of failures into groups, and orders the groups so that distinct bugs are first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use syncsim_core::failure::{Failure, FailureGroupKey};
+use syncsim_core::id::Seed;
+
+use crate::summary::MAX_LISTED_SEED_COUNT;
+
+/// The number of leading groups that are chosen for diversity. The rest are ordered by size.
+const DIVERSE_GROUP_COUNT: usize = 100;
+/// The distance of groups with disjoint step kinds.
+const MAX_STEP_KIND_DISTANCE: usize = 1_000;
+
+#[derive(Clone, Debug)]
+pub struct CollectedGroup {
+    pub key: FailureGroupKey,
+    pub failure_count: u64,
+    /// The first seeds that were added.
+    pub seeds: Vec<Seed>,
+    /// The failure with the smallest shrunk plan; of equal ones, the first that was added.
+    pub smallest_failure: Failure,
+}
+
+/// Its memory grows with the number of groups, not of failures.
+#[derive(Default)]
+pub struct FailureGrouper {
+    groups: BTreeMap<FailureGroupKey, CollectedGroup>,
+}
+
+impl FailureGrouper {
+    pub fn add_failure(&mut self, failure: &Failure) {
+        let key = match &failure.shrunk_failure {
+            Some(shrunk_failure) => shrunk_failure.get_group_key(),
+            None => FailureGroupKey {
+                oracle: failure.violation.oracle,
+                kind: failure.violation.kind.clone(),
+                step_kinds: BTreeSet::new(),
+            },
+        };
+        let group = self
+            .groups
+            .entry(key)
+            .or_insert_with_key(|key| CollectedGroup {
+                key: key.clone(),
+                failure_count: 0,
+                seeds: Vec::new(),
+                smallest_failure: failure.clone(),
+            });
+        group.failure_count += 1;
+        if group.seeds.len() < MAX_LISTED_SEED_COUNT {
+            group.seeds.push(failure.seed);
+        }
+        if measure_plan(failure) < measure_plan(&group.smallest_failure) {
+            group.smallest_failure = failure.clone();
+        }
+    }
+
+    pub fn into_ordered_groups(self) -> Vec<CollectedGroup> {
+        let groups = self.groups.into_values().collect();
+        order_groups(groups, |group| (&group.key, group.failure_count))
+    }
+}
+
+fn measure_plan(failure: &Failure) -> (usize, usize) {
+    failure
+        .shrunk_failure
+        .as_ref()
+        .map_or((usize::MAX, 0), |shrunk_failure| {
+            (
+                shrunk_failure.plan.steps.len(),
+                shrunk_failure.plan.clients.len(),
+            )
+        })
+}
+
+/// Starts with the largest group, and then repeatedly takes the group that differs most from all
+/// those before it. Ordering by size alone would let the variants of one frequent bug hide a rare one.
+pub fn order_groups<G>(
+    mut groups: Vec<G>,
+    get_key_and_count: impl Fn(&G) -> (&FailureGroupKey, u64),
+) -> Vec<G> {
+    groups.sort_by_key(|group| {
+        let (key, failure_count) = get_key_and_count(group);
+        (key.step_kinds.is_empty(), Reverse(failure_count))
+    });
+    let mut remaining: Vec<(G, usize)> = groups
+        .into_iter()
+        .map(|group| (group, usize::MAX))
+        .collect();
+    let mut ordered = Vec::with_capacity(remaining.len());
+    while ordered.len() < DIVERSE_GROUP_COUNT {
+        let Some(index) = (0..remaining.len()).min_by_key(|&index| Reverse(remaining[index].1))
+        else {
+            break;
+        };
+        let (chosen, _) = remaining.remove(index);
+        for (group, distance) in &mut remaining {
+            let chosen_key = get_key_and_count(&chosen).0;
+            *distance = compute_distance(chosen_key, get_key_and_count(group).0).min(*distance);
+        }
+        ordered.push(chosen);
+    }
+    ordered.extend(remaining.into_iter().map(|(group, _)| group));
+    ordered
+}
+
+/// Another oracle or failure kind is farthest. Otherwise the distance is the fraction of the smaller
+/// set of step kinds that the other lacks, so a plan with merely additional steps is at distance 0.
+fn compute_distance(first: &FailureGroupKey, second: &FailureGroupKey) -> usize {
+    if (first.oracle, &first.kind) != (second.oracle, &second.kind) {
+        return MAX_STEP_KIND_DISTANCE + 1;
+    }
+    let smaller_count = first.step_kinds.len().min(second.step_kinds.len());
+    let shared_count = first.step_kinds.intersection(&second.step_kinds).count();
+    (MAX_STEP_KIND_DISTANCE * (smaller_count - shared_count))
+        .checked_div(smaller_count)
+        .unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::result::Oracle;
+
+    use super::*;
+
+    fn create_key(oracle: Oracle, step_kinds: &[&str]) -> FailureGroupKey {
+        FailureGroupKey {
+            oracle,
+            kind: "missing_edit".to_owned(),
+            step_kinds: step_kinds.iter().map(|&kind| kind.to_owned()).collect(),
+        }
+    }
+
+    #[test]
+    fn rare_bugs_precede_the_variants_of_a_frequent_bug() {
+        let mut groups: Vec<_> = (0..500)
+            .map(|index| {
+                let step_kinds = ["edit", "crash", &format!("variant_{index}")];
+                (create_key(Oracle::Durability, &step_kinds), 600 - index)
+            })
+            .collect();
+        groups.push((create_key(Oracle::Durability, &["edit", "crash"]), 5_000));
+        groups.push((create_key(Oracle::Durability, &["edit", "wipe"]), 2));
+        groups.push((create_key(Oracle::Model, &["edit", "crash"]), 1));
+        let ordered = order_groups(groups, |(key, failure_count)| (key, *failure_count));
+        let counts: Vec<u64> = ordered
+            .iter()
+            .map(|(_, failure_count)| *failure_count)
+            .collect();
+        assert_eq!(counts[..5], [5_000, 1, 2, 600, 599]);
+        assert_eq!(counts.len(), 503);
+    }
+}

@@ -1,0 +1,94 @@
+//! `junit.xml`: one test case for completeness, one for the passes and one for each group. A test
+//! case per seed would give CI systems millions of them.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+
+use crate::summary::{CONVERGENCE_ONLY_LABEL, FailureGroup, HarnessErrorGroup, Summary};
+use crate::text::{escape_control_characters, escape_lines, format_quantity, join_items};
+
+pub fn write_junit_report(summary: &Summary, writer: impl Write) -> io::Result<()> {
+    let mut suite_name = escape_control_characters(&summary.engine.engine_name).into_owned();
+    if summary.engine.checks_convergence_only {
+        suite_name += &format!(" ({CONVERGENCE_ONLY_LABEL})");
+    }
+    let duration = Duration::try_from_secs_f64(summary.total_seconds).unwrap_or_default();
+    let mut suite = TestSuite::new(&suite_name);
+    suite.set_time(duration);
+    suite.add_property(("version", summary.version.to_string().as_str()));
+    suite.add_property(("build", summary.build.as_str()));
+    let mut cases = vec![create_completeness_case(summary)];
+    if summary.pass_count > 0 {
+        let mut case = TestCase::new("passing seeds", TestCaseStatus::success());
+        case.set_system_out(summary.describe_counts());
+        cases.push(case);
+    }
+    cases.extend(summary.failure_groups.iter().map(create_failure_case));
+    cases.extend(
+        summary
+            .harness_error_groups
+            .iter()
+            .map(create_harness_error_case),
+    );
+    for mut case in cases {
+        case.set_classname(format!("syncsim.{suite_name}"));
+        suite.add_test_case(case);
+    }
+    let mut report = Report::new("syncsim");
+    report.set_time(duration).add_test_suite(suite);
+    report.serialize(writer).map_err(io::Error::other)
+}
+
+fn create_completeness_case(summary: &Summary) -> TestCase {
+    let mut status = TestCaseStatus::success();
+    if !summary.complete {
+        status = TestCaseStatus::non_success(NonSuccessKind::Error);
+        status
+            .set_type("incomplete")
+            .set_message(summary.describe_counts());
+    }
+    TestCase::new("campaign is complete", status)
+}
+
+fn create_failure_case(group: &FailureGroup) -> TestCase {
+    let description = format!(
+        "{}\n\n{}, including {}\n{}\nReplay: {}",
+        group.message,
+        format_quantity(group.failure_count, "seed"),
+        join_items(&group.seeds),
+        group.describe_plan(),
+        group.replay_command,
+    );
+    let mut status = TestCaseStatus::non_success(NonSuccessKind::Failure);
+    status
+        .set_type(group.oracle.to_string())
+        .set_message(escape_control_characters(&group.message).as_ref())
+        .set_description(escape_lines(&description, ""));
+    let name = format!(
+        "{} [{}]",
+        group.describe_signature(),
+        join_items(&group.step_kinds)
+    );
+    TestCase::new(escape_control_characters(&name).as_ref(), status)
+}
+
+fn create_harness_error_case(group: &HarnessErrorGroup) -> TestCase {
+    let description = format!(
+        "{}\n\n{}, including {}\nReplay: {}",
+        group.message,
+        format_quantity(group.harness_error_count, "seed"),
+        join_items(&group.seeds),
+        group.replay_command,
+    );
+    let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
+    status
+        .set_type(group.reason.to_string())
+        .set_message(escape_control_characters(&group.message).as_ref())
+        .set_description(escape_lines(&description, ""));
+    TestCase::new(
+        format!("harness error: {} (seed {})", group.reason, group.seed),
+        status,
+    )
+}

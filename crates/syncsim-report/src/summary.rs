@@ -1,0 +1,232 @@
+//! `summary.json`: the counts, failure groups and coverage of one campaign.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::contract::{AcknowledgementLevel, Contract};
+use syncsim_core::engine::EngineOptions;
+use syncsim_core::id::Seed;
+use syncsim_core::plan::list_disabled_features;
+use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle};
+use syncsim_core::runner::{Divergence, EngineDescription, HashSeedSensitivity};
+use syncsim_core::scenario::Scenario;
+
+use crate::text::{format_count, format_quantity, join_items};
+
+pub const SUMMARY_VERSION: u32 = 1;
+/// The number of seeds that a group lists. `verdicts.jsonl` has all of them.
+pub const MAX_LISTED_SEED_COUNT: usize = 100;
+/// The label of every output of an engine whose model checks nothing but convergence.
+pub const CONVERGENCE_ONLY_LABEL: &str = "convergence only";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub version: u32,
+    /// True if every seed has a verdict and every shrink task has ended.
+    pub complete: bool,
+    /// The number of times that a saved verdict changed to `nondeterminism`.
+    pub revision: u64,
+    pub seed_count: u64,
+    pub pass_count: u64,
+    pub fail_count: u64,
+    pub harness_error_count: u64,
+    pub pending_count: u64,
+    /// The seeds that were executed twice with equal results.
+    pub verified_count: u64,
+    pub shrunk_count: u64,
+    /// The time from submission to the last verdict; `None` while seeds are pending.
+    pub verdict_seconds: Option<f64>,
+    pub total_seconds: f64,
+    pub execution_cpu_seconds: f64,
+    pub campaign_id: String,
+    pub first_seed: Seed,
+    pub execution_count: u8,
+    /// The hexadecimal digest of the build, which is also its file name in `builds/`.
+    pub build: String,
+    pub engine_options: EngineOptions,
+    pub engine: EngineDescription,
+    /// What the scenario asks for and the engine's contract switched off.
+    pub contract_exclusions: Vec<String>,
+    pub failure_groups: Vec<FailureGroup>,
+    pub harness_error_groups: Vec<HarnessErrorGroup>,
+    pub coverage: Coverage,
+}
+
+/// Failures that are probably one bug. The fields from `seed` on describe the smallest of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailureGroup {
+    pub oracle: Oracle,
+    pub kind: String,
+    /// Empty for failures that were not shrunk.
+    pub step_kinds: BTreeSet<String>,
+    pub failure_count: u64,
+    /// The lowest seeds, at most [`MAX_LISTED_SEED_COUNT`].
+    pub seeds: Vec<Seed>,
+    pub seed: Seed,
+    /// `None` if the failure was not shrunk.
+    pub step_count: Option<usize>,
+    pub message: String,
+    /// Relative to the output directory.
+    pub failure_file: String,
+    pub replay_command: String,
+    /// `None` if the plan was not executed under other hash seeds.
+    pub hash_seed_sensitivity: Option<HashSeedSensitivity>,
+}
+
+/// Harness errors with one cause. The fields from `seed` on describe the lowest seed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HarnessErrorGroup {
+    pub reason: HarnessErrorReason,
+    pub harness_error_count: u64,
+    /// The lowest seeds, at most [`MAX_LISTED_SEED_COUNT`].
+    pub seeds: Vec<Seed>,
+    pub seed: Seed,
+    pub message: String,
+    pub replay_command: String,
+    /// The first differing event, if the nondeterminism recurred when the seed was traced.
+    pub divergence: Option<Divergence>,
+}
+
+/// The overall result, ordered as the exit statuses are: the highest that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CampaignOutcome {
+    Pass,
+    Fail,
+    HarnessError,
+    Incomplete,
+}
+
+impl CampaignOutcome {
+    pub fn from_counts(is_complete: bool, fail_count: u64, harness_error_count: u64) -> Self {
+        match (is_complete, harness_error_count, fail_count) {
+            (false, _, _) => Self::Incomplete,
+            (true, 1.., _) => Self::HarnessError,
+            (true, 0, 1..) => Self::Fail,
+            (true, 0, 0) => Self::Pass,
+        }
+    }
+
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Pass => "PASS",
+            Self::Fail => "FAIL",
+            Self::HarnessError => "HARNESS ERROR",
+            Self::Incomplete => "INCOMPLETE",
+        }
+    }
+}
+
+impl Summary {
+    pub fn get_outcome(&self) -> CampaignOutcome {
+        CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
+    }
+
+    /// Returns one sentence with the verdict counts.
+    pub fn describe_counts(&self) -> String {
+        let mut text = format!(
+            "{}: {} passed, {} failed, {}",
+            format_quantity(self.seed_count, "seed"),
+            format_count(self.pass_count),
+            format_count(self.fail_count),
+            format_quantity(self.harness_error_count, "harness error"),
+        );
+        if !self.complete {
+            text += &format!(", {} pending", format_count(self.pending_count));
+        }
+        if self.engine.checks_convergence_only {
+            text += &format!(" ({CONVERGENCE_ONLY_LABEL})");
+        }
+        text
+    }
+
+    /// Returns the declared "sometimes" assertions that held in no execution.
+    pub fn list_unreached_assertions(&self) -> Vec<&str> {
+        let counts = self.coverage.sometimes_counts.iter();
+        let unreached = counts.filter(|&(_, &count)| count == 0);
+        unreached.map(|(name, _)| name.as_str()).collect()
+    }
+}
+
+impl FailureGroup {
+    /// Returns the oracle and the failure kind.
+    pub fn describe_signature(&self) -> String {
+        format!("{}: {}", self.oracle, self.kind)
+    }
+
+    /// Returns the size and step kinds of the smallest plan.
+    pub fn describe_plan(&self) -> String {
+        match self.step_count {
+            None => "not shrunk".to_owned(),
+            Some(0) => "0 steps".to_owned(),
+            Some(step_count) => format!(
+                "{}: {}",
+                format_quantity(step_count as u64, "step"),
+                join_items(&self.step_kinds)
+            ),
+        }
+    }
+}
+
+/// Lists what `contract` switches off in `scenario`, one line for each category.
+pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec<String> {
+    let disabled_features = list_disabled_features(scenario, contract);
+    let levels = [
+        (AcknowledgementLevel::Local, "local"),
+        (AcknowledgementLevel::Backend, "backend"),
+    ];
+    let levels = levels
+        .iter()
+        .filter(|(level, _)| !contract.acknowledgement_levels.contains(level))
+        .map(|(_, name)| name);
+    [
+        (
+            "Faults never injected",
+            join_items(disabled_features.fault_kinds),
+        ),
+        (
+            "Edit kinds never generated",
+            join_items(disabled_features.edit_kinds),
+        ),
+        ("Acknowledgement levels never checked", join_items(levels)),
+    ]
+    .into_iter()
+    .filter(|(_, names)| !names.is_empty())
+    .map(|(label, names)| format!("{label}: {names}"))
+    .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::contract::{EditKind, FaultKind};
+
+    use super::*;
+
+    #[test]
+    fn outcome_is_the_highest_that_applies() {
+        for (is_complete, fail_count, harness_error_count, expected) in [
+            (true, 0, 0, CampaignOutcome::Pass),
+            (true, 3, 0, CampaignOutcome::Fail),
+            (true, 3, 1, CampaignOutcome::HarnessError),
+            (false, 0, 0, CampaignOutcome::Incomplete),
+            (false, 3, 1, CampaignOutcome::Incomplete),
+        ] {
+            let outcome =
+                CampaignOutcome::from_counts(is_complete, fail_count, harness_error_count);
+            assert_eq!(outcome, expected);
+        }
+    }
+
+    #[test]
+    fn lists_only_what_the_contract_switches_off() {
+        let scenario = Scenario::get_preset("release").unwrap();
+        let mut contract = Contract::default();
+        assert!(list_contract_exclusions(&scenario, &contract).is_empty());
+        contract.survived_faults.remove(&FaultKind::Wipe);
+        contract.edit_kinds.remove(&EditKind::MoveNote);
+        let expected = [
+            "Faults never injected: wipe",
+            "Edit kinds never generated: move_note",
+        ];
+        assert_eq!(list_contract_exclusions(&scenario, &contract), expected);
+    }
+}

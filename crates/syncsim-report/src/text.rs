@@ -1,0 +1,148 @@
+//! Formatting of numbers, commands and untrusted text.
+
+use std::borrow::Cow;
+
+/// Returns true for characters that control a terminal, reorder text or are illegal in XML.
+fn needs_escape(character: char) -> bool {
+    character.is_control()
+        || matches!(
+            character,
+            '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' | '\u{fffe}' | '\u{ffff}'
+        )
+}
+
+/// Replaces control characters, line breaks included, with visible escapes such as `\u{1b}`.
+pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
+    if !text.contains(needs_escape) {
+        return Cow::Borrowed(text);
+    }
+    let mut escaped = String::with_capacity(text.len() + 8);
+    for character in text.chars() {
+        if needs_escape(character) {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    Cow::Owned(escaped)
+}
+
+/// Escapes each line of `text` and prefixes it with `indent`, so that no line of an engine's text
+/// can pass for a line of the harness.
+pub fn escape_lines(text: &str, indent: &str) -> String {
+    let lines: Vec<String> = text
+        .lines()
+        .map(|line| format!("{indent}{}", escape_control_characters(line)))
+        .collect();
+    lines.join("\n")
+}
+
+/// Shortens `text` to at most `max_character_count` characters, the last of which is an ellipsis.
+pub fn truncate_text(text: &str, max_character_count: usize) -> Cow<'_, str> {
+    if text.chars().nth(max_character_count).is_none() {
+        return Cow::Borrowed(text);
+    }
+    let prefix = text.chars().take(max_character_count.saturating_sub(1));
+    Cow::Owned(prefix.chain(['…']).collect())
+}
+
+/// Formats `count` with thousands separators.
+pub fn format_count(count: u64) -> String {
+    let digits = count.to_string();
+    let mut text = String::new();
+    for (index, digit) in digits.chars().enumerate() {
+        if index > 0 && (digits.len() - index).is_multiple_of(3) {
+            text.push(',');
+        }
+        text.push(digit);
+    }
+    text
+}
+
+/// Formats `count` and the singular or regular plural of `noun`.
+pub fn format_quantity(count: u64, noun: &str) -> String {
+    let suffix = if count == 1 { "" } else { "s" };
+    format!("{} {noun}{suffix}", format_count(count))
+}
+
+/// Formats a duration with its two most significant units.
+pub fn format_seconds(seconds: f64) -> String {
+    match seconds.round() as u64 {
+        _ if seconds < 0.01 => format!("{:.1}ms", seconds * 1e3),
+        _ if seconds < 1.0 => format!("{:.0}ms", seconds * 1e3),
+        0..60 => format!("{seconds:.1}s"),
+        whole @ 60..3_600 => format!("{}m {}s", whole / 60, whole % 60),
+        whole @ 3_600..86_400 => format!("{}h {}m", whole / 3_600, whole / 60 % 60),
+        whole => format!("{}d {}h", whole / 86_400, whole / 3_600 % 24),
+    }
+}
+
+/// Formats microseconds of virtual time as `[DAYSd ]HH:MM:SS.mmm`.
+pub fn format_timestamp(microseconds: u64) -> String {
+    let (seconds, milliseconds) = (microseconds / 1_000_000, microseconds / 1_000 % 1_000);
+    let (hours, minutes) = (seconds / 3_600 % 24, seconds / 60 % 60);
+    let clock = format!(
+        "{hours:02}:{minutes:02}:{:02}.{milliseconds:03}",
+        seconds % 60
+    );
+    match seconds / 86_400 {
+        0 => clock,
+        days => format!("{days}d {clock}"),
+    }
+}
+
+/// Quotes `argument` so that a POSIX shell passes it unchanged.
+pub fn quote_argument(argument: &str) -> Cow<'_, str> {
+    // Quoting fails only for a NUL byte, which no path or argument can contain.
+    shlex::try_quote(argument).unwrap_or(Cow::Borrowed(argument))
+}
+
+/// Joins the `Display` forms of `items` with commas.
+pub fn join_items<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();
+    items.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn escapes_terminal_sequences_and_keeps_other_text() {
+        let escaped = escape_control_characters("\x1b[2Jné 😀\u{202e}\r\n");
+        assert_eq!(escaped, r"\u{1b}[2Jné 😀\u{202e}\r\n");
+        assert_eq!(escape_lines("a\x07\nb", "  "), "  a\\u{7}\n  b");
+    }
+
+    #[test]
+    fn formats_numbers_and_times() {
+        assert_eq!(format_count(999), "999");
+        assert_eq!(format_count(10_000_000), "10,000,000");
+        assert_eq!(format_quantity(1, "seed"), "1 seed");
+        assert_eq!(format_quantity(0, "seed"), "0 seeds");
+        assert_eq!(format_seconds(0.25), "250ms");
+        assert_eq!(format_seconds(59.7), "1m 0s");
+        assert_eq!(format_seconds(7_260.0), "2h 1m");
+        assert_eq!(format_timestamp(90_061_002_003), "1d 01:01:01.002");
+    }
+
+    proptest! {
+        #[test]
+        fn escaped_text_has_no_control_character(text in any::<Vec<char>>()) {
+            let text: String = text.into_iter().collect();
+            prop_assert!(!escape_control_characters(&text).contains(needs_escape));
+        }
+
+        #[test]
+        fn truncated_text_is_within_its_limit(text in ".*", limit in 1_usize..20) {
+            prop_assert!(truncate_text(&text, limit).chars().count() <= limit);
+        }
+
+        #[test]
+        fn quoted_argument_round_trips(argument in "[^\0]*") {
+            prop_assert_eq!(shlex::split(&quote_argument(&argument)), Some(vec![argument.clone()]));
+        }
+    }
+}

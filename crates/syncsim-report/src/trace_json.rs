@@ -1,0 +1,60 @@
+//! The JSON Lines form of a trace record: one flat object, with the event's name in `event`.
+
+use std::borrow::Cow;
+use std::io::{self, Write};
+
+use serde::Serialize;
+use serde_json::{Map, Value};
+use syncsim_core::id::NodeId;
+use syncsim_core::trace::{TraceEvent, TraceRecord};
+
+const TRACE_LINE_VERSION: u32 = 1;
+
+#[derive(Serialize)]
+struct TraceJsonLine {
+    event_index: u64,
+    time_micros: u64,
+    node: Option<NodeId>,
+    event: String,
+    #[serde(flatten)]
+    fields: Map<String, Value>,
+    version: u32,
+}
+
+pub fn write_trace_json(record: &TraceRecord<'_>, mut writer: impl Write) -> io::Result<()> {
+    let mut event = record.event.clone();
+    // As an array of numbers, a payload would be three times as long and slow to convert.
+    let payload = match &mut event {
+        TraceEvent::MessageSent { payload, .. } | TraceEvent::MessageDelivered { payload, .. } => {
+            Some(std::mem::replace(payload, Cow::Borrowed(&[])))
+        }
+        _ => None,
+    };
+    let (name, mut fields) = match serde_json::to_value(&event)? {
+        Value::String(name) => (name, Map::new()),
+        Value::Object(variant) => match variant.into_iter().next() {
+            Some((name, Value::Object(fields))) => (name, fields),
+            _ => unreachable!("the variants of TraceEvent have named fields"),
+        },
+        _ => unreachable!("TraceEvent is externally tagged"),
+    };
+    if let Some(payload) = payload {
+        fields.insert("payload".to_owned(), hex::encode(payload).into());
+    }
+    if let TraceEvent::Storage { content_hash, .. } = event {
+        fields.insert(
+            "content_hash".to_owned(),
+            format!("{content_hash:016x}").into(),
+        );
+    }
+    let line = TraceJsonLine {
+        event_index: record.event_index,
+        time_micros: record.time.0,
+        node: record.node,
+        event: name,
+        fields,
+        version: TRACE_LINE_VERSION,
+    };
+    serde_json::to_writer(&mut writer, &line)?;
+    writer.write_all(b"\n")
+}

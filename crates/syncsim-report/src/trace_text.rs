@@ -1,0 +1,231 @@
+//! The text form of a trace record.
+
+use std::fmt::{self, Display, Formatter};
+
+use syncsim_core::contract::AcknowledgementLevel;
+use syncsim_core::engine::CloseReason;
+use syncsim_core::id::TraceHash;
+use syncsim_core::result::Outcome;
+use syncsim_core::runner::Divergence;
+use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
+
+use crate::text::{escape_control_characters, format_timestamp};
+
+/// The number of payload bytes that a line shows. JSON Lines output has all of them.
+const PAYLOAD_PREVIEW_BYTES: usize = 64;
+
+/// Displays a record on one line: event index, virtual time, node and event.
+pub struct TraceLine<'a>(pub &'a TraceRecord<'a>);
+
+/// Displays an event without its time and node.
+pub struct EventText<'a>(pub &'a TraceEvent<'a>);
+
+struct PayloadPreview<'a>(&'a [u8]);
+
+impl Display for TraceLine<'_> {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let record = self.0;
+        let node = record
+            .node
+            .map_or_else(|| "-".to_owned(), |node| node.to_string());
+        let time = format_timestamp(record.time.0);
+        let event = EventText(&record.event);
+        write!(
+            formatter,
+            "{:>7} {time:>16} {node:<10} {event}",
+            record.event_index
+        )
+    }
+}
+
+impl Display for EventText<'_> {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let escape = escape_control_characters;
+        match self.0 {
+            TraceEvent::Step { step } => write!(formatter, "plan step with ID {} is due", step.0),
+            TraceEvent::Started => formatter.write_str("started"),
+            TraceEvent::Crashed => formatter.write_str("crashed"),
+            TraceEvent::Wiped => formatter.write_str("wiped"),
+            TraceEvent::Restored => formatter.write_str("restored from a backup"),
+            TraceEvent::Suspended => formatter.write_str("suspended"),
+            TraceEvent::Resumed => formatter.write_str("resumed"),
+            TraceEvent::ConnectivityChanged { is_online: true } => formatter.write_str("online"),
+            TraceEvent::ConnectivityChanged { is_online: false } => formatter.write_str("offline"),
+            TraceEvent::Edit {
+                id, notebook, edit, ..
+            } => {
+                write!(formatter, "{id} in {notebook}: {}", escape(edit))
+            }
+            TraceEvent::Acknowledged { edit, level } => {
+                write!(
+                    formatter,
+                    "acknowledged {edit} ({})",
+                    get_level_name(*level)
+                )
+            }
+            TraceEvent::Rejected { edit } => write!(formatter, "rejected {edit}"),
+            TraceEvent::Connecting { connection, peer } => {
+                write!(
+                    formatter,
+                    "connecting to {peer} (connection {})",
+                    connection.0
+                )
+            }
+            TraceEvent::ConnectionOpened { connection, peer } => {
+                write!(formatter, "connection {} with {peer} opened", connection.0)
+            }
+            TraceEvent::ConnectionClosed {
+                connection,
+                peer,
+                reason,
+            } => {
+                let reason = describe_close_reason(*reason);
+                write!(
+                    formatter,
+                    "connection {} with {peer} {reason}",
+                    connection.0
+                )
+            }
+            TraceEvent::MessageSent {
+                message,
+                to,
+                payload,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "sent {message} to {to}, {}",
+                    PayloadPreview(payload)
+                )
+            }
+            TraceEvent::MessageDelivered {
+                message,
+                from,
+                payload,
+                ..
+            } => {
+                write!(
+                    formatter,
+                    "received {message} from {from}, {}",
+                    PayloadPreview(payload)
+                )
+            }
+            TraceEvent::MessageDropped { message, to, cause } => {
+                write!(
+                    formatter,
+                    "message {message} to {to} {}",
+                    describe_drop(*cause)
+                )
+            }
+            TraceEvent::MessageDuplicated { message, to } => {
+                write!(formatter, "message {message} to {to} duplicated")
+            }
+            TraceEvent::TimerSet { name, delay } => {
+                write!(formatter, "timer {} set to {delay}", escape(name))
+            }
+            TraceEvent::TimerFired { name } => write!(formatter, "timer {} fired", escape(name)),
+            TraceEvent::Storage {
+                operation,
+                file,
+                offset,
+                length,
+                content_hash,
+            } => write!(
+                formatter,
+                "storage {} {}, offset {offset}, length {length}, hash {content_hash:016x}",
+                escape(operation),
+                escape(file)
+            ),
+            TraceEvent::SyncStarted { is_blocking: true } => {
+                formatter.write_str("sync started (blocking)")
+            }
+            TraceEvent::SyncStarted { is_blocking: false } => formatter.write_str("sync started"),
+            TraceEvent::SyncCompleted => formatter.write_str("sync completed"),
+            TraceEvent::FaultPoint { name } => {
+                write!(formatter, "fault point {} fired", escape(name))
+            }
+            TraceEvent::Phase { name } => write!(formatter, "settlement phase: {}", escape(name)),
+            TraceEvent::Digest { notebook, digest } => {
+                write!(formatter, "digest of {notebook}: {digest}")
+            }
+            TraceEvent::Log { message } => write!(formatter, "log: {}", escape(message)),
+        }
+    }
+}
+
+impl Display for PayloadPreview<'_> {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let length = self.0.len();
+        let preview = self.0[..length.min(PAYLOAD_PREVIEW_BYTES)].escape_ascii();
+        let ellipsis = if length > PAYLOAD_PREVIEW_BYTES {
+            "…"
+        } else {
+            ""
+        };
+        write!(formatter, "{length} bytes: {preview}{ellipsis}")
+    }
+}
+
+/// Returns the outcome with its oracle or reason, and the trace hash.
+pub fn describe_result(outcome: &Outcome, trace_hash: TraceHash) -> String {
+    match outcome {
+        Outcome::Pass => format!("pass, trace hash {trace_hash}"),
+        Outcome::Fail(violation) => format!("fail ({}), trace hash {trace_hash}", violation.oracle),
+        Outcome::HarnessError(error) => {
+            format!("harness error ({}), trace hash {trace_hash}", error.reason)
+        }
+    }
+}
+
+pub fn describe_divergence_location(divergence: &Divergence) -> String {
+    let Divergence {
+        event_index,
+        time,
+        node,
+        handler,
+        ..
+    } = divergence;
+    let handler = fmt::from_fn(|formatter| serde::Serialize::serialize(handler, formatter));
+    format!(
+        "event {event_index} at {}, in the {handler} handler of {node}",
+        format_timestamp(time.0)
+    )
+}
+
+/// Describes one execution's version of the first differing record.
+pub fn describe_divergence_record(record: &Option<TraceRecord<'_>>) -> String {
+    record
+        .as_ref()
+        .map_or("the trace ends".to_owned(), |record| {
+            let node = record.node.map_or(String::new(), |node| format!(" {node}"));
+            format!(
+                "{}{node}: {}",
+                format_timestamp(record.time.0),
+                EventText(&record.event)
+            )
+        })
+}
+
+pub(crate) fn get_level_name(level: AcknowledgementLevel) -> &'static str {
+    match level {
+        AcknowledgementLevel::Local => "local",
+        AcknowledgementLevel::Backend => "backend",
+    }
+}
+
+pub(crate) fn describe_close_reason(reason: Option<CloseReason>) -> &'static str {
+    match reason {
+        None => "closed",
+        Some(CloseReason::Unreachable) => "failed: unreachable",
+        Some(CloseReason::ClosedByPeer) => "closed by the peer",
+        Some(CloseReason::Reset) => "reset",
+        Some(CloseReason::TimedOut) => "timed out",
+    }
+}
+
+pub(crate) fn describe_drop(cause: DropCause) -> &'static str {
+    match cause {
+        DropCause::Fault => "dropped",
+        DropCause::Disconnected => "lost with its connection",
+    }
+}

@@ -1,0 +1,185 @@
+//! Engine text stays text in HTML and XML, and diagrams show what matters.
+
+mod fixture;
+
+use proptest::prelude::*;
+use syncsim_core::contract::EditKind;
+use syncsim_core::id::{MessageKey, NodeId};
+use syncsim_core::result::Witness;
+use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
+use syncsim_report::diagram::{Diagram, Timeline};
+use syncsim_report::junit::write_junit_report;
+use syncsim_report::summary::Summary;
+use syncsim_report::text::escape_control_characters;
+
+use crate::fixture::*;
+
+fn render_junit(summary: &Summary) -> String {
+    let mut bytes = Vec::new();
+    write_junit_report(summary, &mut bytes).unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+fn render_diagram(records: &[TraceRecord<'_>]) -> String {
+    let mut timeline = Timeline::new(&create_plan(EditKind::CreateNote), &Witness::default());
+    records
+        .iter()
+        .for_each(|record| timeline.add_record(record));
+    Diagram::from_timeline(&timeline).to_string()
+}
+
+fn count_class(svg: &str, class: &str) -> usize {
+    let document = roxmltree::Document::parse(svg).unwrap();
+    document
+        .descendants()
+        .filter(|node| node.attribute("class") == Some(class))
+        .count()
+}
+
+fn create_heartbeat(key: u64) -> Vec<TraceRecord<'static>> {
+    let timer = create_record(
+        CLIENT,
+        TraceEvent::TimerFired {
+            name: "heartbeat".into(),
+        },
+    );
+    [timer]
+        .into_iter()
+        .chain(create_message(key, b"ping"))
+        .collect()
+}
+
+fn generate_hostile_text() -> impl Strategy<Value = String> {
+    let fragment = prop_oneof![
+        any::<char>().prop_map(String::from),
+        "[<>&\"']",
+        Just(HOSTILE_TEXT.to_owned())
+    ];
+    prop::collection::vec(fragment, 1..8)
+        .prop_map(|fragments| format!("text{}", fragments.concat()))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn engine_text_adds_no_markup_to_the_page(text in generate_hostile_text()) {
+        let count_markup = |text: &str| {
+            let page = render_html(&create_summary(text, 1), &[create_detail(text)]);
+            let has_control_character = page.contains(|character: char| character == '\u{202e}' || character.is_control() && character != '\n');
+            (['<', '>', '"', '\''].map(|character| page.matches(character).count()), has_control_character)
+        };
+        prop_assert_eq!(count_markup(&text), (count_markup("plain").0, false));
+    }
+
+    #[test]
+    fn junit_is_well_formed_and_keeps_the_message(text in generate_hostile_text()) {
+        let xml = render_junit(&create_summary(&text, 2));
+        let document = roxmltree::Document::parse(&xml).unwrap();
+        let root = document.root_element();
+        prop_assert_eq!(["tests", "failures", "errors"].map(|name| root.attribute(name)), [Some("5"), Some("2"), Some("1")]);
+        let failure = document.descendants().find(|node| node.has_tag_name("failure")).unwrap();
+        prop_assert_eq!(failure.attribute("message").unwrap(), escape_control_characters(&text));
+    }
+}
+
+#[test]
+fn incomplete_and_convergence_only_campaigns_are_labeled() {
+    let mut summary = create_summary("engine", 0);
+    let render_all = |summary: &Summary| {
+        [render_html(summary, &[]), render_junit(summary)].map(|text| text.to_lowercase())
+    };
+    for text in render_all(&summary) {
+        assert!(!text.contains("convergence only") && !text.contains("incomplete"));
+    }
+    (summary.complete, summary.engine.checks_convergence_only) = (false, true);
+    for text in render_all(&summary) {
+        assert!(text.contains("convergence only") && text.contains("incomplete"));
+    }
+}
+
+#[test]
+fn idle_heartbeats_collapse_into_one_line() {
+    let svg = render_diagram(&(0..1_000).flat_map(create_heartbeat).collect::<Vec<_>>());
+    assert_eq!(count_class(&svg, "arrow plain"), 0);
+    assert!(
+        svg.contains("1,000 messages without effect (timer: heartbeat)"),
+        "{svg}"
+    );
+}
+
+#[test]
+fn timer_traffic_is_shown_if_it_writes_or_meets_a_fault() {
+    let write = TraceEvent::Storage {
+        operation: "write".into(),
+        file: "log".into(),
+        offset: 0,
+        length: 1,
+        content_hash: 0,
+    };
+    let mut records = create_heartbeat(0);
+    records.push(create_record(NodeId::Backend, write));
+    records.extend(create_heartbeat(1).into_iter().take(2));
+    records.push(create_record(
+        CLIENT,
+        TraceEvent::MessageDropped {
+            message: MessageKey(1),
+            to: NodeId::Backend,
+            cause: DropCause::Fault,
+        },
+    ));
+    let mut duplicated = create_heartbeat(2);
+    duplicated.insert(
+        2,
+        create_record(
+            CLIENT,
+            TraceEvent::MessageDuplicated {
+                message: MessageKey(2),
+                to: NodeId::Backend,
+            },
+        ),
+    );
+    duplicated.push(duplicated[3].clone());
+    records.extend(duplicated);
+    let svg = render_diagram(&records);
+    assert_eq!(
+        [
+            "arrow plain",
+            "arrow dropped",
+            "arrow duplicate",
+            "banner omission"
+        ]
+        .map(|class| count_class(&svg, class)),
+        [2, 1, 1, 0]
+    );
+}
+
+#[test]
+fn outages_and_the_witness_are_marked() {
+    let events = [
+        TraceEvent::ConnectivityChanged { is_online: false },
+        TraceEvent::Crashed,
+        TraceEvent::Started,
+    ];
+    let svg = render_diagram(&events.map(|event| create_record(CLIENT, event)));
+    assert_eq!(
+        ["band offline", "band stopped", "note fault"].map(|class| count_class(&svg, class)),
+        [1, 1, 1]
+    );
+    let svg = create_detail("plain").diagram.unwrap().to_string();
+    assert_eq!(
+        ["note edit witness", "arrow witness"].map(|class| count_class(&svg, class)),
+        [1, 40]
+    );
+}
+
+#[test]
+fn endless_trace_gives_a_bounded_diagram() {
+    let svg = render_diagram(
+        &(0..150_000)
+            .flat_map(|key| create_message(key, b"again"))
+            .collect::<Vec<_>>(),
+    );
+    assert!(count_class(&svg, "arrow plain") < 300);
+    assert!(svg.contains("events not shown") && svg.contains("The trace continues"));
+}
