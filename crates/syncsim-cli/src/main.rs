@@ -1,3 +1,25 @@
-//! The `syncsim` command.
+//! The `syncsim` command. docs/cli.md describes its commands, exit statuses and output formats.
 
-fn main() {}
+mod arguments;
+mod campaign;
+mod command;
+mod engine;
+mod error;
+mod input;
+mod local_farm;
+mod output;
+mod replay;
+mod terminal;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+fn main() -> ExitCode {
+    let status =
+        command::run_command(arguments::Arguments::parse().command).unwrap_or_else(|error| {
+            terminal::print_error(&error);
+            error.get_exit_status()
+        });
+    ExitCode::from(status as u8)
+}

@@ -1,0 +1,145 @@
+//! Arguments of `run` and `campaign`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Subcommand, value_parser};
+use syncsim_core::id::Seed;
+use syncsim_farm_protocol::id::CampaignId;
+use syncsim_farm_protocol::limits::MAX_SEED_COUNT;
+
+use super::value::{parse_duration, parse_seed, parse_store_count};
+use super::{EngineArguments, ScenarioArgument, WorkerCountArguments};
+
+pub const RUN_EXAMPLES: &str = "\
+The same command after an interruption resumes the campaign.
+
+Examples:
+  syncsim run --scenario quick --engine-option bug=ack_before_sync
+  syncsim run --engine . --scenario scenario.toml --seed-count 2000
+  syncsim run --engine . --seed-count 50000 --farm client.toml --timeout 8h --output-directory nightly";
+
+pub const CAMPAIGN_EXAMPLES: &str = "\
+Examples:
+  syncsim campaign submit --farm client.toml --engine . --seed-count 50000
+  syncsim campaign status 7 --farm client.toml --watch
+  syncsim campaign export 7 --farm client.toml --output-directory nightly";
+
+/// What a campaign runs.
+#[derive(Args)]
+pub struct SpecArguments {
+    #[command(flatten)]
+    pub scenario: ScenarioArgument,
+    /// The number of consecutive seeds
+    #[arg(long, value_name = "COUNT", default_value_t = 1000, value_parser = value_parser!(u64).range(1..=MAX_SEED_COUNT))]
+    pub seed_count: u64,
+    /// The lowest seed
+    #[arg(long, value_name = "SEED", default_value = "0", value_parser = parse_seed)]
+    pub first_seed: Seed,
+    /// How often a passing seed is executed; a failing one is always executed twice
+    #[arg(long, value_name = "1|2", default_value_t = 2, value_parser = value_parser!(u8).range(1..=2))]
+    pub execution_count: u8,
+    /// Shrink at most this many failures [default: all]
+    #[arg(long, value_name = "COUNT")]
+    pub max_shrink_count: Option<u64>,
+    /// A label for `campaign list` [default: the names of the engine and the scenario]
+    #[arg(long)]
+    pub name: Option<String>,
+    #[command(flatten)]
+    pub engine: EngineArguments,
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub output_directory: Option<PathBuf>,
+    /// Delete the results of an earlier campaign in the output directory, and start anew
+    #[arg(long)]
+    pub overwrite: bool,
+    /// Stop after this time, write the verdicts so far and exit with status 4
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+    /// Print the summary as JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub spec: SpecArguments,
+    /// Use a running farm instead of starting a local one
+    #[arg(long, value_name = "CLIENT_CONFIG", help_heading = "Farm", conflicts_with_all = ["store_count", "jobs", "worker_count"])]
+    pub farm: Option<PathBuf>,
+    /// The number of store nodes of the local farm [default: 1]
+    #[arg(long, value_name = "1|3|5", help_heading = "Farm", value_parser = parse_store_count)]
+    pub store_count: Option<u64>,
+    #[command(flatten, next_help_heading = "Farm")]
+    pub workers: WorkerCountArguments,
+}
+
+#[derive(Args)]
+pub struct ClientArguments {
+    /// A client configuration file, or a directory made by `farm init`
+    #[arg(long, value_name = "CLIENT_CONFIG", env = "SYNCSIM_FARM")]
+    pub farm: PathBuf,
+    /// How long to retry an unreachable farm [default: 15s; 5m while waiting for a campaign]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub retry_timeout: Option<Duration>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Args)]
+pub struct CampaignArguments {
+    /// The ID that `campaign submit` printed
+    #[arg(value_name = "CAMPAIGN_ID")]
+    pub campaign: CampaignId,
+    #[command(flatten)]
+    pub client: ClientArguments,
+}
+
+#[derive(Subcommand)]
+pub enum CampaignCommand {
+    /// Submit a campaign and print its ID
+    Submit {
+        #[command(flatten)]
+        client: ClientArguments,
+        /// Submitting again with the same key returns the same campaign [default: random]
+        #[arg(long, value_name = "KEY")]
+        idempotency_key: Option<String>,
+        #[command(flatten)]
+        spec: Box<SpecArguments>,
+    },
+    /// Print a campaign's progress and failure groups; the exit status is 4 until it is complete
+    Status {
+        #[command(flatten)]
+        target: CampaignArguments,
+        /// Show progress, workers and new failure groups until the campaign ends
+        #[arg(long)]
+        watch: bool,
+    },
+    /// List the team's campaigns
+    List(ClientArguments),
+    /// Wait until a campaign ends, and exit with its status
+    Wait {
+        #[command(flatten)]
+        target: CampaignArguments,
+        /// Exit with status 4 after this time; the campaign continues
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        timeout: Option<Duration>,
+    },
+    /// Write a campaign's output directory, and exit with the campaign's status
+    Export {
+        #[command(flatten)]
+        target: CampaignArguments,
+        /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: Option<PathBuf>,
+        /// Delete the results of another campaign in the output directory
+        #[arg(long)]
+        overwrite: bool,
+    },
+    /// Stop a campaign and keep its verdicts
+    Cancel(CampaignArguments),
+    /// Delete a campaign that has ended, with its verdicts and failures
+    Delete(CampaignArguments),
+}

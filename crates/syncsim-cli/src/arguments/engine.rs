@@ -1,0 +1,120 @@
+//! Arguments that select and build an engine.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use clap::{Args, ValueEnum};
+use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
+
+use super::value::{parse_duration, parse_engine_option};
+use crate::error::CliResult;
+use crate::input::load_scenario;
+
+#[derive(Args)]
+#[command(next_help_heading = "Engine")]
+pub struct EngineArguments {
+    /// `reference`, a project directory, or a file made by `syncsim build` [default: reference]
+    #[arg(long)]
+    pub engine: Option<PathBuf>,
+    /// An option for the engine; the reference engine takes bug=NAME[,NAME] and leak=NAME
+    #[arg(long = "engine-option", value_name = "KEY=VALUE", value_parser = parse_engine_option)]
+    pub engine_options: Vec<(String, String)>,
+    /// Compile a project directory without optimization
+    #[arg(long, requires = "engine")]
+    pub debug: bool,
+    /// The containment level of a native build [default: the best that this host has]
+    #[arg(long, value_enum, value_name = "LEVEL")]
+    pub containment: Option<Containment>,
+    /// The CPU time after which an execution is stopped [default: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    cpu_timeout: Option<Duration>,
+    /// The memory of one execution, in MiB [default: 3072]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..=65_536))]
+    memory_limit: Option<u64>,
+}
+
+impl EngineArguments {
+    /// Returns `limits` with the values that were given on the command line.
+    pub fn override_limits(&self, limits: ExecutionLimits) -> ExecutionLimits {
+        let cpu_timeout_millis = self.cpu_timeout.map(|timeout| timeout.as_millis() as u64);
+        ExecutionLimits {
+            cpu_timeout_millis: cpu_timeout_millis.unwrap_or(limits.cpu_timeout_millis),
+            memory_limit_bytes: self
+                .memory_limit
+                .map_or(limits.memory_limit_bytes, |mebibytes| mebibytes << 20),
+        }
+    }
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Containment {
+    /// Simulate clocks and entropy, and trap threads, files and sockets
+    Full,
+    /// Simulate clocks and entropy only
+    Reduced,
+    /// Contain nothing, to show that a leak diverges
+    Off,
+}
+
+impl From<Containment> for ContainmentLevel {
+    fn from(containment: Containment) -> Self {
+        match containment {
+            Containment::Full => Self::Full,
+            Containment::Reduced => Self::Reduced,
+            Containment::Off => Self::Off,
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct ScenarioArgument {
+    /// A scenario file, or the preset `release` or `quick` [default: release]
+    #[arg(long, value_name = "FILE|PRESET")]
+    scenario: Option<PathBuf>,
+}
+
+impl ScenarioArgument {
+    pub fn get_name(&self) -> &Path {
+        self.scenario.as_deref().unwrap_or(Path::new("release"))
+    }
+
+    pub fn load_scenario(&self) -> CliResult<Scenario> {
+        load_scenario(self.get_name())
+    }
+}
+
+#[derive(Args)]
+pub struct BuildArguments {
+    /// A Cargo or npm project
+    pub project_directory: PathBuf,
+    /// A native build replays on its own platform, and a wasm build on any
+    #[arg(long, value_enum, default_value = "native")]
+    pub target: Target,
+    /// The build file to write
+    #[arg(long, value_name = "FILE")]
+    pub output: PathBuf,
+    /// An engine option to store in the build
+    #[arg(long = "engine-option", value_name = "KEY=VALUE", value_parser = parse_engine_option)]
+    pub engine_options: Vec<(String, String)>,
+    /// Compile without optimization
+    #[arg(long)]
+    pub debug: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Target {
+    Native,
+    Wasm,
+}
+
+#[derive(Args)]
+pub struct CheckArguments {
+    #[command(flatten)]
+    pub scenario: ScenarioArgument,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub engine: EngineArguments,
+}

@@ -1,0 +1,110 @@
+//! Arguments of `replay`, `shrink` and `trace`.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use clap::Args;
+use syncsim_core::id::{NodeId, Seed};
+
+use super::value::{parse_event_range, parse_node, parse_seed};
+use super::{EngineArguments, ScenarioArgument};
+
+pub const REPLAY_EXAMPLES: &str = "\
+A failure runs on its saved build, and its trace hash is compared. With --engine it runs on that build
+instead, with only the options given.
+
+Examples:
+  syncsim replay nightly/failures/17.json              The shrunk plan, on the saved build
+  syncsim replay nightly/failures/17.json --original   The seed's whole plan
+  syncsim replay nightly/failures/17.json --engine .   The shrunk plan, on a fix
+  syncsim replay regressions --engine .                Every failure file of a directory
+  syncsim replay --seed 17 --scenario quick";
+
+pub const SHRINK_EXAMPLES: &str = "\
+Examples:
+  syncsim shrink nightly/failures/17.json
+  syncsim shrink --seed 17 --engine . --scenario quick --output regressions/17.json";
+
+pub const TRACE_EXAMPLES: &str = "\
+An event must match each kind of filter that is given, and one of that filter's values.
+
+Examples:
+  syncsim trace nightly/failures/17.json --node 1 --node backend
+  syncsim trace nightly/failures/17.json --original --edit 812
+  syncsim trace nightly/failures/17.json --original --events 5000..5100 --json | jq .event";
+
+/// Selects a plan: that of a failure file, or that of a seed.
+#[derive(Args)]
+pub struct PlanArguments {
+    /// A file of an output directory's failures/; `replay` also takes a directory
+    #[arg(value_name = "FAILURE_FILE", required_unless_present = "seed", conflicts_with_all = ["seed", "scenario"])]
+    pub path: Option<PathBuf>,
+    /// Use this seed's plan instead of a failure file
+    #[arg(long, value_parser = parse_seed)]
+    pub seed: Option<Seed>,
+    #[command(flatten)]
+    pub scenario: ScenarioArgument,
+    #[command(flatten)]
+    pub engine: EngineArguments,
+}
+
+#[derive(Args)]
+pub struct ReplayArguments {
+    /// Run the seed's whole plan instead of the shrunk plan
+    #[arg(long)]
+    pub original: bool,
+    /// Print a debugger command that stops at this event index, instead of replaying
+    #[arg(long, value_name = "INDEX", conflicts_with = "json")]
+    pub debug_event: Option<u64>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub plan: PlanArguments,
+}
+
+#[derive(Args)]
+pub struct ShrinkArguments {
+    /// The failure file to write [default: FAILURE_FILE itself]
+    #[arg(long, value_name = "FILE", required_unless_present = "path")]
+    pub output: Option<PathBuf>,
+    /// Print the failure file instead of an explanation
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub plan: PlanArguments,
+}
+
+#[derive(Args)]
+pub struct TraceArguments {
+    /// Trace the seed's whole plan instead of the shrunk plan
+    #[arg(long)]
+    pub original: bool,
+    /// Print JSON Lines
+    #[arg(long)]
+    pub json: bool,
+    #[command(flatten)]
+    pub plan: PlanArguments,
+    #[command(flatten)]
+    pub filters: TraceFilterArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Filters")]
+pub struct TraceFilterArguments {
+    /// Events on this node: `backend` or a client's number
+    #[arg(long = "node", value_name = "NODE", value_delimiter = ',', value_parser = parse_node)]
+    pub nodes: Vec<NodeId>,
+    /// This notebook's edits, acknowledgements and digests, and the messages that the edits caused
+    #[arg(long = "notebook", value_name = "NUMBER", value_delimiter = ',')]
+    pub notebooks: Vec<u32>,
+    /// This edit, its acknowledgements, and the messages that it caused
+    #[arg(long = "edit", value_name = "NUMBER", value_delimiter = ',')]
+    pub edits: Vec<u32>,
+    /// Events with an index in this inclusive range; either bound may be omitted
+    #[arg(long, value_name = "FIRST..LAST", value_parser = parse_event_range)]
+    pub events: Option<RangeInclusive<u64>>,
+    /// Only the engine's log
+    #[arg(long)]
+    pub log_only: bool,
+}

@@ -1,0 +1,82 @@
+//! Parsers of single argument values.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use syncsim_core::id::{ClientId, NodeId, Seed};
+
+/// The longest accepted duration. It keeps deadlines far from overflow.
+const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
+
+pub fn parse_engine_option(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        Some((key, value)) if !key.is_empty() => Ok((key.to_owned(), value.to_owned())),
+        _ => Err("expected KEY=VALUE".to_owned()),
+    }
+}
+
+pub fn parse_seed(text: &str) -> Result<Seed, String> {
+    text.parse()
+        .map_err(|_| format!("expected a decimal number from 0 to {}", u64::MAX))
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text) {
+        Ok(duration) if (Duration::from_millis(1)..=MAX_DURATION).contains(&duration) => {
+            Ok(duration)
+        }
+        Ok(_) => Err("expected a duration from 1ms to 365d".to_owned()),
+        Err(error) => Err(format!("{error}; expected a duration such as 90s or 8h")),
+    }
+}
+
+pub fn parse_store_count(text: &str) -> Result<u64, String> {
+    let store_count = text.parse().ok().filter(|count| [1, 3, 5].contains(count));
+    store_count.ok_or_else(|| "expected 1, 3 or 5".to_owned())
+}
+
+/// Accepts `backend`, `3`, and `client 3` as the output prints it.
+pub fn parse_node(text: &str) -> Result<NodeId, String> {
+    if text == "backend" {
+        return Ok(NodeId::Backend);
+    }
+    let number = text
+        .trim_start_matches("client")
+        .trim_start_matches([' ', '-', '_']);
+    let client = number
+        .parse()
+        .map_err(|_| "expected backend or a client's number")?;
+    Ok(ClientId(client).into())
+}
+
+/// Accepts `FIRST..LAST`, both inclusive and optional, or a single index.
+pub fn parse_event_range(text: &str) -> Result<RangeInclusive<u64>, String> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    let parse_bound = |bound: &str, default| match bound {
+        "" => Ok(default),
+        _ => bound
+            .parse()
+            .map_err(|_| "expected FIRST..LAST, such as 100..200".to_owned()),
+    };
+    let range = parse_bound(first, 0)?..=parse_bound(last, u64::MAX)?;
+    if range.is_empty() {
+        return Err("the first event index is greater than the last".to_owned());
+    }
+    Ok(range)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_event_ranges_and_nodes() {
+        assert_eq!(parse_event_range("3..7"), Ok(3..=7));
+        assert_eq!(parse_event_range("..7"), Ok(0..=7));
+        assert_eq!(parse_event_range("5"), Ok(5..=5));
+        assert!(parse_event_range("7..3").is_err());
+        assert_eq!(parse_node("client 3"), Ok(ClientId(3).into()));
+        assert_eq!(parse_node("3"), Ok(ClientId(3).into()));
+        assert!(parse_node("server").is_err());
+    }
+}

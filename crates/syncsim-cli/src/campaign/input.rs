@@ -1,0 +1,99 @@
+//! A campaign's specification together with the build and scenario that it names.
+
+use serde::de::DeserializeOwned;
+use syncsim_core::runner::{EngineDescription, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
+use syncsim_executor::Build;
+use syncsim_farm_protocol::client::{ClientError, FarmClient};
+use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::id::SeedRange;
+use syncsim_farm_protocol::message::{CampaignSpec, CampaignStatus};
+use syncsim_report::text::truncate_text;
+
+use crate::arguments::SpecArguments;
+use crate::engine::Engine;
+use crate::error::{CliError, CliResult};
+
+pub struct CampaignInput {
+    pub spec: CampaignSpec,
+    pub build: Build,
+    pub scenario: Scenario,
+    pub description: EngineDescription,
+}
+
+impl CampaignInput {
+    /// Builds and starts the engine, so that bad input is reported before anything is written.
+    pub fn from_arguments(arguments: &SpecArguments) -> CliResult<Self> {
+        let seeds = SeedRange {
+            first: arguments.first_seed,
+            count: arguments.seed_count,
+        };
+        if seeds.get_last().is_none() {
+            return Err(CliError::InvalidInput(format!(
+                "--first-seed {} with --seed-count {} extends past the last seed, {}",
+                seeds.first,
+                seeds.count,
+                u64::MAX
+            )));
+        }
+        let scenario = arguments.scenario.load_scenario()?;
+        let engine = arguments.engine.start_engine()?;
+        engine.use_executor(|executor| executor.generate_plan(&scenario, seeds.first))?;
+        let Engine {
+            build, description, ..
+        } = engine;
+        let scenario_name = arguments
+            .scenario
+            .get_name()
+            .file_name()
+            .unwrap_or_default()
+            .display();
+        let default_name = format!("{} on {scenario_name}", description.engine_name);
+        let spec = CampaignSpec {
+            name: arguments
+                .name
+                .clone()
+                .unwrap_or_else(|| truncate_text(&default_name, 60).into_owned()),
+            build: build.get_digest(),
+            engine: Document::from_value(&description),
+            scenario: Document::from_value(&scenario),
+            seeds,
+            execution_count: arguments.execution_count,
+            max_shrink_count: arguments.max_shrink_count,
+            environment: (&description).into(),
+            limits: arguments.engine.override_limits(ExecutionLimits::default()),
+        };
+        spec.validate().map_err(ClientError::from)?;
+        Ok(Self {
+            spec,
+            build,
+            scenario,
+            description,
+        })
+    }
+
+    pub async fn download(client: &FarmClient, spec: CampaignSpec) -> CliResult<Self> {
+        Ok(Self {
+            build: Build::from_bytes(client.download_build(spec.build).await?)?,
+            scenario: parse_document(&spec.scenario, "scenario")?,
+            description: parse_document(&spec.engine, "engine description")?,
+            spec,
+        })
+    }
+
+    /// Returns once the build and the campaign are saved on a majority of the store nodes.
+    pub async fn submit(
+        &self,
+        client: &FarmClient,
+        idempotency_key: &str,
+    ) -> CliResult<CampaignStatus> {
+        client.upload_build(self.build.get_bytes()).await?;
+        Ok(client.submit_campaign(idempotency_key, &self.spec).await?)
+    }
+}
+
+pub fn parse_document<T: DeserializeOwned>(document: &Document, description: &str) -> CliResult<T> {
+    document.parse().map_err(|error| {
+        CliError::InvalidInput(format!("cannot read the campaign's {description}, which another version of syncsim may have written: {error}"))
+    })
+}

@@ -1,0 +1,15 @@
+//! The client side of a campaign: its input, the connection to a farm, and its progress.
+
+mod connection;
+mod input;
+mod progress;
+mod signal;
+mod status;
+
+pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT};
+pub use self::input::{CampaignInput, parse_document};
+pub use self::progress::{CampaignWatcher, describe_group};
+pub use self::signal::SignalListener;
+pub use self::status::{
+    OverviewJson, StatusJson, format_status, get_elapsed_seconds, get_exit_status, get_state_name,
+};

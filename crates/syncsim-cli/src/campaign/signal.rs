@@ -1,0 +1,48 @@
+//! The signals that ask a command to stop.
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::error::{CliError, CliResult};
+
+/// Once it is installed, SIGINT and SIGTERM no longer end the process by themselves.
+pub struct SignalListener {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl SignalListener {
+    pub fn install() -> CliResult<Self> {
+        let listen = |kind| {
+            signal(kind).map_err(|error| {
+                CliError::Incomplete(format!("cannot install a signal handler: {error}"))
+            })
+        };
+        Ok(Self {
+            interrupt: listen(SignalKind::interrupt())?,
+            terminate: listen(SignalKind::terminate())?,
+        })
+    }
+
+    /// Returns the name of the next signal.
+    pub async fn wait_for_signal(&mut self) -> &'static str {
+        tokio::select! {
+            _ = self.interrupt.recv() => "SIGINT",
+            _ = self.terminate.recv() => "SIGTERM",
+        }
+    }
+
+    /// Completes with the reason when a signal arrives or `timeout`, which began at `start`, ends.
+    pub async fn wait_for_interruption(
+        &mut self,
+        start: std::time::Instant,
+        timeout: Option<std::time::Duration>,
+    ) -> String {
+        let deadline = start + timeout.unwrap_or_default();
+        tokio::select! {
+            name = self.wait_for_signal() => format!("interrupted by {name}"),
+            () = tokio::time::sleep_until(deadline.into()), if timeout.is_some() => {
+                format!("--timeout {} has ended", humantime::format_duration(deadline - start))
+            }
+        }
+    }
+}

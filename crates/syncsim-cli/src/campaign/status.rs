@@ -1,0 +1,211 @@
+//! A campaign's status as text and as JSON.
+
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+use syncsim_core::id::Seed;
+use syncsim_core::result::Coverage;
+use syncsim_core::runner::EngineDescription;
+use syncsim_farm_protocol::message::{
+    CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
+    HarnessErrorGroup, SchedulingStatus,
+};
+use syncsim_report::group::order_groups;
+use syncsim_report::summary::{CONVERGENCE_ONLY_LABEL, CampaignOutcome};
+use syncsim_report::text::{
+    escape_control_characters, format_count, format_quantity, format_seconds,
+};
+
+use super::progress::{describe_group, describe_workers};
+use crate::error::ExitStatus;
+use crate::terminal::{apply_style, get_status_style};
+
+const STATUS_VERSION: u32 = 1;
+const MAX_PRINTED_GROUP_COUNT: usize = 10;
+
+#[derive(Serialize)]
+pub struct OverviewJson<'a> {
+    version: u32,
+    campaign_id: String,
+    team: &'a str,
+    name: &'a str,
+    state: CampaignState,
+    complete: bool,
+    revision: u64,
+    #[serde(flatten)]
+    counts: CampaignCounts,
+    pub submitted_at: String,
+}
+
+impl<'a> From<&'a CampaignOverview> for OverviewJson<'a> {
+    fn from(overview: &'a CampaignOverview) -> Self {
+        Self {
+            version: STATUS_VERSION,
+            campaign_id: overview.id.to_string(),
+            team: overview.team.as_str(),
+            name: &overview.name,
+            state: overview.state,
+            complete: overview.state == CampaignState::Complete,
+            revision: overview.revision,
+            counts: overview.counts,
+            submitted_at: humantime::format_rfc3339_seconds(get_submission_time(overview))
+                .to_string(),
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct StatusJson<'a> {
+    #[serde(flatten)]
+    overview: OverviewJson<'a>,
+    build: String,
+    first_seed: Seed,
+    execution_count: u8,
+    checks_convergence_only: bool,
+    verdict_seconds: Option<f64>,
+    total_seconds: f64,
+    execution_cpu_seconds: f64,
+    failure_groups: Vec<&'a FailureGroup>,
+    harness_error_groups: &'a [HarnessErrorGroup],
+    coverage: &'a Coverage,
+    scheduling: Option<&'a SchedulingStatus>,
+}
+
+impl<'a> From<&'a CampaignStatus> for StatusJson<'a> {
+    fn from(status: &'a CampaignStatus) -> Self {
+        Self {
+            overview: (&status.overview).into(),
+            build: status.spec.build.to_string(),
+            first_seed: status.spec.seeds.first,
+            execution_count: status.spec.execution_count,
+            checks_convergence_only: checks_convergence_only(status),
+            verdict_seconds: status.verdict_seconds,
+            total_seconds: get_elapsed_seconds(status),
+            execution_cpu_seconds: status.execution_cpu_seconds,
+            failure_groups: list_ordered_groups(status),
+            harness_error_groups: &status.harness_error_groups,
+            coverage: &status.coverage,
+            scheduling: status.scheduling.as_ref(),
+        }
+    }
+}
+
+pub fn format_status(status: &CampaignStatus) -> String {
+    let CampaignOverview {
+        id,
+        name,
+        state,
+        revision,
+        counts,
+        ..
+    } = &status.overview;
+    let state_name = apply_style(
+        get_status_style(get_exit_status(status)),
+        get_state_name(*state),
+    );
+    let label = if checks_convergence_only(status) {
+        format!(" ({CONVERGENCE_ONLY_LABEL})")
+    } else {
+        String::new()
+    };
+    let mut lines = vec![
+        format!(
+            "Campaign {id} ({}): {state_name}, revision {revision}",
+            escape_control_characters(name)
+        ),
+        format!(
+            "  {}: {} passed, {} failed, {}, {} pending{label}",
+            format_quantity(counts.seed_count, "seed"),
+            format_count(counts.pass_count),
+            format_count(counts.fail_count),
+            format_quantity(counts.harness_error_count, "harness error"),
+            format_count(counts.pending_count),
+        ),
+        format!(
+            "  {} executed twice, {} shrunk, {} to shrink, after {}",
+            format_count(counts.verified_count),
+            format_count(counts.shrunk_count),
+            format_count(counts.pending_shrink_count),
+            format_seconds(get_elapsed_seconds(status)),
+        ),
+    ];
+    if !state.has_ended() {
+        lines.push(format!("  {}", describe_workers(status)));
+    }
+    for group in list_ordered_groups(status)
+        .into_iter()
+        .take(MAX_PRINTED_GROUP_COUNT)
+    {
+        lines.push(format!(
+            "  {} like {}",
+            format_quantity(group.failure_count, "failure"),
+            describe_group(group)
+        ));
+    }
+    if let Some(count @ 1..) = status
+        .failure_groups
+        .len()
+        .checked_sub(MAX_PRINTED_GROUP_COUNT)
+    {
+        lines.push(format!(
+            "  {}",
+            format_quantity(count as u64, "more failure group")
+        ));
+    }
+    for group in &status.harness_error_groups {
+        let errors = format_quantity(group.seed_count, "harness error");
+        lines.push(format!(
+            "  {errors} like {} in seed {}",
+            group.reason, group.example_seed
+        ));
+    }
+    lines.join("\n")
+}
+
+pub fn get_state_name(state: CampaignState) -> &'static str {
+    match state {
+        CampaignState::Queued => "queued",
+        CampaignState::Running => "running",
+        CampaignState::Complete => "complete",
+        CampaignState::Canceled => "canceled",
+    }
+}
+
+pub fn get_exit_status(status: &CampaignStatus) -> ExitStatus {
+    let CampaignOverview { state, counts, .. } = status.overview;
+    CampaignOutcome::from_counts(
+        state == CampaignState::Complete,
+        counts.fail_count,
+        counts.harness_error_count,
+    )
+    .into()
+}
+
+/// Returns the time from submission to the end of the campaign, or to now if it has not ended.
+pub fn get_elapsed_seconds(status: &CampaignStatus) -> f64 {
+    let get_age = || {
+        get_submission_time(&status.overview)
+            .elapsed()
+            .unwrap_or_default()
+            .as_secs_f64()
+    };
+    status.total_seconds.unwrap_or_else(get_age)
+}
+
+fn get_submission_time(overview: &CampaignOverview) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(overview.submitted_at_unix_millis)
+}
+
+fn checks_convergence_only(status: &CampaignStatus) -> bool {
+    status
+        .spec
+        .engine
+        .parse::<EngineDescription>()
+        .is_ok_and(|engine| engine.checks_convergence_only)
+}
+
+fn list_ordered_groups(status: &CampaignStatus) -> Vec<&FailureGroup> {
+    order_groups(status.failure_groups.iter().collect(), |group| {
+        (&group.key, group.failure_count)
+    })
+}

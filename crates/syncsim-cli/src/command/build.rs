@@ -1,0 +1,34 @@
+//! `syncsim build`.
+
+use syncsim_executor::{BuildTarget, build_project};
+use syncsim_report::text::escape_control_characters;
+
+use crate::arguments::{BuildArguments, Target};
+use crate::engine::{Engine, add_engine_options};
+use crate::error::{CliResult, ExitStatus};
+use crate::output::AtomicFile;
+use crate::terminal::print_line;
+
+pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
+    // Creating the file first reports an unwritable path before a long compilation.
+    let mut file = AtomicFile::create(&arguments.output)?;
+    let target = match arguments.target {
+        Target::Native => BuildTarget::Native,
+        Target::Wasm => BuildTarget::Wasm,
+    };
+    let build = build_project(&arguments.project_directory, target, arguments.debug)?;
+    let Engine {
+        build, description, ..
+    } = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;
+    file.write_bytes(build.get_bytes())?;
+    file.commit()?;
+    print_line(format_args!(
+        "Wrote {}: engine {}, {}, {:.1} MiB, build {}",
+        arguments.output.display(),
+        escape_control_characters(&description.engine_name),
+        escape_control_characters(&description.platform),
+        build.get_bytes().len() as f64 / f64::from(1 << 20),
+        build.get_digest(),
+    ))?;
+    Ok(ExitStatus::Success)
+}

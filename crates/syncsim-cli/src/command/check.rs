@@ -1,0 +1,315 @@
+//! `syncsim check`: a few short executions that show whether a campaign is worth starting.
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use serde::Serialize;
+use syncsim::runtime::tokio_calls::find_tokio_calls;
+use syncsim_core::id::Seed;
+use syncsim_core::plan::{Action, Plan};
+use syncsim_core::result::{Coverage, HarnessError, HarnessErrorReason, Outcome};
+use syncsim_core::runner::{Attempt, EngineDescription, ExecutionLimits, ExecutionReport};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::time::VirtualDuration;
+use syncsim_executor::PlanSource;
+use syncsim_report::html::describe_containment;
+use syncsim_report::summary::list_contract_exclusions;
+use syncsim_report::text::{
+    escape_lines, format_count, format_quantity, format_seconds, join_items,
+};
+use walkdir::WalkDir;
+
+use crate::arguments::CheckArguments;
+use crate::engine::Engine;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::local_farm::count_cores;
+use crate::replay::format_finding;
+use crate::terminal::print_result;
+
+const CHECK_VERSION: u32 = 1;
+const FAULT_FREE_EDIT_COUNT: usize = 100;
+const SAMPLE_SEED_COUNT: u64 = 8;
+const DEFAULT_CPU_TIMEOUT_MILLIS: u64 = 10_000;
+const ESTIMATED_CAMPAIGN_SEED_COUNT: u64 = 50_000;
+
+#[derive(Serialize)]
+struct CheckReport {
+    version: u32,
+    outcome: &'static str,
+    engine: EngineDescription,
+    contract_exclusions: Vec<String>,
+    /// The calls in a Rust project that need a tokio runtime, each with its line and replacement.
+    tokio_calls: Vec<String>,
+    /// The containment mechanisms that failed their self-test on this host.
+    missing_mechanisms: Vec<String>,
+    fault_free_outcome: Outcome,
+    /// `None` if the fault-free run did not pass.
+    sample: Option<SampleReport>,
+}
+
+/// What the first seeds of the scenario gave.
+#[derive(Default, Serialize)]
+struct SampleReport {
+    /// The seeds that were stopped at the CPU timeout. They make the estimates lower bounds.
+    timeout_count: u64,
+    mean_cpu_seconds: f64,
+    peak_memory_bytes: u64,
+    event_count: u64,
+    busiest_timer: Option<String>,
+    busiest_timer_count: u64,
+    /// The worst outcome other than a pass, and its seed.
+    finding: Option<(Seed, Outcome)>,
+}
+
+pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
+    let scenario = arguments.scenario.load_scenario()?;
+    let engine = arguments.engine.start_engine()?;
+    let default_limits = ExecutionLimits {
+        cpu_timeout_millis: DEFAULT_CPU_TIMEOUT_MILLIS,
+        ..ExecutionLimits::default()
+    };
+    let limits = arguments.engine.override_limits(default_limits);
+    let plan =
+        remove_faults(engine.use_executor(|executor| executor.generate_plan(&scenario, Seed(0)))?);
+    let fault_free_outcome = execute_twice(&engine, &plan, limits)?;
+    let sample = (fault_free_outcome == Outcome::Pass)
+        .then(|| sample_seeds(&engine, &scenario, limits))
+        .transpose()?;
+    let finding = sample.as_ref().and_then(|sample| sample.finding.as_ref());
+    let status = ExitStatus::from(finding.map_or(&fault_free_outcome, |(_, outcome)| outcome));
+    let report = CheckReport {
+        version: CHECK_VERSION,
+        outcome: status.get_outcome_name(),
+        missing_mechanisms: engine
+            .use_executor(|executor| Ok::<_, CliError>(list_missing_mechanisms(executor)))?,
+        contract_exclusions: list_contract_exclusions(&scenario, &engine.description.contract),
+        tokio_calls: arguments
+            .engine
+            .engine
+            .iter()
+            .flat_map(|path| list_tokio_calls(&path.join("src")))
+            .collect(),
+        engine: engine.description,
+        fault_free_outcome,
+        sample,
+    };
+    print_result(arguments.json, &report, || format_report(&report))?;
+    Ok(status)
+}
+
+fn list_missing_mechanisms(_executor: &syncsim_executor::Executor) -> Vec<String> {
+    Vec::new()
+}
+
+fn list_tokio_calls(source_directory: &Path) -> Vec<String> {
+    let entries = WalkDir::new(source_directory)
+        .sort_by_file_name()
+        .into_iter()
+        .flatten();
+    let mut lines = Vec::new();
+    for entry in entries.filter(|entry| {
+        entry
+            .path()
+            .extension()
+            .is_some_and(|extension| extension == "rs")
+    }) {
+        let source = std::fs::read_to_string(entry.path()).unwrap_or_default();
+        lines.extend(find_tokio_calls(&source).into_iter().map(|call| {
+            format!(
+                "{}:{}: {} needs a tokio runtime; use {}",
+                entry.path().display(),
+                call.line_number,
+                call.path,
+                call.replacement
+            )
+        }));
+    }
+    lines
+}
+
+fn remove_faults(mut plan: Plan) -> Plan {
+    plan.steps
+        .retain(|step| matches!(step.action, Action::Edit(_)));
+    plan.steps.truncate(FAULT_FREE_EDIT_COUNT);
+    // Without faults all clients stay online, so a long plan would consist of their heartbeats.
+    for (step, index) in plan.steps.iter_mut().zip(1..) {
+        step.at = step.at.min(VirtualDuration::from_secs(index).into());
+    }
+    plan.barrier = plan.steps.last().map(|step| step.at).unwrap_or_default();
+    plan
+}
+
+fn execute_twice(engine: &Engine, plan: &Plan, limits: ExecutionLimits) -> CliResult<Outcome> {
+    let execute_plan =
+        || engine.use_executor(|executor| executor.execute(PlanSource::Plan(plan), limits));
+    let (first, second) = rayon::join(execute_plan, execute_plan);
+    let (reason, message) = match (first?, second?) {
+        (Attempt::Completed(first), Attempt::Completed(second)) => {
+            if first.result.trace_hash == second.result.trace_hash
+                || first.result.outcome != Outcome::Pass
+            {
+                return Ok(first.result.outcome);
+            }
+            (
+                HarnessErrorReason::Nondeterminism,
+                "Two executions differed; syncsim replay --seed 0 locates the difference."
+                    .to_owned(),
+            )
+        }
+        (Attempt::Failed(attempt), _) | (_, Attempt::Failed(attempt)) => {
+            (HarnessErrorReason::AttemptsExhausted, attempt.message)
+        }
+    };
+    Ok(Outcome::HarnessError(HarnessError { reason, message }))
+}
+
+fn sample_seeds(
+    engine: &Engine,
+    scenario: &Scenario,
+    limits: ExecutionLimits,
+) -> CliResult<SampleReport> {
+    let execute_seed = |seed| {
+        engine.use_executor(|executor| {
+            executor.execute(PlanSource::Seed(scenario, Seed(seed)), limits)
+        })
+    };
+    let attempts: Vec<Attempt> = (0..SAMPLE_SEED_COUNT)
+        .into_par_iter()
+        .map(execute_seed)
+        .collect::<CliResult<_>>()?;
+    let (mut sample, mut coverage, mut total_cpu_micros) =
+        (SampleReport::default(), Coverage::default(), 0);
+    for (attempt, seed) in attempts.into_iter().zip(0..) {
+        let ExecutionReport {
+            result,
+            cpu_micros,
+            peak_memory_bytes,
+            ..
+        } = match attempt {
+            Attempt::Completed(report) => *report,
+            Attempt::Failed(attempt) => {
+                sample.timeout_count += 1;
+                total_cpu_micros += attempt.cpu_micros;
+                continue;
+            }
+        };
+        total_cpu_micros += cpu_micros;
+        sample.peak_memory_bytes = sample.peak_memory_bytes.max(peak_memory_bytes);
+        sample.event_count += result.event_count;
+        coverage.merge(&result.coverage);
+        let worst_status = sample
+            .finding
+            .as_ref()
+            .map_or(ExitStatus::Success, |(_, outcome)| outcome.into());
+        if ExitStatus::from(&result.outcome) > worst_status {
+            sample.finding = Some((Seed(seed), result.outcome));
+        }
+    }
+    sample.mean_cpu_seconds = total_cpu_micros as f64 / 1e6 / SAMPLE_SEED_COUNT as f64;
+    if let Some((name, count)) = coverage
+        .timer_counts
+        .into_iter()
+        .max_by_key(|&(_, count)| count)
+    {
+        (sample.busiest_timer, sample.busiest_timer_count) = (Some(name), count);
+    }
+    Ok(sample)
+}
+
+fn format_report(report: &CheckReport) -> String {
+    let (engine, contract) = (&report.engine, &report.engine.contract);
+    let format_row = |label: &str, text: &str| {
+        format!(
+            "{label:<16}{}",
+            escape_lines(text, &" ".repeat(16)).trim_start()
+        )
+    };
+    let mut contract_lines = vec![format!(
+        "{} transport, converges within {}, edit kinds {}",
+        format!("{:?}", contract.transport_mode).to_lowercase(),
+        contract.max_convergence_time,
+        join_items(&contract.edit_kinds),
+    )];
+    contract_lines.extend(report.contract_exclusions.iter().cloned());
+    let containment_lines = [
+        &[describe_containment(engine.containment_level).to_owned()],
+        &report.missing_mechanisms[..],
+    ]
+    .concat();
+    let mut lines = vec![
+        format_row(
+            "Engine",
+            &format!(
+                "{} on {}, model {}",
+                engine.engine_name, engine.platform, engine.model_name
+            ),
+        ),
+        format_row("Contract", &contract_lines.join("\n")),
+        format_row("Containment", &containment_lines.join("\n")),
+        format!(
+            "{:<16}{}",
+            "Fault-free run",
+            format_finding(&report.fault_free_outcome, engine.checks_convergence_only)
+        ),
+    ];
+    if !report.tokio_calls.is_empty() {
+        lines.push(format_row("Tokio calls", &report.tokio_calls.join("\n")));
+    }
+    if let Some(sample) = &report.sample {
+        lines.push(format_row("Cost", &describe_cost(sample)));
+        lines.push(format_row("Busiest timer", &describe_busiest_timer(sample)));
+        let (label, outcome) = match &sample.finding {
+            Some((seed, outcome)) => (format!("Seed {seed}"), outcome),
+            None => (
+                format_quantity(SAMPLE_SEED_COUNT - sample.timeout_count, "seed"),
+                &Outcome::Pass,
+            ),
+        };
+        if sample.timeout_count < SAMPLE_SEED_COUNT {
+            lines.push(format!(
+                "{label:<16}{}",
+                format_finding(outcome, engine.checks_convergence_only)
+            ));
+        }
+    }
+    lines.join("\n")
+}
+
+fn describe_cost(sample: &SampleReport) -> String {
+    let campaign_seconds = sample.mean_cpu_seconds * 2.0 * ESTIMATED_CAMPAIGN_SEED_COUNT as f64;
+    let bound = if sample.timeout_count > 0 {
+        "at least"
+    } else {
+        "about"
+    };
+    let mut text = format!(
+        "{bound} {} of CPU time an execution (mean of {SAMPLE_SEED_COUNT} seeds), up to {} MiB\n\
+         {} seeds, each executed twice: {bound} {} of CPU time, or {} on {}",
+        format_seconds(sample.mean_cpu_seconds),
+        sample.peak_memory_bytes >> 20,
+        format_count(ESTIMATED_CAMPAIGN_SEED_COUNT),
+        format_seconds(campaign_seconds),
+        format_seconds(campaign_seconds / f64::from(count_cores())),
+        format_quantity(count_cores().into(), "core"),
+    );
+    if sample.timeout_count > 0 {
+        text += &format!(
+            "\n{} had no result within --cpu-timeout",
+            format_quantity(sample.timeout_count, "seed")
+        );
+    }
+    text
+}
+
+fn describe_busiest_timer(sample: &SampleReport) -> String {
+    sample
+        .busiest_timer
+        .as_ref()
+        .map_or("none fired".to_owned(), |name| {
+            format!(
+                "{name}: {} of {}",
+                format_count(sample.busiest_timer_count),
+                format_quantity(sample.event_count, "event")
+            )
+        })
+}

@@ -1,0 +1,249 @@
+//! `syncsim farm`.
+
+use std::net::{Ipv4Addr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::path::Path;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use syncsim_farm_protocol::client::FarmClient;
+use syncsim_farm_protocol::config::{
+    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig,
+};
+use syncsim_farm_protocol::id::generate_random_u64;
+
+use super::farm_status::print_farm_status;
+use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments};
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::local_farm::{
+    LocalNode, NodeProcess, create_farm, list_node_processes, list_worker_nodes,
+};
+use crate::terminal::{print_line, quote_path};
+
+const DEFAULT_STORE_COUNT: u64 = 3;
+const MAX_STORE_COUNT: u64 = 5;
+/// Below the ephemeral ports of Linux and macOS, so that no outgoing connection takes a stopped node's port.
+const LOOPBACK_PORTS: std::ops::Range<u64> = 10_000..32_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long nodes are watched for an early exit if there is no leader to wait for.
+const STARTUP_PERIOD: Duration = Duration::from_millis(500);
+/// How long nodes get to start, or to end after each signal.
+const PROCESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
+    match command {
+        FarmCommand::Init(arguments) => initialize_farm(arguments)?,
+        FarmCommand::AddTeam { directory, team } => {
+            print_line(FarmDirectory::new(directory).add_team(&team)?.display())?
+        }
+        FarmCommand::Up(arguments) => start_farm(&arguments).await?,
+        FarmCommand::Status { path, farm, json } => {
+            return print_farm_status(&path.or(farm).unwrap_or_default(), json).await;
+        }
+        FarmCommand::Down { directory } => stop_farm(&directory).await?,
+    }
+    Ok(ExitStatus::Success)
+}
+
+fn initialize_farm(arguments: FarmInitArguments) -> CliResult<()> {
+    let FarmInitArguments {
+        directory,
+        store_count,
+        mut store_addresses,
+        teams,
+        worker_port,
+    } = arguments;
+    crate::input::check_directory_is_empty(&directory)?;
+    if store_addresses.is_empty() {
+        store_addresses = find_free_loopback_addresses(store_count.unwrap_or(DEFAULT_STORE_COUNT))?;
+    }
+    let options = FarmOptions {
+        store_addresses,
+        teams,
+        worker_port,
+    };
+    create_farm(&directory, &options)?;
+    let farm = FarmDirectory::new(&directory);
+    let mut lines = vec![format!("Created a farm in {}", directory.display())];
+    for (store, address) in (1..).zip(&options.store_addresses) {
+        lines.push(format!(
+            "  store node {store} at {address}: {}",
+            farm.get_store_config_path(store).display()
+        ));
+    }
+    lines.push(format!(
+        "  workers: {}",
+        farm.get_worker_config_path().display()
+    ));
+    for team in &options.teams {
+        lines.push(format!(
+            "  team {team}: {}",
+            farm.get_client_config_path(team).display()
+        ));
+    }
+    lines.push(format!(
+        "Start this machine's nodes with: syncsim farm up {}",
+        quote_path(&directory)
+    ));
+    lines.push("Give another machine only the subdirectory of its role.".to_owned());
+    print_line(lines.join("\n"))
+}
+
+fn find_free_loopback_addresses(count: u64) -> CliResult<Vec<String>> {
+    let first_port =
+        LOOPBACK_PORTS.start + generate_random_u64() % (LOOPBACK_PORTS.end - LOOPBACK_PORTS.start);
+    let ports = (first_port..LOOPBACK_PORTS.end).chain(LOOPBACK_PORTS.start..first_port);
+    let free_ports =
+        ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok());
+    let addresses: Vec<String> = free_ports
+        .take(count as usize)
+        .map(|port| format!("127.0.0.1:{port}"))
+        .collect();
+    if (addresses.len() as u64) < count {
+        return Err(CliError::Incomplete(format!(
+            "127.0.0.1 has fewer than {count} free ports in {LOOPBACK_PORTS:?}"
+        )));
+    }
+    Ok(addresses)
+}
+
+async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
+    let directory = &std::path::absolute(&arguments.directory)
+        .map_err(CliError::from_io("resolve", &arguments.directory))?;
+    let farm = FarmDirectory::new(directory);
+    let mut nodes = list_local_store_nodes(directory)?;
+    let client_config = farm
+        .list_teams()
+        .first()
+        .map(|team| ClientConfig::load(&farm.get_client_config_path(team)))
+        .transpose()?;
+    let client_config =
+        client_config.filter(|config| config.farm.store_addresses.len() == nodes.len());
+    if !arguments.no_workers && farm.get_worker_config_path().exists() {
+        nodes.extend(list_worker_nodes(directory, &arguments.workers));
+    }
+    if nodes.is_empty() {
+        let message = format!(
+            "{} has no node for this machine; create a farm with syncsim farm init",
+            directory.display()
+        );
+        return Err(CliError::InvalidInput(message));
+    }
+    let running_processes = list_node_processes(directory);
+    nodes.retain(|node| {
+        running_processes
+            .iter()
+            .all(|process| process.name != node.name)
+    });
+    let spawn_node = |node: &LocalNode| {
+        node.create_command()?
+            .spawn()
+            .map_err(|error| node.create_spawn_error(&error))
+    };
+    let mut children = nodes
+        .iter()
+        .map(spawn_node)
+        .collect::<CliResult<Vec<Child>>>()?;
+    let expected_count = running_processes.len() + nodes.len();
+    tokio::select! {
+        error = wait_for_exit(&nodes, &mut children) => return Err(error),
+        result = wait_until_ready(directory, expected_count, client_config) => result?,
+    }
+    let lines = list_node_processes(directory).into_iter().map(|process| {
+        format!(
+            "{} is running as process {}",
+            process.name, process.process_id
+        )
+    });
+    print_line(lines.collect::<Vec<_>>().join("\n"))
+}
+
+/// Returns the store nodes that have a configuration in `directory` and an address of this machine.
+fn list_local_store_nodes(directory: &Path) -> CliResult<Vec<LocalNode>> {
+    let mut nodes = Vec::new();
+    for store in 1..=MAX_STORE_COUNT {
+        let path = FarmDirectory::new(directory).get_store_config_path(store);
+        if !path.exists() {
+            continue;
+        }
+        let config = StoreConfig::load(&path)?;
+        let address = &config.farm.store_addresses[config.node_id as usize - 1];
+        if address
+            .to_socket_addrs()
+            .into_iter()
+            .flatten()
+            .any(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
+        {
+            nodes.push(LocalNode::for_store(directory, store));
+        } else {
+            print_line(format_args!(
+                "store-{store} is not started: {address} is not an address of this machine"
+            ))?;
+        }
+    }
+    Ok(nodes)
+}
+
+async fn wait_for_exit(nodes: &[LocalNode], children: &mut [Child]) -> CliError {
+    loop {
+        for (node, child) in nodes.iter().zip(&mut *children) {
+            if let Ok(Some(status)) = child.try_wait() {
+                return node.create_exit_error(status);
+            }
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// `client_config` is given if all store nodes are on this machine, so that a leader must emerge.
+async fn wait_until_ready(
+    directory: &Path,
+    process_count: usize,
+    client_config: Option<ClientConfig>,
+) -> CliResult<()> {
+    wait_until(|| list_node_processes(directory).len() >= process_count).await;
+    match client_config {
+        Some(config) => _ = FarmClient::from_config(&config)?.get_farm_status().await?,
+        None => tokio::time::sleep(STARTUP_PERIOD).await,
+    }
+    Ok(())
+}
+
+async fn stop_farm(directory: &Path) -> CliResult<()> {
+    directory
+        .read_dir()
+        .map_err(CliError::from_io("read", directory))?;
+    let processes = list_node_processes(directory);
+    for signal in [Signal::TERM, Signal::KILL] {
+        processes
+            .iter()
+            .for_each(|process| process.send_signal(signal));
+        if wait_until(|| !processes.iter().any(NodeProcess::is_running)).await {
+            let names: Vec<&str> = processes
+                .iter()
+                .map(|process| process.name.as_str())
+                .collect();
+            return print_line(if names.is_empty() {
+                "No node is running".to_owned()
+            } else {
+                format!("Stopped {}", names.join(", "))
+            });
+        }
+    }
+    Err(CliError::Incomplete(format!(
+        "some nodes of {} are still running; see syncsim farm status",
+        directory.display()
+    )))
+}
+
+/// Returns whether `condition` became true within `PROCESS_TIMEOUT`.
+async fn wait_until(condition: impl Fn() -> bool) -> bool {
+    let start = Instant::now();
+    while !condition() {
+        if start.elapsed() > PROCESS_TIMEOUT {
+            return false;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    true
+}

@@ -1,0 +1,65 @@
+//! `syncsim store` and `syncsim worker`: one farm node in the foreground.
+
+use std::net::TcpListener;
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use syncsim_farm_protocol::config::{ConfigFile, StoreConfig, WorkerConfig};
+
+use super::block_on;
+use crate::arguments::{NodeArguments, StoreArguments, WorkerArguments};
+use crate::campaign::SignalListener;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::local_farm::{ProcessIdFile, count_cores, exit_with_parent, raise_open_file_limit};
+
+/// A worker's executions run on threads of their own.
+const WORKER_THREAD_COUNT: usize = 2;
+
+pub fn run_store_node(arguments: &StoreArguments) -> CliResult<ExitStatus> {
+    let _process_id_file = prepare_process(&arguments.node)?;
+    let config = StoreConfig::load(&arguments.node.config)?;
+    let listener = arguments
+        .listen_on_stdin
+        .then(|| std::io::stdin().as_fd().try_clone_to_owned())
+        .transpose();
+    let listener = listener.map_err(CliError::from_io("duplicate", Path::new("standard input")))?;
+    block_on((count_cores() as usize).clamp(2, 16), async {
+        let mut signals = SignalListener::install()?;
+        let shutdown = async move { _ = signals.wait_for_signal().await };
+        syncsim_store::run_store(config, listener.map(TcpListener::from), shutdown).await?;
+        Ok(ExitStatus::Success)
+    })
+}
+
+pub fn run_worker_node(arguments: &WorkerArguments) -> CliResult<ExitStatus> {
+    let _process_id_file = prepare_process(&arguments.node)?;
+    let mut config = WorkerConfig::load(&arguments.node.config)?;
+    config.job_count = arguments.jobs.or(config.job_count);
+    block_on(WORKER_THREAD_COUNT, async {
+        let mut signals = SignalListener::install()?;
+        tokio::select! {
+            result = syncsim_worker::run_worker(config) => {
+                let Err(error) = result;
+                Err(CliError::InvalidInput(error.to_string()))
+            }
+            _ = signals.wait_for_signal() => Ok(ExitStatus::Success),
+        }
+    })
+}
+
+fn prepare_process(arguments: &NodeArguments) -> CliResult<Option<ProcessIdFile>> {
+    if let Some(parent_process_id) = arguments.parent_process_id {
+        exit_with_parent(parent_process_id);
+    }
+    raise_open_file_limit();
+    tracing_subscriber::fmt()
+        .with_max_level(arguments.log_level)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .init();
+    arguments
+        .process_id_file
+        .as_deref()
+        .map(ProcessIdFile::create)
+        .transpose()
+}

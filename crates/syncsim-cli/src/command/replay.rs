@@ -1,0 +1,167 @@
+//! `syncsim replay`.
+
+use std::path::{Path, PathBuf};
+
+use rayon::prelude::*;
+use serde::Serialize;
+use syncsim_report::text::{format_count, format_quantity};
+
+use crate::arguments::ReplayArguments;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::input::load_failure;
+use crate::output::{CampaignRecord, FAILURES_DIRECTORY_NAME};
+use crate::replay::{
+    Replay, ReplayJson, ReplaySubject, SubjectLoader, format_replay, format_replay_line,
+};
+use crate::terminal::{print_diagnostic, print_error, print_line, print_result, quote_path};
+
+/// How many files are replayed in parallel before their results are printed in order.
+const BATCH_FILE_COUNT: usize = 256;
+
+/// The output of `replay DIRECTORY --json`.
+#[derive(Default, Serialize)]
+struct DirectoryReport {
+    version: u32,
+    /// The worst outcome of the files.
+    outcome: &'static str,
+    pass_count: u64,
+    fail_count: u64,
+    /// The files that gave a harness error or could not be replayed.
+    error_count: u64,
+    replays: Vec<ReplayJson>,
+}
+
+pub fn run_replay(arguments: &ReplayArguments) -> CliResult<ExitStatus> {
+    if let Some(directory) = arguments
+        .plan
+        .path
+        .as_deref()
+        .filter(|path| path.is_dir() && arguments.debug_event.is_none())
+    {
+        return replay_directory(directory, arguments);
+    }
+    let subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
+    if let Some(event_index) = arguments.debug_event {
+        return print_debugger_commands(&subject, event_index);
+    }
+    let replay = Replay::execute(&subject, true)?;
+    print_result(arguments.json, &ReplayJson::from(&replay), || {
+        format_replay(&replay)
+    })?;
+    Ok(replay.get_exit_status())
+}
+
+fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResult<ExitStatus> {
+    let directory = tempfile::Builder::new().prefix("syncsim-debug-").tempdir();
+    let directory = directory.map_err(CliError::from_io(
+        "create a directory in",
+        &std::env::temp_dir(),
+    ))?;
+    let command = subject.engine.use_executor(|executor| {
+        executor.prepare_debugging(subject.get_plan_source(), event_index, directory.path())
+    })?;
+    let command: Vec<String> = command
+        .iter()
+        .map(|argument| {
+            syncsim_report::text::quote_argument(&argument.to_string_lossy()).into_owned()
+        })
+        .collect();
+    print_diagnostic(format_args!(
+        "This command stops at event {event_index}; for lldb, write `lldb --` instead of `gdb --args`. Delete {} afterwards.",
+        quote_path(&directory.keep())
+    ));
+    print_line(format_args!("gdb --args {}", command.join(" ")))?;
+    Ok(ExitStatus::Success)
+}
+
+fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<ExitStatus> {
+    let paths = list_failure_files(directory)?;
+    let loader = SubjectLoader::new(&arguments.plan, arguments.original)?;
+    let replay_file = |path: &PathBuf| {
+        let subject = loader.create_subject(path, load_failure(path)?)?;
+        let replay = Replay::execute(&subject, false)?;
+        Ok((
+            replay.get_exit_status(),
+            format_replay_line(&replay),
+            ReplayJson::from(&replay),
+        ))
+    };
+    let (mut report, mut worst_status) = (
+        DirectoryReport {
+            version: 1,
+            ..Default::default()
+        },
+        ExitStatus::Success,
+    );
+    for batch in paths.chunks(BATCH_FILE_COUNT) {
+        for result in batch
+            .par_iter()
+            .map(replay_file)
+            .collect::<Vec<CliResult<_>>>()
+        {
+            let status = match result {
+                Ok((status, _, value)) if arguments.json => {
+                    report.replays.push(value);
+                    status
+                }
+                Ok((status, line, _)) => print_line(line).map(|()| status)?,
+                Err(error) => {
+                    print_error(&error);
+                    error.get_exit_status()
+                }
+            };
+            *match status {
+                ExitStatus::Success => &mut report.pass_count,
+                ExitStatus::Failure => &mut report.fail_count,
+                _ => &mut report.error_count,
+            } += 1;
+            worst_status = worst_status.max(status);
+        }
+    }
+    report.outcome = worst_status.get_outcome_name();
+    print_result(arguments.json, &report, || {
+        let (passed, failed) = (
+            format_count(report.pass_count),
+            format_count(report.fail_count),
+        );
+        let files = format_quantity(paths.len() as u64, "failure file");
+        format!(
+            "{files}: {passed} passed, {failed} failed, {}",
+            format_quantity(report.error_count, "error")
+        )
+    })?;
+    Ok(worst_status)
+}
+
+/// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.
+fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
+    let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
+    let listed_directory = if failures_directory.is_dir() {
+        &failures_directory
+    } else {
+        directory
+    };
+    let entries = listed_directory
+        .read_dir()
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = entries.map_err(CliError::from_io("read", listed_directory))?;
+    paths.retain(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "json")
+    });
+    paths.sort_by_cached_key(|path| {
+        (
+            path.file_stem()
+                .and_then(|stem| stem.to_str()?.parse::<u64>().ok()),
+            path.clone(),
+        )
+    });
+    // A campaign may have no failure, but any other empty directory is probably the wrong one.
+    if paths.is_empty() && CampaignRecord::load(directory)?.is_none() {
+        return Err(CliError::InvalidInput(format!(
+            "{} contains no failure file (*.json)",
+            listed_directory.display()
+        )));
+    }
+    Ok(paths)
+}

@@ -1,0 +1,120 @@
+//! `syncsim shrink`.
+
+use std::path::Path;
+
+use syncsim_core::failure::{Failure, ShrinkStatus, ShrunkFailure};
+use syncsim_core::result::Outcome;
+use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_executor::{Build, PlanSource};
+use syncsim_report::text::format_quantity;
+
+use crate::arguments::ShrinkArguments;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, write_file_atomically};
+use crate::replay::{Replay, ReplaySubject, SubjectLoader, find_saved_build, format_replay};
+use crate::terminal::{print_diagnostic, print_line};
+
+pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
+    let subject = SubjectLoader::load_subject(&arguments.plan, true)?;
+    let path = match (&arguments.output, &subject.saved_failure) {
+        (Some(path), _) => path.clone(),
+        (None, Some((path, _))) if subject.is_saved_build() == Some(true) => path.clone(),
+        (None, _) => {
+            return Err(CliError::InvalidInput(
+                "shrinking on another build gives another failure file; name it with --output"
+                    .to_owned(),
+            ));
+        }
+    };
+    let mut file = AtomicFile::create(&path)?;
+    let mut failure = reproduce_failure(&subject)?;
+    let shrunk = shrink_failure(&subject)?;
+    print_diagnostic(format_args!(
+        "Shrunk to {} in {}; saved in {}\n",
+        format_quantity(shrunk.plan.steps.len() as u64, "step"),
+        format_quantity(shrunk.execution_count.into(), "execution"),
+        path.display()
+    ));
+    failure.shrunk_failure = Some(shrunk);
+    save_build(&path, &subject.engine.build)?;
+    let text = failure.to_json();
+    file.write_bytes(text.as_bytes())?;
+    file.commit()?;
+    let subject = subject.replace_failure(path, failure);
+    let replay = Replay::execute(&subject, true)?;
+    print_line(if arguments.json {
+        text.trim_end().to_owned()
+    } else {
+        format_replay(&replay)
+    })?;
+    Ok(if matches!(replay.outcome, Outcome::Fail(_)) {
+        ExitStatus::Success
+    } else {
+        ExitStatus::HarnessError
+    })
+}
+
+fn reproduce_failure(subject: &ReplaySubject) -> CliResult<Failure> {
+    let replay = Replay::execute(subject, false)?;
+    match (replay.outcome, replay.result) {
+        (Outcome::Fail(violation), Some(result)) => Ok(Failure {
+            seed: subject.seed,
+            build: subject.engine.build.get_digest(),
+            scenario: subject.scenario.clone(),
+            violation: *violation,
+            trace_hash: result.trace_hash,
+            shrunk_failure: None,
+        }),
+        (Outcome::HarnessError(error), _) => Err(CliError::Harness(format!(
+            "{}: {}",
+            error.reason, error.message
+        ))),
+        _ => Err(CliError::InvalidInput(format!(
+            "seed {} passes on this build, so there is nothing to shrink",
+            subject.seed
+        ))),
+    }
+}
+
+/// Continues a partial result with a new budget, and never replaces a plan with a longer one.
+fn shrink_failure(subject: &ReplaySubject) -> CliResult<ShrunkFailure> {
+    let saved_failure = subject
+        .saved_failure
+        .as_ref()
+        .filter(|_| subject.is_saved_build() == Some(true));
+    let previous = saved_failure.and_then(|(_, failure)| failure.shrunk_failure.as_ref());
+    let source = match previous {
+        Some(previous) if previous.status == ShrinkStatus::Partial => {
+            PlanSource::Plan(&previous.plan)
+        }
+        _ => subject.get_plan_source(),
+    };
+    let options = ShrinkOptions { is_thorough: true };
+    match subject
+        .engine
+        .use_executor(|executor| executor.shrink(source, subject.limits, options))?
+    {
+        Ok(ShrinkOutcome::Shrunk(shrunk)) => {
+            let shorter_previous =
+                previous.filter(|previous| previous.plan.steps.len() < shrunk.plan.steps.len());
+            Ok(shorter_previous.cloned().unwrap_or(*shrunk))
+        }
+        Ok(ShrinkOutcome::Nondeterministic { message }) => {
+            Err(CliError::Harness(format!("nondeterminism: {message}")))
+        }
+        Err(attempt) => Err(CliError::Harness(attempt.message)),
+    }
+}
+
+/// Puts the build where `replay` looks for it, unless it is already there.
+fn save_build(failure_path: &Path, build: &Build) -> CliResult<()> {
+    if find_saved_build(failure_path, build.get_digest()).is_some() {
+        return Ok(());
+    }
+    let directory = failure_path.with_file_name(BUILDS_DIRECTORY_NAME);
+    std::fs::create_dir_all(&directory).map_err(CliError::from_io("create", &directory))?;
+    write_file_atomically(
+        &directory.join(build.get_digest().to_string()),
+        build.get_bytes(),
+    )
+}

@@ -1,0 +1,75 @@
+//! `syncsim trace`: prints records while the execution runs, and keeps none of them.
+
+use std::io::{self, BufWriter, Write};
+use std::ops::ControlFlow;
+
+use syncsim_core::result::Outcome;
+use syncsim_report::trace_json::write_trace_json;
+use syncsim_report::trace_text::{TraceLine, describe_result};
+
+use crate::arguments::TraceArguments;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::replay::{Replay, ReplayJson, SubjectLoader, TraceFilter};
+use crate::terminal::check_stdout_result;
+
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
+
+/// A plan that fails as expected gives exit status 0, so that pipelines work under `pipefail`.
+pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
+    let subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
+    let mut filter = TraceFilter::new(&arguments.filters);
+    let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
+    let mut write_result = Ok(());
+    let attempt = subject.engine.use_executor(|executor| {
+        executor.trace(subject.get_plan_source(), subject.limits, &mut |record| {
+            if filter.select_record(&record) {
+                write_result = match arguments.json {
+                    true => write_trace_json(&record, &mut writer),
+                    false => writeln!(writer, "{}", TraceLine(&record)),
+                };
+            }
+            if write_result.is_err() || filter.is_exhausted(&record) {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })
+    })?;
+    let replay = attempt.map(|attempt| Replay::from_attempt(&subject, attempt));
+    if let Some(replay) = &replay {
+        write_result =
+            write_result.and_then(|()| write_result_line(replay, arguments.json, &mut writer));
+    }
+    check_stdout_result(write_result.and_then(|()| writer.flush()))?;
+    match replay.map(|replay| replay.outcome) {
+        Some(Outcome::HarnessError(error)) => Err(CliError::Harness(format!(
+            "{}: {}",
+            error.reason, error.message
+        ))),
+        _ => Ok(ExitStatus::Success),
+    }
+}
+
+fn write_result_line(
+    replay: &Replay<'_>,
+    is_json: bool,
+    writer: &mut impl Write,
+) -> io::Result<()> {
+    if is_json {
+        let mut line = serde_json::to_value(ReplayJson::from(replay))?;
+        line["event"] = "result".into();
+        return writeln!(writer, "{line}");
+    }
+    let Some(result) = &replay.result else {
+        return Ok(());
+    };
+    let label = match replay.subject.engine.description.checks_convergence_only {
+        true => format!(" ({})", syncsim_report::summary::CONVERGENCE_ONLY_LABEL),
+        false => String::new(),
+    };
+    writeln!(
+        writer,
+        "result: {}{label}",
+        describe_result(&replay.outcome, result.trace_hash)
+    )
+}

@@ -1,0 +1,113 @@
+//! Turns `--engine` into a build, and shares started runners between threads.
+
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use syncsim_core::engine::EngineOptions;
+use syncsim_core::runner::{ContainmentLevel, EngineDescription};
+use syncsim_executor::{Build, BuildTarget, Executor, build_project};
+
+use crate::arguments::EngineArguments;
+use crate::error::{CliError, CliResult};
+
+const REFERENCE_ENGINE_NAME: &str = "reference";
+
+pub fn get_current_executable() -> CliResult<PathBuf> {
+    std::env::current_exe()
+        .map_err(|error| CliError::Harness(format!("cannot find the syncsim executable: {error}")))
+}
+
+impl EngineArguments {
+    /// Returns the build of `--engine`. Each `--engine-option` overrides an option of a build file.
+    pub fn load_build(&self) -> CliResult<Build> {
+        let path = self
+            .engine
+            .as_deref()
+            .unwrap_or(Path::new(REFERENCE_ENGINE_NAME));
+        let build = if path.as_os_str() == REFERENCE_ENGINE_NAME {
+            Build::open_reference()?
+        } else if path.is_dir() {
+            build_project(path, BuildTarget::Native, self.debug)?
+        } else if path.exists() {
+            Build::open(path)?
+        } else {
+            return Err(CliError::InvalidInput(format!(
+                "engine {} does not exist; pass {REFERENCE_ENGINE_NAME}, a project directory or a file made by syncsim build",
+                path.display()
+            )));
+        };
+        add_engine_options(build, &self.engine_options)
+    }
+
+    pub fn start_engine(&self) -> CliResult<Engine> {
+        Engine::start(self.load_build()?, self.containment.map(Into::into))
+    }
+}
+
+pub fn add_engine_options(build: Build, pairs: &[(String, String)]) -> CliResult<Build> {
+    if pairs.is_empty() {
+        return Ok(build);
+    }
+    let mut options = build.get_options().clone();
+    options.extend(collect_engine_options(pairs)?);
+    Ok(build.replace_options(&options)?)
+}
+
+/// A key with two values is an error, because ignoring either would test something else.
+pub fn collect_engine_options(pairs: &[(String, String)]) -> CliResult<EngineOptions> {
+    let mut options = EngineOptions::new();
+    for (key, value) in pairs {
+        if let Some(previous) = options
+            .insert(key.clone(), value.clone())
+            .filter(|previous| previous != value)
+        {
+            return Err(CliError::InvalidInput(format!(
+                "engine option {key} is given twice, as {previous:?} and as {value:?}; give it once"
+            )));
+        }
+    }
+    Ok(options)
+}
+
+/// A build that starts on this host, with a pool of its idle runners.
+pub struct Engine {
+    pub build: Build,
+    pub description: EngineDescription,
+    idle_executors: Mutex<Vec<Executor>>,
+}
+
+impl Engine {
+    pub fn start(build: Build, containment_level: Option<ContainmentLevel>) -> CliResult<Self> {
+        let executor = Executor::start(&build, containment_level)?;
+        let description = executor.get_description().clone();
+        Ok(Self {
+            build,
+            description,
+            idle_executors: Mutex::new(vec![executor]),
+        })
+    }
+
+    /// Calls `operation` with a runner that no other thread uses.
+    pub fn use_executor<T, E>(
+        &self,
+        operation: impl FnOnce(&mut Executor) -> Result<T, E>,
+    ) -> CliResult<T>
+    where
+        CliError: From<E>,
+    {
+        let lock_pool = || {
+            self.idle_executors
+                .lock()
+                .expect("no holder of the lock panics")
+        };
+        let idle_executor = lock_pool().pop();
+        let mut executor = match idle_executor {
+            Some(executor) => executor,
+            None => Executor::start(&self.build, Some(self.description.containment_level))
+                .map_err(CliError::Executor)?,
+        };
+        let value = operation(&mut executor)?;
+        lock_pool().push(executor);
+        Ok(value)
+    }
+}

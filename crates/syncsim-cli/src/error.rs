@@ -1,0 +1,126 @@
+//! Exit statuses, and the errors that end a command.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use syncsim_core::result::Outcome;
+use syncsim_executor::ExecutorError;
+use syncsim_farm_protocol::client::ClientError;
+use syncsim_farm_protocol::config::ConfigError;
+use syncsim_farm_protocol::message::FarmError;
+use syncsim_report::summary::CampaignOutcome;
+use syncsim_store::StoreError;
+
+/// A command exits with the highest status that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ExitStatus {
+    Success = 0,
+    Failure = 1,
+    InvalidInput = 2,
+    HarnessError = 3,
+    Incomplete = 4,
+}
+
+impl From<CampaignOutcome> for ExitStatus {
+    fn from(outcome: CampaignOutcome) -> Self {
+        match outcome {
+            CampaignOutcome::Pass => Self::Success,
+            CampaignOutcome::Fail => Self::Failure,
+            CampaignOutcome::HarnessError => Self::HarnessError,
+            CampaignOutcome::Incomplete => Self::Incomplete,
+        }
+    }
+}
+
+impl From<&Outcome> for ExitStatus {
+    fn from(outcome: &Outcome) -> Self {
+        match outcome {
+            Outcome::Pass => Self::Success,
+            Outcome::Fail(_) => Self::Failure,
+            Outcome::HarnessError(_) => Self::HarnessError,
+        }
+    }
+}
+
+impl ExitStatus {
+    /// Returns the value of `outcome` in JSON output.
+    pub fn get_outcome_name(self) -> &'static str {
+        match self {
+            Self::Success => "pass",
+            Self::Failure => "fail",
+            Self::InvalidInput => "invalid_input",
+            Self::HarnessError => "harness_error",
+            Self::Incomplete => "incomplete",
+        }
+    }
+}
+
+pub type CliResult<T> = Result<T, CliError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CliError {
+    #[error("{0}")]
+    InvalidInput(String),
+    #[error("{0}")]
+    Harness(String),
+    #[error("{0}")]
+    Incomplete(String),
+    #[error("cannot {operation} {}: {error}", path.display())]
+    File {
+        operation: &'static str,
+        path: PathBuf,
+        error: io::Error,
+    },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(transparent)]
+    Executor(#[from] ExecutorError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl CliError {
+    /// Returns the argument for `map_err` that adds `operation` and `path` to an I/O error.
+    pub fn from_io(operation: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| Self::File {
+            operation,
+            path: path.to_owned(),
+            error,
+        }
+    }
+
+    pub fn get_exit_status(&self) -> ExitStatus {
+        match self {
+            Self::File { error, .. } if is_resource_exhausted(error) => ExitStatus::Incomplete,
+            Self::InvalidInput(_)
+            | Self::File { .. }
+            | Self::Config(_)
+            | Self::Executor(ExecutorError::InvalidInput(_))
+            | Self::Store(
+                StoreError::Config(_)
+                | StoreError::DataDirectory { .. }
+                | StoreError::Listen { .. },
+            )
+            | Self::Client(
+                ClientError::WrongCluster { .. }
+                | ClientError::Farm(
+                    FarmError::InvalidRequest(_)
+                    | FarmError::NotFound(_)
+                    | FarmError::PermissionDenied(_),
+                ),
+            ) => ExitStatus::InvalidInput,
+            Self::Harness(_) | Self::Executor(_) => ExitStatus::HarnessError,
+            Self::Incomplete(_) | Self::Client(_) | Self::Store(_) => ExitStatus::Incomplete,
+        }
+    }
+}
+
+fn is_resource_exhausted(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, OutOfMemory, QuotaExceeded, StorageFull};
+    matches!(
+        error.kind(),
+        FileTooLarge | OutOfMemory | QuotaExceeded | StorageFull
+    )
+}

@@ -1,0 +1,74 @@
+//! Reads scenario files and failure files.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use syncsim_core::failure::Failure;
+use syncsim_core::scenario::Scenario;
+use syncsim_farm_protocol::limits::MAX_DOCUMENT_BYTES;
+
+use crate::error::{CliError, CliResult};
+
+const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
+
+/// Returns the preset `name`, or else parses the file `name`.
+pub fn load_scenario(name: &Path) -> CliResult<Scenario> {
+    if let Some(preset) = name.to_str().and_then(Scenario::get_preset) {
+        return Ok(preset);
+    }
+    if !name.exists() {
+        return Err(CliError::InvalidInput(format!(
+            "scenario {} is neither a file nor a preset ({})",
+            name.display(),
+            Scenario::PRESET_NAMES.join(", ")
+        )));
+    }
+    Scenario::parse(&read_text(name, MAX_DOCUMENT_BYTES)?).map_err(|error| {
+        CliError::InvalidInput(format!("invalid scenario {}: {error}", name.display()))
+    })
+}
+
+pub fn load_failure(path: &Path) -> CliResult<Failure> {
+    Failure::from_json(&read_text(path, MAX_FAILURE_FILE_BYTES)?).map_err(|error| {
+        CliError::InvalidInput(format!("invalid failure file {}: {error}", path.display()))
+    })
+}
+
+fn read_text(path: &Path, max_size_bytes: usize) -> CliResult<String> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(max_size_bytes as u64 + 1).read_to_end(&mut bytes))
+        .map_err(CliError::from_io("read", path))?;
+    if bytes.len() > max_size_bytes {
+        let message = format!(
+            "{} is larger than the limit of {max_size_bytes} bytes",
+            path.display()
+        );
+        return Err(CliError::InvalidInput(message));
+    }
+    String::from_utf8(bytes).map_err(|error| {
+        CliError::InvalidInput(format!(
+            "{} is not UTF-8 text ({error}); save it as UTF-8",
+            path.display()
+        ))
+    })
+}
+
+/// Succeeds if `path` does not exist or is an empty directory.
+pub fn check_directory_is_empty(path: &Path) -> CliResult<()> {
+    if path.exists()
+        && path
+            .read_dir()
+            .map_err(CliError::from_io("read", path))?
+            .next()
+            .is_some()
+    {
+        let message = format!(
+            "{} is not empty and is left unchanged; choose a new directory",
+            path.display()
+        );
+        return Err(CliError::InvalidInput(message));
+    }
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! Farm nodes as processes on this machine.
+//!
+//! Each node `NAME` has the files `NAME.pid` and `NAME.log` in the farm's directory.
+
+mod node;
+mod process;
+mod supervisor;
+
+use std::path::Path;
+
+use syncsim_farm_protocol::config::{ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
+
+pub use self::node::{LocalNode, list_worker_nodes};
+pub use self::process::{
+    NodeProcess, ProcessIdFile, count_cores, exit_with_parent, list_node_processes,
+    raise_open_file_limit,
+};
+pub use self::supervisor::LocalFarm;
+use crate::error::CliResult;
+
+/// Generates the certificates and configuration files of a farm, and bootstraps its store nodes.
+pub fn create_farm(directory: &Path, options: &FarmOptions) -> CliResult<()> {
+    let farm = FarmDirectory::new(directory);
+    farm.generate(options)?;
+    for store in 1..=options.store_addresses.len() as u64 {
+        syncsim_store::initialize_store(&StoreConfig::load(&farm.get_store_config_path(store))?)?;
+    }
+    Ok(())
+}

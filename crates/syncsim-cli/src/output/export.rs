@@ -1,0 +1,232 @@
+//! Copies a campaign from the farm into its output directory.
+//!
+//! Memory use does not grow with the number of failures. `summary.json` is written last, so a summary
+//! that says `complete` vouches for every other file.
+
+use rayon::prelude::*;
+use syncsim_core::failure::Failure;
+use syncsim_core::id::Seed;
+use syncsim_core::result::Outcome;
+use syncsim_farm_protocol::client::{ClientError, FarmClient};
+use syncsim_farm_protocol::message::{CampaignState, FailureEntry, Request, Response, ShrinkState};
+use syncsim_farm_protocol::record::ShrinkResult;
+use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_report::group::FailureGrouper;
+use syncsim_report::html::write_html_report;
+use syncsim_report::junit::write_junit_report;
+use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
+
+use super::directory::*;
+use super::file::{
+    AtomicFile, remove_path, sync_directory, write_file_atomically, write_json_file,
+};
+use super::groups::GroupAnalyzer;
+use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
+use super::verdicts::{VerdictTally, write_verdicts};
+use crate::campaign::{CampaignInput, get_elapsed_seconds, parse_document};
+use crate::error::{CliError, CliResult};
+use syncsim_farm_protocol::id::CampaignId;
+
+/// How often the export starts again because a verdict was revised while it was read.
+const MAX_EXPORT_ROUND_COUNT: u32 = 5;
+
+#[derive(Default)]
+struct FailureTally {
+    failures: FailureGrouper,
+    harness_errors: HarnessErrorGrouper,
+    shrunk_count: u64,
+    /// The campaign's revision when the last page was read.
+    revision: u64,
+}
+
+pub async fn export_campaign(
+    client: &FarmClient,
+    campaign: CampaignId,
+    input: &CampaignInput,
+    directory: &OutputDirectory,
+) -> CliResult<Summary> {
+    for _ in 0..MAX_EXPORT_ROUND_COUNT {
+        let status = client.get_campaign(campaign).await?;
+        let mut verdicts_file = AtomicFile::create(&directory.path.join(VERDICTS_FILE_NAME))?;
+        let mut harness_errors_file =
+            AtomicFile::create(&directory.path.join(HARNESS_ERRORS_FILE_NAME))?;
+        let verdicts =
+            write_verdicts(client, campaign, input.spec.seeds, &mut verdicts_file).await?;
+        let tally = write_failures(
+            client,
+            campaign,
+            input,
+            directory,
+            &verdicts,
+            &mut harness_errors_file,
+        )
+        .await?;
+        if tally.revision != status.overview.revision {
+            continue;
+        }
+        let analyzer = GroupAnalyzer::new(input, directory);
+        let (failure_groups, details) =
+            analyzer.analyze_failure_groups(tally.failures.into_ordered_groups());
+        let summary = Summary {
+            version: SUMMARY_VERSION,
+            complete: status.overview.state == CampaignState::Complete
+                && verdicts.pending_count == 0,
+            revision: status.overview.revision,
+            seed_count: input.spec.seeds.count,
+            pass_count: verdicts.pass_count,
+            fail_count: verdicts.fail_count,
+            harness_error_count: verdicts.harness_error_count,
+            pending_count: verdicts.pending_count,
+            verified_count: verdicts.verified_count,
+            shrunk_count: tally.shrunk_count,
+            verdict_seconds: status.verdict_seconds,
+            total_seconds: get_elapsed_seconds(&status),
+            execution_cpu_seconds: status.execution_cpu_seconds,
+            campaign_id: campaign.to_string(),
+            first_seed: input.spec.seeds.first,
+            execution_count: input.spec.execution_count,
+            build: input.spec.build.to_string(),
+            engine_options: input.build.get_options().clone(),
+            engine: input.description.clone(),
+            contract_exclusions: list_contract_exclusions(
+                &input.scenario,
+                &input.description.contract,
+            ),
+            failure_groups,
+            harness_error_groups: tally
+                .harness_errors
+                .into_groups()
+                .map(|group| analyzer.analyze_harness_error_group(group))
+                .collect(),
+            coverage: status.coverage,
+        };
+        let mut html_file = AtomicFile::create(&directory.path.join(HTML_REPORT_FILE_NAME))?;
+        html_file.write_with(|writer| write_html_report(&summary, &details, writer))?;
+        let mut junit_file = AtomicFile::create(&directory.path.join(JUNIT_REPORT_FILE_NAME))?;
+        junit_file.write_with(|writer| write_junit_report(&summary, writer))?;
+        commit_files(
+            directory,
+            [verdicts_file, harness_errors_file, html_file, junit_file],
+            &summary,
+        )?;
+        return Ok(summary);
+    }
+    Err(CliError::Incomplete(format!(
+        "verdicts of campaign {campaign} were revised during each of {MAX_EXPORT_ROUND_COUNT} exports; export it again"
+    )))
+}
+
+fn commit_files(
+    directory: &OutputDirectory,
+    files: [AtomicFile; 4],
+    summary: &Summary,
+) -> CliResult<()> {
+    let summary_path = directory.path.join(SUMMARY_FILE_NAME);
+    remove_path(&summary_path)?;
+    files.into_par_iter().try_for_each(AtomicFile::commit)?;
+    [FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME, ""]
+        .into_par_iter()
+        .try_for_each(|name| sync_directory(&directory.path.join(name)))?;
+    write_json_file(&summary_path, summary)?;
+    sync_directory(&directory.path)
+}
+
+async fn write_failures(
+    client: &FarmClient,
+    campaign: CampaignId,
+    input: &CampaignInput,
+    directory: &OutputDirectory,
+    verdicts: &VerdictTally,
+    harness_errors_file: &mut AtomicFile,
+) -> CliResult<FailureTally> {
+    let mut tally = FailureTally::default();
+    let mut next_seed = Some(input.spec.seeds.first);
+    while let Some(first) = next_seed {
+        let mut page = client.list_failures(campaign, first).await?;
+        (next_seed, tally.revision) = (page.next, page.revision);
+        page.entries.retain(|entry| {
+            input
+                .spec
+                .seeds
+                .get_index(entry.seed)
+                .is_some_and(|index| verdicts.has_verdict[index as usize])
+        });
+        let write_entry = |entry| write_failure_file(entry, input, directory);
+        let failures: Vec<Option<Failure>> = page
+            .entries
+            .par_iter()
+            .map(write_entry)
+            .collect::<CliResult<_>>()?;
+        for failure in failures.iter().flatten() {
+            tally.shrunk_count += u64::from(failure.shrunk_failure.is_some());
+            tally.failures.add_failure(failure);
+        }
+        for entry in &page.entries {
+            if let Verdict::HarnessError(reason) = entry.verdict {
+                let line = HarnessErrorLine::new(entry, reason);
+                harness_errors_file.write_json_line(&line)?;
+                tally.harness_errors.add_line(line);
+            }
+        }
+    }
+    Ok(tally)
+}
+
+/// Writes the failure file of `seed`, so that it can be replayed while the campaign is running.
+pub async fn export_single_failure(
+    client: &FarmClient,
+    campaign: CampaignId,
+    seed: Seed,
+    input: &CampaignInput,
+    directory: &OutputDirectory,
+) -> CliResult<()> {
+    let request = Request::ListFailures {
+        campaign,
+        first: seed,
+        max_count: 1,
+    };
+    if let Response::Failures(page) = client.call_leader(&request).await?
+        && let Some(entry) = page.entries.first()
+    {
+        write_failure_file(entry, input, directory)?;
+    }
+    Ok(())
+}
+
+/// If the verdict is not `fail`, it deletes the file that an earlier revision may have left.
+fn write_failure_file(
+    entry: &FailureEntry,
+    input: &CampaignInput,
+    directory: &OutputDirectory,
+) -> CliResult<Option<Failure>> {
+    let path = directory.get_failure_path(entry.seed);
+    if !matches!(entry.verdict, Verdict::Fail(_)) {
+        return remove_path(&path).map(|()| None);
+    }
+    let result = entry
+        .results
+        .iter()
+        .find_map(|record| match &record.outcome {
+            Outcome::Fail(violation) => Some((violation, record.trace_hash)),
+            _ => None,
+        });
+    let (violation, trace_hash) = result.ok_or_else(|| {
+        ClientError::InvalidResponse(format!("failing seed {} has no failing result", entry.seed))
+    })?;
+    let shrunk_failure = match &entry.shrink {
+        ShrinkState::Ended(ShrinkResult::Shrunk { shrunk_failure, .. }) => {
+            Some(parse_document(shrunk_failure, "shrunk failure")?)
+        }
+        _ => None,
+    };
+    let failure = Failure {
+        seed: entry.seed,
+        build: input.spec.build,
+        scenario: input.scenario.clone(),
+        violation: (**violation).clone(),
+        trace_hash,
+        shrunk_failure,
+    };
+    write_file_atomically(&path, failure.to_json().as_bytes())?;
+    Ok(Some(failure))
+}

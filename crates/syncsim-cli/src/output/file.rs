@@ -1,0 +1,115 @@
+//! Atomic and durable writing of files, and advisory locks.
+
+use std::fs::{File, Permissions, TryLockError};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use crate::error::{CliError, CliResult};
+
+/// The prefix of files that are not committed yet. A killed process leaves them behind.
+pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
+const LOCK_RETRY_COUNT: u32 = 50;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A file that replaces `path` as a whole when it is committed, and vanishes if it is dropped.
+pub struct AtomicFile {
+    path: PathBuf,
+    writer: BufWriter<NamedTempFile>,
+}
+
+impl AtomicFile {
+    pub fn create(path: &Path) -> CliResult<Self> {
+        // Renaming onto a device or directory would replace it or fail late.
+        if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(CliError::InvalidInput(format!(
+                "{} exists and is not a regular file",
+                path.display()
+            )));
+        }
+        let file = tempfile::Builder::new()
+            .prefix(TEMPORARY_FILE_PREFIX)
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(path.parent().unwrap_or(path))
+            .map_err(|error| CliError::from_io("create", path)(error.kind().into()))?;
+        Ok(Self {
+            path: path.to_owned(),
+            writer: BufWriter::with_capacity(64 << 10, file),
+        })
+    }
+
+    pub fn write_with(
+        &mut self,
+        write: impl FnOnce(&mut BufWriter<NamedTempFile>) -> io::Result<()>,
+    ) -> CliResult<()> {
+        write(&mut self.writer).map_err(CliError::from_io("write", &self.path))
+    }
+
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> CliResult<()> {
+        self.write_with(|writer| writer.write_all(bytes))
+    }
+
+    pub fn write_json_line(&mut self, value: &impl Serialize) -> CliResult<()> {
+        self.write_with(|writer| {
+            serde_json::to_writer(&mut *writer, value)?;
+            writer.write_all(b"\n")
+        })
+    }
+
+    /// Syncs the content and renames the file. The new name is durable once its directory is synced.
+    pub fn commit(self) -> CliResult<()> {
+        let commit = || {
+            let file = self.writer.into_inner()?;
+            file.as_file().sync_data()?;
+            file.persist(&self.path)?;
+            Ok(())
+        };
+        commit().map_err(CliError::from_io("write", &self.path))
+    }
+}
+
+pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> CliResult<()> {
+    let mut file = AtomicFile::create(path)?;
+    file.write_bytes(bytes)?;
+    file.commit()
+}
+
+pub fn write_json_file(path: &Path, value: &impl Serialize) -> CliResult<()> {
+    let mut file = AtomicFile::create(path)?;
+    file.write_with(|writer| Ok(serde_json::to_writer_pretty(writer, value)?))?;
+    file.write_bytes(b"\n")?;
+    file.commit()
+}
+
+pub fn sync_directory(path: &Path) -> CliResult<()> {
+    File::open(path)
+        .and_then(|directory| directory.sync_all())
+        .map_err(CliError::from_io("sync", path))
+}
+
+/// Removes a file, a symbolic link or a directory tree, if it exists.
+pub fn remove_path(path: &Path) -> CliResult<()> {
+    match path.symlink_metadata() {
+        Err(_) => Ok(()),
+        Ok(metadata) if metadata.is_dir() => std::fs::remove_dir_all(path),
+        Ok(_) => std::fs::remove_file(path),
+    }
+    .map_err(CliError::from_io("delete", path))
+}
+
+/// Returns false if another process keeps its lock on `file`. It retries briefly, because the holder
+/// may be a process that was just killed.
+pub fn try_lock_exclusively(file: &File) -> io::Result<bool> {
+    for _ in 0..LOCK_RETRY_COUNT {
+        match file.try_lock() {
+            Ok(()) => return Ok(true),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    Ok(false)
+}

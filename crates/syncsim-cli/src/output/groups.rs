@@ -1,0 +1,201 @@
+//! Executes one failure of each group on this machine, for the diagrams and checks of the report.
+//!
+//! None of this changes a verdict. If the build does not run here, the report says so instead.
+
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
+use syncsim_core::failure::{Failure, ShrinkStatus};
+use syncsim_core::runner::{Checkpoints, ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
+use syncsim_executor::{PlanSource, locate_divergence};
+use syncsim_report::explanation::StepExplainer;
+use syncsim_report::group::CollectedGroup;
+use syncsim_report::html::FailureGroupDetail;
+use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
+
+use super::directory::{OutputDirectory, SCENARIO_FILE_NAME, get_relative_failure_path};
+use super::harness_error::{CollectedHarnessErrors, HarnessErrorCause};
+use crate::campaign::CampaignInput;
+use crate::engine::Engine;
+use crate::replay::{DIVERGENCE_ATTEMPT_COUNT, MAX_EXPLAINED_STEP_COUNT, draw_failure};
+use crate::terminal::quote_path;
+
+/// Bounds the size of the page and the time of the export. Later groups have only a replay command.
+const MAX_DETAILED_GROUP_COUNT: usize = 200;
+
+pub struct GroupAnalyzer<'a> {
+    input: &'a CampaignInput,
+    directory: &'a OutputDirectory,
+    engine: OnceLock<Result<Engine, String>>,
+}
+
+impl<'a> GroupAnalyzer<'a> {
+    pub fn new(input: &'a CampaignInput, directory: &'a OutputDirectory) -> Self {
+        Self {
+            input,
+            directory,
+            engine: OnceLock::new(),
+        }
+    }
+
+    fn get_engine(&self) -> Result<&Engine, String> {
+        let start_engine = || {
+            let containment_level = Some(self.input.spec.environment.containment_level);
+            Engine::start(self.input.build.clone(), containment_level)
+                .map_err(|error| error.to_string())
+        };
+        self.engine
+            .get_or_init(start_engine)
+            .as_ref()
+            .map_err(String::clone)
+    }
+
+    pub fn analyze_failure_groups(
+        &self,
+        groups: Vec<CollectedGroup>,
+    ) -> (Vec<FailureGroup>, Vec<FailureGroupDetail>) {
+        let detailed_groups = groups.par_iter().take(MAX_DETAILED_GROUP_COUNT);
+        let (details, checks): (Vec<_>, Vec<_>) = detailed_groups
+            .map(|group| {
+                (
+                    self.create_detail(&group.smallest_failure),
+                    self.check_hash_seeds(&group.smallest_failure),
+                )
+            })
+            .unzip();
+        let checks = checks.into_iter().chain(std::iter::repeat(None));
+        let groups = groups
+            .into_iter()
+            .zip(checks)
+            .map(|(group, check)| self.summarize_group(group, check));
+        (groups.collect(), details)
+    }
+
+    fn summarize_group(
+        &self,
+        group: CollectedGroup,
+        hash_seed_sensitivity: Option<HashSeedSensitivity>,
+    ) -> FailureGroup {
+        let Failure {
+            seed,
+            violation,
+            shrunk_failure,
+            ..
+        } = group.smallest_failure;
+        FailureGroup {
+            oracle: group.key.oracle,
+            kind: group.key.kind,
+            step_kinds: group.key.step_kinds,
+            failure_count: group.failure_count,
+            seeds: group.seeds,
+            seed,
+            step_count: shrunk_failure
+                .as_ref()
+                .map(|shrunk| shrunk.plan.steps.len()),
+            message: shrunk_failure.map_or(violation.message, |shrunk| shrunk.violation.message),
+            failure_file: get_relative_failure_path(seed),
+            replay_command: format!(
+                "syncsim replay {}",
+                quote_path(&self.directory.get_failure_path(seed))
+            ),
+            hash_seed_sensitivity,
+        }
+    }
+
+    fn create_detail(&self, failure: &Failure) -> FailureGroupDetail {
+        let Some(shrunk) = &failure.shrunk_failure else {
+            let reason = "the failure is not shrunk; run syncsim shrink on its file".to_owned();
+            return FailureGroupDetail {
+                violation: failure.violation.clone(),
+                is_partially_shrunk: false,
+                steps: Vec::new(),
+                diagram: Err(reason),
+            };
+        };
+        let mut explainer = StepExplainer::default();
+        let diagram = self.get_engine().and_then(|engine| {
+            draw_failure(engine, shrunk, self.input.spec.limits, &mut explainer)
+                .map_err(|error| error.to_string())
+        });
+        let mut steps = explainer.explain_steps(&shrunk.plan, shrunk.violation.witness.edit);
+        if steps.len() > MAX_EXPLAINED_STEP_COUNT {
+            steps.clear();
+        }
+        FailureGroupDetail {
+            violation: shrunk.violation.clone(),
+            is_partially_shrunk: shrunk.status == ShrinkStatus::Partial,
+            steps,
+            diagram,
+        }
+    }
+
+    fn check_hash_seeds(&self, failure: &Failure) -> Option<HashSeedSensitivity> {
+        let shrunk = failure.shrunk_failure.as_ref()?;
+        let (source, limits) = (PlanSource::Plan(&shrunk.plan), self.input.spec.limits);
+        self.get_engine()
+            .ok()?
+            .use_executor(|executor| executor.check_hash_seeds(source, limits, &shrunk.violation))
+            .ok()
+    }
+
+    /// Adds the window of the saved results' divergence, and the first differing event if it recurs.
+    fn locate_mismatch(
+        &self,
+        group: &mut HarnessErrorGroup,
+        checkpoints: Option<[Checkpoints; 2]>,
+    ) {
+        let (Ok(engine), CampaignInput { spec, scenario, .. }) = (self.get_engine(), self.input)
+        else {
+            return;
+        };
+        if let Some([first, second]) = checkpoints
+            && let Ok(plan) =
+                engine.use_executor(|executor| executor.generate_plan(scenario, group.seed))
+        {
+            group.message += &format!(
+                "\nThey diverged {}.",
+                first.find_divergence_window(&second, plan.barrier)
+            );
+        }
+        let (source, containment_level) = (
+            PlanSource::Seed(scenario, group.seed),
+            spec.environment.containment_level,
+        );
+        let divergence = locate_divergence(
+            &engine.build,
+            Some(containment_level),
+            source,
+            spec.limits,
+            DIVERGENCE_ATTEMPT_COUNT,
+        );
+        group.divergence = divergence.ok().flatten();
+    }
+
+    pub fn analyze_harness_error_group(&self, errors: CollectedHarnessErrors) -> HarnessErrorGroup {
+        let mut group = errors.group;
+        if errors.cause == HarnessErrorCause::Mismatch {
+            self.locate_mismatch(&mut group, errors.checkpoints);
+        }
+        let spec = &self.input.spec;
+        group.replay_command = format!(
+            "syncsim replay --seed {} --engine {} --scenario {}",
+            group.seed,
+            quote_path(&self.directory.get_build_path(spec.build)),
+            quote_path(&self.directory.path.join(SCENARIO_FILE_NAME)),
+        );
+        match spec.environment.containment_level {
+            ContainmentLevel::Off => group.replay_command += " --containment off",
+            ContainmentLevel::Reduced => group.replay_command += " --containment reduced",
+            _ => {}
+        }
+        if spec.limits != ExecutionLimits::default() {
+            let (timeout_millis, mebibytes) = (
+                spec.limits.cpu_timeout_millis,
+                spec.limits.memory_limit_bytes >> 20,
+            );
+            group.replay_command +=
+                &format!(" --cpu-timeout {timeout_millis}ms --memory-limit {mebibytes}");
+        }
+        group
+    }
+}

@@ -1,0 +1,153 @@
+//! Explains and groups the seeds whose verdict is a harness error.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use syncsim_core::id::Seed;
+use syncsim_core::result::{HarnessErrorReason, Outcome};
+use syncsim_core::runner::Checkpoints;
+use syncsim_farm_protocol::message::{FailureEntry, ShrinkState};
+use syncsim_farm_protocol::record::{AttemptRecord, ResultRecord, ShrinkResult};
+use syncsim_report::summary::{HarnessErrorGroup, MAX_LISTED_SEED_COUNT};
+use syncsim_report::trace_text::describe_result;
+
+const HARNESS_ERROR_LINE_VERSION: u32 = 1;
+
+/// Distinguishes the harness errors of one reason, such as a containment trap and a mismatch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HarnessErrorCause {
+    /// An execution reported the error itself.
+    Result,
+    FailedAttempts,
+    Mismatch,
+    MismatchWhileShrinking,
+}
+
+/// One line of `harness_errors.jsonl`, with all the evidence that the farm kept.
+#[derive(Serialize)]
+pub struct HarnessErrorLine<'a> {
+    seed: Seed,
+    reason: HarnessErrorReason,
+    message: String,
+    results: &'a [ResultRecord],
+    attempts: &'a [AttemptRecord],
+    version: u32,
+    #[serde(skip)]
+    cause: HarnessErrorCause,
+}
+
+impl<'a> HarnessErrorLine<'a> {
+    pub fn new(entry: &'a FailureEntry, reason: HarnessErrorReason) -> Self {
+        let (cause, message) = explain_harness_error(entry, reason);
+        let (results, attempts) = (&entry.results[..], &entry.attempts[..]);
+        Self {
+            seed: entry.seed,
+            reason,
+            message,
+            results,
+            attempts,
+            version: HARNESS_ERROR_LINE_VERSION,
+            cause,
+        }
+    }
+
+    /// Returns `None` unless two results still have their checkpoints.
+    fn get_checkpoints(&self) -> Option<[Checkpoints; 2]> {
+        let checkpoints = self
+            .results
+            .first_chunk()?
+            .each_ref()
+            .map(|record| record.checkpoints);
+        (!checkpoints.contains(&Checkpoints::default())).then_some(checkpoints)
+    }
+}
+
+fn explain_harness_error(
+    entry: &FailureEntry,
+    reason: HarnessErrorReason,
+) -> (HarnessErrorCause, String) {
+    let reported_message = entry
+        .results
+        .iter()
+        .find_map(|record| match &record.outcome {
+            Outcome::HarnessError(error) if error.reason == reason => Some(&error.message),
+            _ => None,
+        });
+    if let Some(message) = reported_message {
+        return (HarnessErrorCause::Result, message.clone());
+    }
+    if reason == HarnessErrorReason::AttemptsExhausted {
+        let lines = entry
+            .attempts
+            .iter()
+            .zip(1..)
+            .map(|(attempt, number)| format!("Attempt {number}: {}", attempt.message));
+        return (
+            HarnessErrorCause::FailedAttempts,
+            lines.collect::<Vec<_>>().join("\n"),
+        );
+    }
+    match (&entry.shrink, &entry.results[..]) {
+        (_, [first, second, ..]) => {
+            let [first, second] =
+                [first, second].map(|record| describe_result(&record.outcome, record.trace_hash));
+            (
+                HarnessErrorCause::Mismatch,
+                format!("Two executions of the plan differed.\nOne: {first}\nAnother: {second}"),
+            )
+        }
+        (ShrinkState::Ended(ShrinkResult::Nondeterminism { message }), _) => {
+            (HarnessErrorCause::MismatchWhileShrinking, message.clone())
+        }
+        _ => (
+            HarnessErrorCause::Mismatch,
+            "Another campaign with the same build and scenario had a different result.".to_owned(),
+        ),
+    }
+}
+
+pub struct CollectedHarnessErrors {
+    /// It has no replay command and no divergence yet.
+    pub group: HarnessErrorGroup,
+    pub cause: HarnessErrorCause,
+    /// Those of the two results of `group.seed`.
+    pub checkpoints: Option<[Checkpoints; 2]>,
+}
+
+#[derive(Default)]
+pub struct HarnessErrorGrouper {
+    groups: BTreeMap<(HarnessErrorReason, HarnessErrorCause), CollectedHarnessErrors>,
+}
+
+impl HarnessErrorGrouper {
+    pub fn add_line(&mut self, line: HarnessErrorLine<'_>) {
+        let (seed, reason, cause, checkpoints) =
+            (line.seed, line.reason, line.cause, line.get_checkpoints());
+        let group = HarnessErrorGroup {
+            reason,
+            harness_error_count: 0,
+            seeds: Vec::new(),
+            seed,
+            message: line.message,
+            replay_command: String::new(),
+            divergence: None,
+        };
+        let group = &mut self
+            .groups
+            .entry((reason, cause))
+            .or_insert(CollectedHarnessErrors {
+                group,
+                cause,
+                checkpoints,
+            })
+            .group;
+        group.harness_error_count += 1;
+        if group.seeds.len() < MAX_LISTED_SEED_COUNT {
+            group.seeds.push(seed);
+        }
+    }
+
+    pub fn into_groups(self) -> impl Iterator<Item = CollectedHarnessErrors> {
+        self.groups.into_values()
+    }
+}

@@ -1,0 +1,17 @@
+//! The output directory of a campaign.
+
+mod directory;
+mod export;
+mod file;
+mod groups;
+mod harness_error;
+mod summary_text;
+mod verdicts;
+
+pub use self::directory::{
+    BUILDS_DIRECTORY_NAME, CampaignRecord, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
+    OutputDirectory,
+};
+pub use self::export::{export_campaign, export_single_failure};
+pub use self::file::{AtomicFile, remove_path, try_lock_exclusively, write_file_atomically};
+pub use self::summary_text::print_summary;

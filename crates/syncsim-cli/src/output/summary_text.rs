@@ -1,0 +1,141 @@
+//! The summary that `run` and `campaign export` print at their end.
+
+use std::path::Path;
+
+use syncsim_report::summary::{FailureGroup, HarnessErrorGroup, Summary};
+use syncsim_report::text::{
+    escape_control_characters, escape_lines, format_count, format_quantity, format_seconds,
+    join_items, truncate_text,
+};
+
+use super::directory::HTML_REPORT_FILE_NAME;
+use crate::error::{CliResult, ExitStatus};
+use crate::replay::format_divergence;
+use crate::terminal::{
+    BOLD, DIM, apply_style, get_status_style, print_diagnostic, print_json, print_line,
+};
+
+/// Later groups take one line each.
+const MAX_DETAILED_GROUP_COUNT: usize = 10;
+/// Later groups are only in the report and in `summary.json`.
+const MAX_PRINTED_GROUP_COUNT: usize = 40;
+const MAX_MESSAGE_CHARACTER_COUNT: usize = 2_000;
+
+/// Prints `summary` and returns the exit status that it calls for.
+pub fn print_summary(summary: &Summary, directory: &Path, is_json: bool) -> CliResult<ExitStatus> {
+    let status = summary.get_outcome().into();
+    let mut lines = Vec::new();
+    for (index, group) in summary
+        .failure_groups
+        .iter()
+        .take(MAX_PRINTED_GROUP_COUNT)
+        .enumerate()
+    {
+        lines.push(format_failure_group(index, group));
+    }
+    if let Some(count @ 1..) = summary
+        .failure_groups
+        .len()
+        .checked_sub(MAX_PRINTED_GROUP_COUNT)
+    {
+        lines.push(format!(
+            "{} in the report",
+            format_quantity(count as u64, "more failure group")
+        ));
+    }
+    if summary.failure_groups.len() > MAX_DETAILED_GROUP_COUNT {
+        lines.push(String::new());
+    }
+    lines.extend(
+        summary
+            .harness_error_groups
+            .iter()
+            .map(format_harness_error_group),
+    );
+    let label = apply_style(get_status_style(status), summary.get_outcome().get_label());
+    lines.push(format!("{label} {}", summary.describe_counts()));
+    lines.extend(
+        list_notes(summary)
+            .iter()
+            .map(|note| escape_lines(note, "  ")),
+    );
+    lines.push(format!(
+        "  Report: {}",
+        directory.join(HTML_REPORT_FILE_NAME).display()
+    ));
+    if is_json {
+        print_diagnostic(lines.join("\n"));
+        print_json(summary)?;
+    } else {
+        print_line(lines.join("\n"))?;
+    }
+    Ok(status)
+}
+
+fn list_notes(summary: &Summary) -> Vec<String> {
+    let mut notes = vec![format!(
+        "{} executed twice, {} shrunk, in {} ({} of CPU time in executions)",
+        format_count(summary.verified_count),
+        format_count(summary.shrunk_count),
+        format_seconds(summary.total_seconds),
+        format_seconds(summary.execution_cpu_seconds),
+    )];
+    notes.extend(summary.contract_exclusions.iter().cloned());
+    let unreached_assertions = summary.list_unreached_assertions();
+    if !unreached_assertions.is_empty() {
+        notes.push(format!(
+            "Assertions never reached: {}",
+            join_items(unreached_assertions)
+        ));
+    }
+    notes
+}
+
+fn format_failure_group(index: usize, group: &FailureGroup) -> String {
+    let title = format!(
+        "Failure group {}: {}",
+        index + 1,
+        group.describe_signature()
+    );
+    let heading = format!(
+        "{} ({})",
+        apply_style(BOLD, escape_control_characters(&title)),
+        format_quantity(group.failure_count, "seed")
+    );
+    let command = escape_control_characters(&group.replay_command);
+    if index >= MAX_DETAILED_GROUP_COUNT {
+        return format!("{heading}: {command}");
+    }
+    let mut lines = vec![
+        heading,
+        format_message(&group.message),
+        apply_style(DIM, escape_lines(&group.describe_plan(), "  ")),
+    ];
+    let unreliable_check = group
+        .hash_seed_sensitivity
+        .filter(|check| check.failure_count < check.hash_seed_count);
+    lines.extend(unreliable_check.map(|check| format!("  The shrunk plan {check}.")));
+    lines.push(format!("  {command}\n"));
+    lines.join("\n")
+}
+
+fn format_harness_error_group(group: &HarnessErrorGroup) -> String {
+    let title = apply_style(BOLD, format_args!("Harness error: {}", group.reason));
+    let mut lines = vec![
+        format!(
+            "{title} ({})",
+            format_quantity(group.harness_error_count, "seed")
+        ),
+        format_message(&group.message),
+    ];
+    lines.extend(group.divergence.as_ref().map(format_divergence));
+    lines.push(format!(
+        "  {}\n",
+        escape_control_characters(&group.replay_command)
+    ));
+    lines.join("\n")
+}
+
+fn format_message(message: &str) -> String {
+    escape_lines(&truncate_text(message, MAX_MESSAGE_CHARACTER_COUNT), "  ")
+}

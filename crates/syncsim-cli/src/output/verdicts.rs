@@ -1,0 +1,114 @@
+//! Streams `verdicts.jsonl` from the farm, one page at a time.
+
+use serde::Serialize;
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::result::{HarnessErrorReason, Oracle};
+use syncsim_farm_protocol::client::{ClientError, FarmClient};
+use syncsim_farm_protocol::id::{CampaignId, SeedRange};
+use syncsim_farm_protocol::message::VerdictEntry;
+use syncsim_farm_protocol::verdict::Verdict;
+
+use super::AtomicFile;
+use crate::error::CliResult;
+
+const VERDICT_LINE_VERSION: u32 = 1;
+
+#[derive(Serialize)]
+struct VerdictLine {
+    seed: Seed,
+    verdict: &'static str,
+    trace_hash: Option<TraceHash>,
+    oracle: Option<Oracle>,
+    reason: Option<HarnessErrorReason>,
+    execution_count: u32,
+    client_count: u32,
+    edit_count: u32,
+    event_count: u64,
+    version: u32,
+}
+
+impl From<&VerdictEntry> for VerdictLine {
+    fn from(entry: &VerdictEntry) -> Self {
+        let (oracle, reason) = match entry.verdict {
+            Some(Verdict::Fail(oracle)) => (Some(oracle), None),
+            Some(Verdict::HarnessError(reason)) => (None, Some(reason)),
+            Some(Verdict::Pass) | None => (None, None),
+        };
+        Self {
+            seed: entry.seed,
+            verdict: entry.verdict.map_or("pending", Verdict::get_name),
+            trace_hash: entry.trace_hash,
+            oracle,
+            reason,
+            execution_count: entry.execution_count,
+            client_count: entry.client_count,
+            edit_count: entry.edit_count,
+            event_count: entry.event_count,
+            version: VERDICT_LINE_VERSION,
+        }
+    }
+}
+
+/// The counts of the lines that were written. The summary uses these, so that the two files agree
+/// even if the campaign is still running.
+#[derive(Default)]
+pub struct VerdictTally {
+    pub pass_count: u64,
+    pub fail_count: u64,
+    pub harness_error_count: u64,
+    pub pending_count: u64,
+    pub verified_count: u64,
+    /// Whether each seed, by index, was written with a verdict.
+    pub has_verdict: Vec<bool>,
+}
+
+impl VerdictTally {
+    fn add_entry(&mut self, entry: &VerdictEntry) {
+        *match entry.verdict {
+            Some(Verdict::Pass) => &mut self.pass_count,
+            Some(Verdict::Fail(_)) => &mut self.fail_count,
+            Some(Verdict::HarnessError(_)) => &mut self.harness_error_count,
+            None => &mut self.pending_count,
+        } += 1;
+        self.verified_count += u64::from(entry.verdict.is_some() && entry.execution_count >= 2);
+        self.has_verdict.push(entry.verdict.is_some());
+    }
+}
+
+/// Writes one line for each of `seeds`. It is an error if the farm skips or repeats a seed.
+pub async fn write_verdicts(
+    client: &FarmClient,
+    campaign: CampaignId,
+    seeds: SeedRange,
+    file: &mut AtomicFile,
+) -> CliResult<VerdictTally> {
+    let request_page = |first| {
+        let client = client.clone();
+        tokio::spawn(async move { client.list_verdicts(campaign, first).await })
+    };
+    let mut tally = VerdictTally::default();
+    let mut expected_seeds = seeds.iter();
+    let mut pending_page = Some(request_page(seeds.first));
+    while let Some(task) = pending_page {
+        let page = task.await.expect("listing verdicts does not panic")?;
+        // The farm reads the next page while this one is formatted.
+        pending_page = page.next.map(request_page);
+        for entry in &page.entries {
+            if expected_seeds.next() != Some(entry.seed) {
+                return Err(ClientError::InvalidResponse(format!(
+                    "seed {} is out of sequence",
+                    entry.seed
+                ))
+                .into());
+            }
+            tally.add_entry(entry);
+            file.write_json_line(&VerdictLine::from(entry))?;
+        }
+    }
+    match expected_seeds.next() {
+        Some(seed) => {
+            Err(ClientError::InvalidResponse(format!("the verdicts end before seed {seed}")).into())
+        }
+        None => Ok(tally),
+    }
+}

@@ -1,0 +1,51 @@
+//! Executes one plan on this machine, for `replay`, `shrink`, `trace`, `check` and the report.
+
+mod filter;
+mod subject;
+mod text;
+mod verification;
+
+use std::ops::ControlFlow;
+
+use syncsim_core::failure::ShrunkFailure;
+use syncsim_core::runner::{Attempt, ExecutionLimits};
+use syncsim_executor::PlanSource;
+use syncsim_report::diagram::{Diagram, Timeline};
+use syncsim_report::explanation::StepExplainer;
+
+pub use self::filter::TraceFilter;
+pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};
+pub use self::text::{format_divergence, format_finding, format_replay, format_replay_line};
+pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson};
+use crate::engine::Engine;
+use crate::error::{CliError, CliResult};
+
+/// A longer plan is not printed; `trace` shows it.
+pub const MAX_EXPLAINED_STEP_COUNT: usize = 200;
+
+/// Traces a shrunk plan into a diagram and into `explainer`.
+pub fn draw_failure(
+    engine: &Engine,
+    shrunk: &ShrunkFailure,
+    limits: ExecutionLimits,
+    explainer: &mut StepExplainer,
+) -> CliResult<Diagram> {
+    let mut timeline = Timeline::new(&shrunk.plan, &shrunk.violation.witness);
+    let attempt = engine.use_executor(|executor| {
+        executor.trace(PlanSource::Plan(&shrunk.plan), limits, &mut |record| {
+            timeline.add_record(&record);
+            explainer.add_record(&record);
+            ControlFlow::Continue(())
+        })
+    })?;
+    match attempt {
+        Some(Attempt::Completed(report)) if report.result.trace_hash == shrunk.trace_hash => {
+            Ok(Diagram::from_timeline(&timeline))
+        }
+        Some(Attempt::Failed(attempt)) => Err(CliError::Harness(attempt.message)),
+        _ => Err(CliError::Harness(
+            "the plan had another trace hash when it was traced, so the build is nondeterministic"
+                .to_owned(),
+        )),
+    }
+}

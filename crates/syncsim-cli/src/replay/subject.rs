@@ -1,0 +1,221 @@
+//! Resolves a failure file or `--seed` into a plan, the build to run it on and the expected result.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use syncsim_core::failure::{Failure, ShrunkFailure};
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::result::Violation;
+use syncsim_core::runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
+use syncsim_executor::{Build, PlanSource};
+use syncsim_farm_protocol::id::Digest;
+
+use crate::arguments::PlanArguments;
+use crate::engine::{Engine, collect_engine_options};
+use crate::error::{CliError, CliResult};
+use crate::input::load_failure;
+use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord};
+
+type EngineKey = (BuildDigest, Option<ContainmentLevel>);
+
+pub struct ReplaySubject {
+    pub engine: Arc<Engine>,
+    pub limits: ExecutionLimits,
+    pub seed: Seed,
+    pub scenario: Scenario,
+    /// `None` for `--seed`.
+    pub saved_failure: Option<(PathBuf, Failure)>,
+    is_original: bool,
+}
+
+impl ReplaySubject {
+    /// Returns `None` if the subject is the seed's whole plan.
+    pub fn get_shrunk_failure(&self) -> Option<&ShrunkFailure> {
+        let (_, failure) = self.saved_failure.as_ref().filter(|_| !self.is_original)?;
+        failure.shrunk_failure.as_ref()
+    }
+
+    pub fn get_plan_source(&self) -> PlanSource<'_> {
+        match self.get_shrunk_failure() {
+            Some(shrunk) => PlanSource::Plan(&shrunk.plan),
+            None => PlanSource::Seed(&self.scenario, self.seed),
+        }
+    }
+
+    /// Returns what the plan gave on the build that it was saved with.
+    pub fn get_saved_result(&self) -> Option<(&Violation, TraceHash)> {
+        let (_, failure) = self.saved_failure.as_ref()?;
+        Some(match self.get_shrunk_failure() {
+            Some(shrunk) => (&shrunk.violation, shrunk.trace_hash),
+            None => (&failure.violation, failure.trace_hash),
+        })
+    }
+
+    /// Returns the subject of the shrunk plan of `failure`, on the same engine.
+    pub fn replace_failure(self, path: PathBuf, failure: Failure) -> Self {
+        Self {
+            saved_failure: Some((path, failure)),
+            is_original: false,
+            ..self
+        }
+    }
+
+    /// Returns `None` if there is no saved failure.
+    pub fn is_saved_build(&self) -> Option<bool> {
+        let (_, failure) = self.saved_failure.as_ref()?;
+        Some(failure.build == self.engine.build.get_digest())
+    }
+}
+
+/// Loads subjects from any thread, and starts each build only once.
+pub struct SubjectLoader<'a> {
+    arguments: &'a PlanArguments,
+    is_original: bool,
+    /// The build of `--engine`.
+    given_build: Option<Build>,
+    engines: Mutex<BTreeMap<EngineKey, Arc<Engine>>>,
+}
+
+impl<'a> SubjectLoader<'a> {
+    pub fn new(arguments: &'a PlanArguments, is_original: bool) -> CliResult<Self> {
+        let given_build = arguments
+            .engine
+            .engine
+            .is_some()
+            .then(|| arguments.engine.load_build())
+            .transpose()?;
+        Ok(Self {
+            arguments,
+            is_original,
+            given_build,
+            engines: Mutex::default(),
+        })
+    }
+
+    /// Loads the single failure file or seed that `arguments` name.
+    pub fn load_subject(
+        arguments: &'a PlanArguments,
+        is_original: bool,
+    ) -> CliResult<ReplaySubject> {
+        if let Some(path) = &arguments.path {
+            let failure = load_failure(path)?;
+            return Self::new(arguments, is_original)?.create_subject(path, failure);
+        }
+        Ok(ReplaySubject {
+            scenario: arguments.scenario.load_scenario()?,
+            engine: Arc::new(arguments.engine.start_engine()?),
+            limits: arguments.engine.override_limits(ExecutionLimits::default()),
+            seed: arguments.seed.unwrap_or_default(),
+            saved_failure: None,
+            is_original,
+        })
+    }
+
+    pub fn create_subject(&self, path: &Path, failure: Failure) -> CliResult<ReplaySubject> {
+        let digest = self
+            .given_build
+            .as_ref()
+            .map_or(failure.build, Build::get_digest);
+        // The campaign's containment level and limits apply only to the campaign's build.
+        let record = match list_parent_directories(path).last() {
+            Some(directory) if digest == failure.build => {
+                CampaignRecord::load(directory).ok().flatten()
+            }
+            _ => None,
+        };
+        let saved_level = record
+            .as_ref()
+            .map(|record| record.environment.containment_level);
+        let containment_level = self
+            .arguments
+            .engine
+            .containment
+            .map(Into::into)
+            .or(saved_level);
+        let mut engines = self.engines.lock().expect("no holder of the lock panics");
+        let engine = match engines.get(&(digest, containment_level)) {
+            Some(engine) => engine.clone(),
+            None => Arc::new(Engine::start(
+                self.load_build(path, digest)?,
+                containment_level,
+            )?),
+        };
+        engines.insert((digest, containment_level), engine.clone());
+        Ok(ReplaySubject {
+            engine,
+            limits: self
+                .arguments
+                .engine
+                .override_limits(record.map(|record| record.limits).unwrap_or_default()),
+            seed: failure.seed,
+            scenario: failure.scenario.clone(),
+            saved_failure: Some((path.to_owned(), failure)),
+            is_original: self.is_original,
+        })
+    }
+
+    fn load_build(&self, failure_path: &Path, digest: BuildDigest) -> CliResult<Build> {
+        if let Some(build) = &self.given_build {
+            return Ok(build.clone());
+        }
+        let build = open_saved_build(failure_path, digest)?;
+        match &self.arguments.engine.engine_options[..] {
+            [] => Ok(build),
+            pairs => Ok(build.replace_options(&collect_engine_options(pairs)?)?),
+        }
+    }
+}
+
+/// Returns the directory of a failure file and the one above it, where `builds/` may be.
+fn list_parent_directories(failure_path: &Path) -> [PathBuf; 2] {
+    let directory = failure_path.parent().unwrap_or(failure_path);
+    let is_plain_name = directory.file_name().is_some() && !directory.is_symlink();
+    let parent = directory.parent().filter(|_| is_plain_name);
+    [
+        directory.to_owned(),
+        parent.map_or_else(|| directory.join(".."), Path::to_owned),
+    ]
+}
+
+pub fn find_saved_build(failure_path: &Path, digest: BuildDigest) -> Option<PathBuf> {
+    let get_path = |directory: PathBuf| {
+        directory
+            .join(BUILDS_DIRECTORY_NAME)
+            .join(digest.to_string())
+    };
+    list_parent_directories(failure_path)
+        .into_iter()
+        .map(get_path)
+        .find(|path| path.exists())
+}
+
+fn open_saved_build(failure_path: &Path, digest: BuildDigest) -> CliResult<Build> {
+    let Some(path) = find_saved_build(failure_path, digest) else {
+        let message = format!(
+            "build {digest} of {} is not in a {BUILDS_DIRECTORY_NAME}/ directory beside or above it; copy the whole \
+             output directory, or pass --engine to run the plan on another build",
+            failure_path.display()
+        );
+        // In an output directory, a missing build means that the failure or the build was altered.
+        let is_output_directory = list_parent_directories(failure_path)[1]
+            .join(BUILDS_DIRECTORY_NAME)
+            .exists();
+        return Err(if is_output_directory {
+            CliError::Harness(message)
+        } else {
+            CliError::InvalidInput(message)
+        });
+    };
+    let bytes = std::fs::read(&path).map_err(CliError::from_io("read", &path))?;
+    let actual_digest = Digest::from_content(&bytes);
+    if actual_digest.0 != digest.0 {
+        let message = format!(
+            "build {} was altered or damaged: its digest is {actual_digest}",
+            path.display()
+        );
+        return Err(CliError::Harness(message));
+    }
+    Ok(Build::from_bytes(bytes)?)
+}

@@ -1,0 +1,204 @@
+//! The explanation of a replay for a terminal.
+
+use syncsim_core::failure::ShrinkStatus;
+use syncsim_core::result::Outcome;
+use syncsim_core::runner::Divergence;
+use syncsim_report::explanation::ExplainedStep;
+use syncsim_report::summary::CONVERGENCE_ONLY_LABEL;
+use syncsim_report::text::{escape_control_characters, escape_lines, format_quantity, join_items};
+use syncsim_report::trace_text::{describe_divergence_location, describe_divergence_record};
+
+use super::Replay;
+use crate::terminal::{BOLD, DIM, GREEN, MAGENTA, RED, apply_style, get_status_style};
+
+/// Returns the plan as numbered steps, the oracle's finding and the comparison with the saved failure.
+pub fn format_replay(replay: &Replay<'_>) -> String {
+    let mut sections = vec![format_heading(replay)];
+    if !replay.steps.is_empty() {
+        let time_width = replay
+            .steps
+            .iter()
+            .map(|step| step.time.len())
+            .max()
+            .unwrap_or(0);
+        let steps: Vec<String> = replay
+            .steps
+            .iter()
+            .map(|step| format_step(step, time_width))
+            .collect();
+        sections.push(steps.join("\n"));
+    }
+    sections.push(format_finding(
+        &replay.outcome,
+        replay.subject.engine.description.checks_convergence_only,
+    ));
+    sections.extend(replay.divergence.as_ref().map(format_divergence));
+    sections.extend(describe_comparison(replay));
+    sections.join("\n\n")
+}
+
+/// Returns one line, for the replay of a directory.
+pub fn format_replay_line(replay: &Replay<'_>) -> String {
+    let subject = replay.subject;
+    let path = subject
+        .saved_failure
+        .as_ref()
+        .map(|(path, _)| path.to_string_lossy())
+        .unwrap_or_default();
+    let title = format_title(
+        &replay.outcome,
+        subject.engine.description.checks_convergence_only,
+    );
+    let label = if subject.is_saved_build() == Some(false) {
+        " (different build)"
+    } else {
+        ""
+    };
+    format!("{}: {title}{label}", escape_control_characters(&path))
+}
+
+fn format_heading(replay: &Replay<'_>) -> String {
+    let (subject, engine) = (replay.subject, &replay.subject.engine);
+    let options = join_items(
+        engine
+            .build
+            .get_options()
+            .iter()
+            .map(|(key, value)| format!("{key}={value}")),
+    );
+    let options = if options.is_empty() {
+        options
+    } else {
+        format!(" ({options})")
+    };
+    let plan = match (subject.get_shrunk_failure(), &replay.result) {
+        (Some(shrunk), _) => format!(
+            "{} plan of {} and {}",
+            if shrunk.status == ShrinkStatus::Partial {
+                "partially shrunk"
+            } else {
+                "shrunk"
+            },
+            format_quantity(shrunk.plan.steps.len() as u64, "step"),
+            format_quantity(shrunk.plan.clients.len() as u64, "client"),
+        ),
+        (None, Some(result)) => format!(
+            "whole plan of {} and {}",
+            format_quantity(result.edit_count.into(), "edit"),
+            format_quantity(result.client_count.into(), "client"),
+        ),
+        (None, None) => "whole plan".to_owned(),
+    };
+    let heading = format!(
+        "Seed {} on {}{options}: {plan}",
+        subject.seed, engine.description.engine_name
+    );
+    apply_style(BOLD, escape_control_characters(&heading))
+}
+
+fn format_step(step: &ExplainedStep, time_width: usize) -> String {
+    let description = match step.is_witness {
+        true => apply_style(
+            MAGENTA.bold(),
+            format_args!("{} [witness]", step.description),
+        ),
+        false => step.description.clone(),
+    };
+    let time = apply_style(DIM, format_args!("{:>time_width$}", step.time));
+    let mut lines = vec![format!("{:>3}. {time}  {description}", step.number)];
+    let indent = " ".repeat(time_width + 9);
+    lines.extend(
+        step.observations
+            .iter()
+            .map(|observation| format!("{indent}{}", apply_style(DIM, observation))),
+    );
+    lines.join("\n")
+}
+
+fn format_title(outcome: &Outcome, checks_convergence_only: bool) -> String {
+    let (label, subject) = match outcome {
+        Outcome::Pass => ("PASS", String::new()),
+        Outcome::Fail(violation) => ("FAIL", format!(" {}: {}", violation.oracle, violation.kind)),
+        Outcome::HarnessError(error) => ("HARNESS ERROR", format!(" {}", error.reason)),
+    };
+    let note = if checks_convergence_only {
+        format!(" ({CONVERGENCE_ONLY_LABEL})")
+    } else {
+        String::new()
+    };
+    format!(
+        "{}{}{note}",
+        apply_style(get_status_style(outcome.into()), label),
+        escape_control_characters(&subject)
+    )
+}
+
+/// Returns the outcome with the oracle's message and details, or the harness error's message.
+pub fn format_finding(outcome: &Outcome, checks_convergence_only: bool) -> String {
+    let mut lines = vec![format_title(outcome, checks_convergence_only)];
+    match outcome {
+        Outcome::Pass => {}
+        Outcome::Fail(violation) => {
+            lines.push(escape_lines(&violation.message, "  "));
+            lines.extend(violation.details.iter().map(|detail| {
+                match detail.trim_start().as_bytes().first() {
+                    Some(b'-') => apply_style(RED, escape_lines(detail, "  ")),
+                    Some(b'+') => apply_style(GREEN, escape_lines(detail, "  ")),
+                    _ => escape_lines(detail, "  "),
+                }
+            }));
+        }
+        Outcome::HarnessError(error) => lines.push(escape_lines(&error.message, "  ")),
+    }
+    lines.join("\n")
+}
+
+pub fn format_divergence(divergence: &Divergence) -> String {
+    let [first, second] = divergence
+        .records
+        .each_ref()
+        .map(describe_divergence_record);
+    format!(
+        "  First difference: {}\n{}\n{}",
+        describe_divergence_location(divergence),
+        apply_style(RED, format_args!("  - {first}")),
+        apply_style(GREEN, format_args!("  + {second}")),
+    )
+}
+
+fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
+    let trace_hash = replay.result.as_ref()?.trace_hash;
+    let saved_result = replay.subject.get_saved_result();
+    let ((saved_violation, saved_hash), is_saved_build) = match (
+        &replay.outcome,
+        saved_result.zip(replay.subject.is_saved_build()),
+    ) {
+        (Outcome::HarnessError(_), _) => return None,
+        (_, None) => return Some(format!("Trace hash {trace_hash}, equal in two executions.")),
+        (_, Some(saved)) => saved,
+    };
+    if is_saved_build {
+        return Some(format!(
+            "Reproduced on the saved build: trace hash {trace_hash} matches."
+        ));
+    }
+    let conclusion = match &replay.outcome {
+        Outcome::Fail(violation) if violation.oracle == saved_violation.oracle => {
+            "Same oracle, different build.".to_owned()
+        }
+        Outcome::Fail(_) => format!(
+            "Different oracle, different build: the saved build fails {}.",
+            saved_violation.oracle
+        ),
+        _ => format!(
+            "Passed on a different build: the saved build fails {}.",
+            saved_violation.oracle
+        ),
+    };
+    let hashes = if trace_hash == saved_hash {
+        "matches the saved one".to_owned()
+    } else {
+        format!("differs from the saved {saved_hash}")
+    };
+    Some(format!("{conclusion}\nTrace hash {trace_hash} {hashes}."))
+}

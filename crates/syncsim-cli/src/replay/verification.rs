@@ -1,0 +1,226 @@
+//! Executes a subject and verifies the result, against the saved failure or a second execution.
+//! A result that cannot be verified is a harness error, never a pass.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use serde::Serialize;
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome};
+use syncsim_core::runner::{Attempt, BuildDigest, Divergence};
+use syncsim_executor::locate_divergence;
+use syncsim_report::explanation::{ExplainedStep, StepExplainer};
+use syncsim_report::trace_text::describe_result;
+
+use super::{MAX_EXPLAINED_STEP_COUNT, ReplaySubject};
+use crate::error::{CliResult, ExitStatus};
+
+/// How many pairs of traced executions are compared to locate a divergence.
+pub const DIVERGENCE_ATTEMPT_COUNT: u32 = 3;
+const REPLAY_VERSION: u32 = 1;
+
+pub struct Replay<'a> {
+    pub subject: &'a ReplaySubject,
+    /// The verified outcome, which differs from that of `result` if verification failed.
+    pub outcome: Outcome,
+    /// `None` if the execution ended without a result.
+    pub result: Option<ExecutionResult>,
+    pub divergence: Option<Divergence>,
+    /// Empty unless a short shrunk plan was explained.
+    pub steps: Vec<ExplainedStep>,
+}
+
+impl<'a> Replay<'a> {
+    /// Checks one execution against the saved failure, if that was saved with the same build.
+    pub fn from_attempt(subject: &'a ReplaySubject, attempt: Attempt) -> Self {
+        let (outcome, result) = match attempt {
+            Attempt::Completed(report) => (
+                compare_with_saved_result(subject, &report.result),
+                Some(report.result),
+            ),
+            Attempt::Failed(attempt) => (
+                create_error(HarnessErrorReason::AttemptsExhausted, attempt.message),
+                None,
+            ),
+        };
+        Self {
+            subject,
+            outcome,
+            result,
+            divergence: None,
+            steps: Vec::new(),
+        }
+    }
+
+    /// Executes `subject` and verifies the result. `should_explain` also fills `steps` and `divergence`.
+    pub fn execute(subject: &'a ReplaySubject, should_explain: bool) -> CliResult<Self> {
+        let (engine, source, limits) = (&subject.engine, subject.get_plan_source(), subject.limits);
+        let execute_plan = || engine.use_executor(|executor| executor.execute(source, limits));
+        let mut replay = Self::from_attempt(subject, execute_plan()?);
+        let short_plan = subject
+            .get_shrunk_failure()
+            .map(|shrunk| &shrunk.plan)
+            .filter(|plan| plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
+        if let Some(plan) = short_plan.filter(|_| should_explain && replay.result.is_some()) {
+            let mut explainer = StepExplainer::default();
+            let attempt = engine.use_executor(|executor| {
+                executor.trace(source, limits, &mut |record| {
+                    explainer.add_record(&record);
+                    ControlFlow::Continue(())
+                })
+            })?;
+            replay.compare_with_attempt(attempt.expect("the trace was not ended early"));
+            let witness = match &replay.outcome {
+                Outcome::Fail(violation) => violation.witness.edit,
+                _ => None,
+            };
+            replay.steps = explainer.explain_steps(plan, witness);
+        } else if subject.is_saved_build() != Some(true)
+            && !matches!(replay.outcome, Outcome::HarnessError(_))
+        {
+            replay.compare_with_attempt(execute_plan()?);
+        }
+        if should_explain && replay.has_mismatch() {
+            let containment_level = Some(engine.description.containment_level);
+            replay.divergence = locate_divergence(
+                &engine.build,
+                containment_level,
+                source,
+                limits,
+                DIVERGENCE_ATTEMPT_COUNT,
+            )?;
+        }
+        Ok(replay)
+    }
+
+    fn compare_with_attempt(&mut self, attempt: Attempt) {
+        let Some(first) = self
+            .result
+            .as_ref()
+            .filter(|_| !matches!(self.outcome, Outcome::HarnessError(_)))
+        else {
+            return;
+        };
+        match attempt {
+            Attempt::Failed(attempt) => {
+                self.outcome = create_error(HarnessErrorReason::AttemptsExhausted, attempt.message)
+            }
+            Attempt::Completed(report)
+                if summarize_result(&report.result) != summarize_result(first) =>
+            {
+                let (first, second) = (summarize_result(first), summarize_result(&report.result));
+                let message = format!(
+                    "Two executions of the plan differed.\nOne: {first}\nAnother: {second}"
+                );
+                self.outcome = create_error(HarnessErrorReason::Nondeterminism, message);
+            }
+            Attempt::Completed(_) => {}
+        }
+    }
+
+    fn has_mismatch(&self) -> bool {
+        let is_nondeterminism = matches!(&self.outcome, Outcome::HarnessError(error) if error.reason == HarnessErrorReason::Nondeterminism);
+        is_nondeterminism
+            && self
+                .result
+                .as_ref()
+                .is_some_and(|result| result.outcome != self.outcome)
+    }
+
+    pub fn get_exit_status(&self) -> ExitStatus {
+        (&self.outcome).into()
+    }
+}
+
+fn create_error(reason: HarnessErrorReason, message: String) -> Outcome {
+    Outcome::HarnessError(HarnessError { reason, message })
+}
+
+/// Returns what two executions must agree on: the outcome with its oracle or reason, and the hash.
+fn summarize_result(result: &ExecutionResult) -> String {
+    describe_result(&result.outcome, result.trace_hash)
+}
+
+fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) -> Outcome {
+    let Some((violation, trace_hash)) = subject
+        .get_saved_result()
+        .filter(|_| subject.is_saved_build() == Some(true))
+    else {
+        return result.outcome.clone();
+    };
+    let saved = describe_result(&Outcome::Fail(Box::new(violation.clone())), trace_hash);
+    let actual = summarize_result(result);
+    if saved == actual || matches!(result.outcome, Outcome::HarnessError(_)) {
+        return result.outcome.clone();
+    }
+    let message = format!(
+        "The replay differs from the saved failure, on the same build.\nSaved:  {saved}\nReplay: {actual}\n\
+         Either the build is nondeterministic or the failure file was edited."
+    );
+    create_error(HarnessErrorReason::Nondeterminism, message)
+}
+
+/// The output of `replay --json`, and the last line of `trace --json`.
+#[derive(Serialize)]
+pub struct ReplayJson {
+    version: u32,
+    outcome: &'static str,
+    oracle: Option<Oracle>,
+    trace_hash: Option<TraceHash>,
+    kind: Option<String>,
+    reason: Option<HarnessErrorReason>,
+    message: Option<String>,
+    details: Vec<String>,
+    seed: Seed,
+    /// `shrunk` or `original`.
+    plan: &'static str,
+    event_count: Option<u64>,
+    build: BuildDigest,
+    checks_convergence_only: bool,
+    failure_file: Option<String>,
+    is_saved_build: Option<bool>,
+    saved_trace_hash: Option<TraceHash>,
+    divergence: Option<Divergence>,
+}
+
+impl From<&Replay<'_>> for ReplayJson {
+    fn from(replay: &Replay<'_>) -> Self {
+        let subject = replay.subject;
+        let (violation, error) = match &replay.outcome {
+            Outcome::Pass => (None, None),
+            Outcome::Fail(violation) => (Some(violation), None),
+            Outcome::HarnessError(error) => (None, Some(error)),
+        };
+        Self {
+            version: REPLAY_VERSION,
+            outcome: replay.get_exit_status().get_outcome_name(),
+            oracle: violation.map(|violation| violation.oracle),
+            trace_hash: replay.result.as_ref().map(|result| result.trace_hash),
+            kind: violation.map(|violation| violation.kind.clone()),
+            reason: error.map(|error| error.reason),
+            message: violation
+                .map(|violation| &violation.message)
+                .or(error.map(|error| &error.message))
+                .cloned(),
+            details: violation
+                .map(|violation| violation.details.clone())
+                .unwrap_or_default(),
+            seed: subject.seed,
+            plan: if subject.get_shrunk_failure().is_some() {
+                "shrunk"
+            } else {
+                "original"
+            },
+            event_count: replay.result.as_ref().map(|result| result.event_count),
+            build: subject.engine.build.get_digest(),
+            checks_convergence_only: subject.engine.description.checks_convergence_only,
+            failure_file: subject
+                .saved_failure
+                .as_ref()
+                .map(|(path, _)| Path::display(path).to_string()),
+            is_saved_build: subject.is_saved_build(),
+            saved_trace_hash: subject.get_saved_result().map(|(_, trace_hash)| trace_hash),
+            divergence: replay.divergence.clone(),
+        }
+    }
+}
