@@ -1,0 +1,119 @@
+//! Bad input gets exit status 2 and a message that names the value, and nothing is written.
+
+use crate::workspace::{Workspace, assert_contains};
+
+#[test]
+fn invalid_arguments_name_their_value() {
+    let workspace = Workspace::new();
+    let scenario = workspace.read_text("small.toml");
+    workspace.write_file(
+        "unknown_key.toml",
+        scenario.replace("edit_count", "edit_cuont"),
+    );
+    workspace.write_file(
+        "impossible.toml",
+        scenario.replace("reorder_probability = 0.3", "reorder_probability = 1.3"),
+    );
+    workspace.write_file("utf16.toml", [0xff, 0xfe, b'v', 0]);
+    workspace.write_file("notes.txt", "not a runner");
+    std::fs::create_dir(workspace.get_path("empty")).unwrap();
+    let names = workspace.list_directory("");
+    for (arguments, expected) in [
+        ("run --scenario unknown_key.toml", "edit_cuont"),
+        ("run --scenario unknown_key.toml", "line 4"),
+        ("run --scenario impossible.toml", "1.3"),
+        ("run --scenario utf16.toml", "utf16.toml is not UTF-8"),
+        ("run --scenario /dev/zero", "larger than the limit"),
+        (
+            "run --scenario relaese",
+            "relaese is neither a file nor a preset",
+        ),
+        (
+            "run --first-seed 18446744073709551615 --seed-count 2",
+            "18446744073709551615",
+        ),
+        (
+            "run --first-seed 18446744073709551616",
+            "18446744073709551616",
+        ),
+        ("run --seed-count 0", "'0'"),
+        ("run --seed-count 10000001", "10000001"),
+        ("run --store-count 2", "expected 1, 3 or 5"),
+        ("run --execution-count 3", "'3'"),
+        ("run --jobs 0", "'0'"),
+        ("run --timeout 10", "'10'"),
+        ("run --engine notes.txt", "notes.txt"),
+        ("run --engine /bin/sh", "/bin/sh"),
+        ("run --engine missing", "missing"),
+        ("run --engine empty", "empty"),
+        ("run --engine-option bug", "KEY=VALUE"),
+        ("run --engine-option bug=no_such_bug", "no_such_bug"),
+        (
+            "run --engine-option bug=retry_loop --engine-option bug=utf16_index",
+            "given twice",
+        ),
+        ("run --output-directory notes.txt/out", "notes.txt/out"),
+        ("run --output-directory notes.txt", "notes.txt"),
+        ("run --farm missing.toml", "missing.toml"),
+        ("replay missing.json", "missing.json"),
+        ("replay empty", "no failure file"),
+        ("replay notes.txt", "notes.txt"),
+        ("trace --seed 1 --events 9..3", "9..3"),
+        (
+            "shrink --seed 1 --scenario small.toml --output failure.json",
+            "nothing to shrink",
+        ),
+        (
+            "build empty --output missing/engine.build",
+            "missing/engine.build",
+        ),
+        ("build empty --output engine.build", "empty"),
+        ("init .", "not empty"),
+        ("farm init .", "not empty"),
+        ("farm init farm --store-address 127.0.0.1", "127.0.0.1"),
+        ("farm init farm --team Notes", "Notes"),
+        ("farm up empty", "no node"),
+        ("store --config notes.txt", "notes.txt"),
+        ("worker --config missing.toml", "missing.toml"),
+    ] {
+        let output = workspace.run_command(arguments, 2);
+        assert_contains(&output.stderr, expected);
+        assert_eq!(
+            (output.stdout.as_str(), workspace.list_directory("")),
+            ("", names.clone()),
+            "{arguments}"
+        );
+    }
+}
+
+#[test]
+fn truncated_or_newer_failure_file_gets_a_clear_error() {
+    let workspace = Workspace::new();
+    let text = workspace.read_text(&workspace.create_failure_file());
+    workspace.write_file(
+        "out/failures/truncated.json",
+        &text.as_bytes()[..text.len() / 2],
+    );
+    workspace.write_file(
+        "out/failures/newer.json",
+        text.replacen("\"version\": 1", "\"version\": 99", 1),
+    );
+    for command in ["replay", "shrink", "trace"] {
+        assert_contains(
+            &workspace
+                .run_command(&format!("{command} out/failures/truncated.json"), 2)
+                .stderr,
+            "is truncated",
+        );
+        assert_contains(
+            &workspace
+                .run_command(&format!("{command} out/failures/newer.json"), 2)
+                .stderr,
+            "version 99",
+        );
+    }
+    assert_eq!(
+        workspace.run_json_command("replay out --engine reference", 2)["error_count"],
+        2
+    );
+}

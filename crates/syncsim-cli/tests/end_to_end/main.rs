@@ -1,0 +1,11 @@
+//! Tests that run the real `syncsim` executable, with real farm processes on loopback.
+
+mod bad_input;
+mod farm;
+mod fault_tolerance;
+mod nondeterminism;
+mod output_directory;
+mod replay;
+mod run;
+mod trace;
+mod workspace;

@@ -1,0 +1,109 @@
+//! Results of different campaigns are never mixed, and never deleted without a request.
+
+use crate::workspace::{FAILING_RUN, RUN, Workspace, assert_contains};
+
+#[test]
+fn another_campaign_is_refused_unless_it_overwrites() {
+    let workspace = Workspace::new();
+    workspace.write_file("out/notes.txt", "mine");
+    workspace.run_command(FAILING_RUN, 1);
+    let summary = workspace.read_text("out/summary.json");
+    for (command, difference) in [
+        (FAILING_RUN.replace("40", "41"), "seed count is 40, not 41"),
+        (
+            FAILING_RUN.replace("duplicate_applied", "ack_before_sync"),
+            "its build is",
+        ),
+        (
+            FAILING_RUN.replace("small.toml", "quick"),
+            "its scenario digest is",
+        ),
+        (
+            format!("{FAILING_RUN} --execution-count 1"),
+            "execution count is 2, not 1",
+        ),
+    ] {
+        assert_contains(&workspace.run_command(&command, 2).stderr, difference);
+    }
+    assert_eq!(workspace.read_text("out/summary.json"), summary);
+
+    workspace.run_command(
+        &format!("{RUN} --seed-count 5 --output-directory out --overwrite"),
+        0,
+    );
+    assert!(workspace.list_directory("out/failures").is_empty());
+    assert_eq!(workspace.list_directory("out/builds").len(), 1);
+    assert_eq!(workspace.read_text("out/notes.txt"), "mine");
+}
+
+#[test]
+fn repeated_command_reports_the_saved_results_and_restores_deleted_ones() {
+    let workspace = Workspace::new();
+    let failure_file = workspace.create_failure_file();
+    let (summary, verdicts) = (
+        workspace.read_json("out/summary.json"),
+        workspace.read_verdicts("out"),
+    );
+    let windows_text = workspace
+        .read_text("small.toml")
+        .replace('\n', "\r\n")
+        .replace("\"2h\"", "\"2 hours\"")
+        .replace("0.0,", "0,");
+    workspace.write_file("windows.toml", format!("\u{feff}{windows_text}"));
+    assert_eq!(
+        workspace.run_json_command(&FAILING_RUN.replace("small.toml", "windows.toml"), 1),
+        summary
+    );
+
+    std::fs::remove_file(workspace.get_path(&failure_file)).unwrap();
+    workspace.run_command(FAILING_RUN, 1);
+    assert!(workspace.get_path(&failure_file).exists());
+    assert_eq!(workspace.read_verdicts("out"), verdicts);
+}
+
+#[test]
+fn files_of_another_program_are_left_alone() {
+    for name in [
+        "summary.json",
+        "builds/release.tar",
+        "farm/cows.txt",
+        "campaign.json",
+    ] {
+        let workspace = Workspace::new();
+        workspace.write_file(&format!("out/{name}"), "mine");
+        workspace.run_command(
+            &format!("{RUN} --seed-count 5 --output-directory out --overwrite"),
+            2,
+        );
+        assert_eq!(workspace.read_text(&format!("out/{name}")), "mine");
+        assert_eq!(workspace.list_directory("out").len(), 1);
+    }
+}
+
+#[test]
+fn concurrent_command_is_refused() {
+    let workspace = Workspace::new();
+    let command = format!("{RUN} --seed-count 1000000 --output-directory out");
+    let _run = workspace.start_command(&command);
+    workspace.wait_for_verdicts("out/farm");
+    assert_contains(
+        &workspace
+            .run_command(&format!("{command} --overwrite"), 2)
+            .stderr,
+        "is in use",
+    );
+    workspace.run_command("farm status out", 0);
+}
+
+#[test]
+fn each_campaign_gets_its_own_default_directory() {
+    let workspace = Workspace::new();
+    for seed_count in [3, 4, 3] {
+        workspace.run_command(&format!("{RUN} --seed-count {seed_count}"), 0);
+        assert_eq!(
+            workspace.read_json("syncsim-output/latest/summary.json")["seed_count"],
+            seed_count
+        );
+    }
+    assert_eq!(workspace.list_directory("syncsim-output").len(), 3);
+}

@@ -1,0 +1,166 @@
+//! `replay` and `shrink` on saved failures.
+
+use serde_json::json;
+
+use crate::workspace::{FAILING_RUN, Workspace, assert_contains};
+
+#[test]
+fn replay_prints_numbered_steps_and_the_finding() {
+    let workspace = Workspace::new();
+    let path = workspace.create_failure_file();
+    let shrunk = &workspace.read_json(&path)["shrunk_failure"];
+    let stdout = workspace.run_command(&format!("replay {path}"), 1).stdout;
+    for (step, number) in shrunk["steps"].as_array().unwrap().iter().zip(1..) {
+        let line = stdout
+            .lines()
+            .find(|line| line.trim_start().starts_with(&format!("{number}. ")))
+            .unwrap();
+        assert_contains(line, step["description"].as_str().unwrap());
+    }
+    assert_contains(&stdout, "acknowledged (local) at ");
+    assert_contains(&stdout, shrunk["message"].as_str().unwrap());
+    assert_contains(
+        &stdout,
+        &format!(
+            "trace hash {} matches",
+            shrunk["trace_hash"].as_str().unwrap()
+        ),
+    );
+}
+
+#[test]
+fn result_on_another_build_is_labeled() {
+    let workspace = Workspace::new();
+    let path = workspace.create_failure_file();
+    assert_contains(
+        &workspace
+            .run_command(&format!("replay {path} --engine reference"), 0)
+            .stdout,
+        "Passed on a different build",
+    );
+    let with_second_bug = format!(
+        "replay {path} --engine reference --engine-option bug=duplicate_applied,timestamp_cursor"
+    );
+    assert_contains(
+        &workspace.run_command(&with_second_bug, 1).stdout,
+        "different build",
+    );
+
+    workspace.write_file("regressions/retry.json", workspace.read_text(&path));
+    assert_contains(
+        &workspace.run_command("replay regressions", 2).stderr,
+        "pass --engine",
+    );
+    assert_contains(
+        &workspace
+            .run_command("replay regressions --engine reference", 0)
+            .stdout,
+        "retry.json: PASS (different build)",
+    );
+    workspace.run_command(
+        "replay regressions --engine reference --engine-option bug=duplicate_applied",
+        1,
+    );
+}
+
+#[test]
+fn altered_failure_is_a_harness_error() {
+    let workspace = Workspace::new();
+    let failure = workspace.read_json(&workspace.create_failure_file());
+    let passing_seed = workspace
+        .read_verdicts("out")
+        .into_iter()
+        .find(|line| line["verdict"] == "pass")
+        .unwrap();
+    let only_first_step = json!([failure["shrunk_failure"]["steps"][0]]);
+    for (pointer, value, option, expected) in [
+        (
+            "/shrunk_failure/trace_hash",
+            json!("1".repeat(32)),
+            "",
+            "differs from the saved failure",
+        ),
+        (
+            "/shrunk_failure/oracle",
+            json!("settlement"),
+            "",
+            "differs from the saved failure",
+        ),
+        ("/shrunk_failure/steps", only_first_step, "", "Replay: pass"),
+        (
+            "/trace_hash",
+            json!("1".repeat(32)),
+            "--original",
+            "differs from the saved failure",
+        ),
+        (
+            "/seed",
+            passing_seed["seed"].clone(),
+            "--original",
+            "Replay: pass",
+        ),
+        (
+            "/build",
+            json!("1".repeat(64)),
+            "",
+            "is not in a builds/ directory",
+        ),
+    ] {
+        let mut altered = failure.clone();
+        *altered.pointer_mut(pointer).unwrap() = value;
+        workspace.write_file("out/failures/altered.json", altered.to_string());
+        for command in ["replay", "trace"] {
+            let output =
+                workspace.run_command(&format!("{command} out/failures/altered.json {option}"), 3);
+            assert_contains(&(output.stdout + &output.stderr), expected);
+        }
+    }
+}
+
+#[test]
+fn altered_build_is_a_harness_error() {
+    let workspace = Workspace::new();
+    let path = workspace.create_failure_file();
+    let build_path = format!(
+        "out/builds/{}",
+        workspace.read_json(&path)["build"].as_str().unwrap()
+    );
+    let mut bytes = std::fs::read(workspace.get_path(&build_path)).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    workspace.write_file(&build_path, bytes);
+    for command in ["replay", "shrink", "trace"] {
+        assert_contains(
+            &workspace
+                .run_command(&format!("{command} {path}"), 3)
+                .stderr,
+            "was altered",
+        );
+    }
+}
+
+#[test]
+fn shrink_saves_a_repeatable_plan_that_replays() {
+    let workspace = Workspace::new();
+    let summary = workspace.run_json_command(&format!("{FAILING_RUN} --max-shrink-count 0"), 1);
+    let seed = summary["failure_groups"][0]["seed"].as_str().unwrap();
+    let path = format!("out/failures/{seed}.json");
+    assert_eq!(
+        workspace.run_json_command(&format!("replay {path}"), 1)["plan"],
+        "original"
+    );
+
+    let failure = workspace.run_json_command(&format!("shrink {path}"), 0);
+    assert_eq!(workspace.read_json(&path), failure);
+    assert_eq!(failure["shrunk_failure"]["oracle"], failure["oracle"]);
+    assert_eq!(
+        workspace.run_json_command(&format!("replay {path}"), 1)["plan"],
+        "shrunk"
+    );
+
+    let by_seed = format!(
+        "shrink --seed {seed} --scenario small.toml --engine-option bug=duplicate_applied --output saved.json"
+    );
+    assert_eq!(workspace.run_json_command(&by_seed, 0), failure);
+    workspace.run_command("replay saved.json", 1);
+}
