@@ -11,7 +11,7 @@ use syncsim_core::result::{Coverage, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_core::runner::{Attempt, EngineDescription, ExecutionLimits, ExecutionReport};
 use syncsim_core::scenario::Scenario;
 use syncsim_core::time::VirtualDuration;
-use syncsim_executor::PlanSource;
+use syncsim_executor::{Executor, PlanSource};
 use syncsim_report::html::describe_containment;
 use syncsim_report::summary::list_contract_exclusions;
 use syncsim_report::text::{
@@ -97,8 +97,14 @@ pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
     Ok(status)
 }
 
-fn list_missing_mechanisms(_executor: &syncsim_executor::Executor) -> Vec<String> {
-    Vec::new()
+fn list_missing_mechanisms(executor: &Executor) -> Vec<String> {
+    let mechanisms = executor
+        .get_mechanisms()
+        .iter()
+        .filter(|mechanism| !mechanism.is_working);
+    mechanisms
+        .map(|mechanism| format!("not working on this host: {}", mechanism.name))
+        .collect()
 }
 
 fn list_tokio_calls(source_directory: &Path) -> Vec<String> {
