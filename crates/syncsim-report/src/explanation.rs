@@ -2,14 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use syncsim_core::id::EditId;
-use syncsim_core::plan::Plan;
+use syncsim_core::id::{EditId, StepId};
+use syncsim_core::plan::{Plan, Step};
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
 use crate::text::{escape_control_characters, format_timestamp, truncate_text};
 use crate::trace_text::get_level_name;
 
 const MAX_EDIT_CHARACTER_COUNT: usize = 200;
+
+/// The steps of a plan by ID, each with its position from 1, which is the number that users see.
+pub struct NumberedSteps(BTreeMap<StepId, (usize, Step)>);
+
+impl NumberedSteps {
+    pub fn new(plan: &Plan) -> Self {
+        let steps = plan.steps.iter().zip(1..);
+        Self(
+            steps
+                .map(|(step, number)| (step.id, (number, step.clone())))
+                .collect(),
+        )
+    }
+
+    pub fn find_step(&self, id: StepId) -> Option<(usize, &Step)> {
+        self.0.get(&id).map(|(number, step)| (*number, step))
+    }
+}
 
 /// All text is free of control characters.
 #[derive(Clone, Debug, PartialEq, Eq)]

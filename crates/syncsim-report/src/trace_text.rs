@@ -9,13 +9,18 @@ use syncsim_core::result::Outcome;
 use syncsim_core::runner::Divergence;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
+use crate::explanation::NumberedSteps;
 use crate::text::{escape_control_characters, format_timestamp};
 
 /// The number of payload bytes that a line shows. JSON Lines output has all of them.
 const PAYLOAD_PREVIEW_BYTES: usize = 64;
 
 /// Displays a record on one line: event index, virtual time, node and event.
-pub struct TraceLine<'a>(pub &'a TraceRecord<'a>);
+pub struct TraceLine<'a> {
+    pub record: &'a TraceRecord<'a>,
+    /// The plan's steps, which describe a `Step` record.
+    pub steps: &'a NumberedSteps,
+}
 
 /// Displays an event without its time and node.
 pub struct EventText<'a>(pub &'a TraceEvent<'a>);
@@ -24,17 +29,26 @@ struct PayloadPreview<'a>(&'a [u8]);
 
 impl Display for TraceLine<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let record = self.0;
+        let record = self.record;
         let node = record
             .node
             .map_or_else(|| "-".to_owned(), |node| node.to_string());
         let time = format_timestamp(record.time.0);
-        let event = EventText(&record.event);
         write!(
             formatter,
-            "{:>7} {time:>16} {node:<10} {event}",
+            "{:>7} {time:>16} {node:<10} ",
             record.event_index
-        )
+        )?;
+        if let TraceEvent::Step { step } = record.event
+            && let Some((number, step)) = self.steps.find_step(step)
+        {
+            return write!(
+                formatter,
+                "step {number}: {}",
+                escape_control_characters(&step.describe_action())
+            );
+        }
+        EventText(&record.event).fmt(formatter)
     }
 }
 

@@ -4,6 +4,8 @@ use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
 
 use syncsim_core::result::Outcome;
+use syncsim_report::explanation::NumberedSteps;
+use syncsim_report::summary::CONVERGENCE_ONLY_LABEL;
 use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
 
@@ -17,6 +19,13 @@ const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 /// A plan that fails as expected gives exit status 0, so that pipelines work under `pipefail`.
 pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
     let subject = SubjectLoader::load_subject(&arguments.plan, arguments.original)?;
+    let steps =
+        match subject.get_shrunk_failure() {
+            Some(shrunk) => NumberedSteps::new(&shrunk.plan),
+            None => NumberedSteps::new(&subject.engine.use_executor(|executor| {
+                executor.generate_plan(&subject.scenario, subject.seed)
+            })?),
+        };
     let mut filter = TraceFilter::new(&arguments.filters);
     let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
     let mut write_result = Ok(());
@@ -25,7 +34,14 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
             if filter.select_record(&record) {
                 write_result = match arguments.json {
                     true => write_trace_json(&record, &mut writer),
-                    false => writeln!(writer, "{}", TraceLine(&record)),
+                    false => writeln!(
+                        writer,
+                        "{}",
+                        TraceLine {
+                            record: &record,
+                            steps: &steps
+                        }
+                    ),
                 };
             }
             if write_result.is_err() || filter.is_exhausted(&record) {
@@ -64,7 +80,7 @@ fn write_result_line(
         return Ok(());
     };
     let label = match replay.subject.engine.description.checks_convergence_only {
-        true => format!(" ({})", syncsim_report::summary::CONVERGENCE_ONLY_LABEL),
+        true => format!(" ({CONVERGENCE_ONLY_LABEL})"),
         false => String::new(),
     };
     writeln!(

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use syncsim_core::engine::{CloseReason, ConnectionId};
 use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, StepId};
-use syncsim_core::plan::{Action, Plan, Step};
+use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::Witness;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
+use crate::explanation::NumberedSteps;
 use crate::text::format_quantity;
 use crate::trace_text::{EventText, describe_close_reason, describe_drop, get_level_name};
 
@@ -81,7 +82,7 @@ pub struct Timeline {
     pub(super) omitted_client_count: usize,
     pub(super) entries: Vec<Entry>,
     pub(super) chains: Vec<Chain>,
-    numbered_steps: BTreeMap<StepId, (usize, Step)>,
+    numbered_steps: NumberedSteps,
     witness_edit: Option<EditId>,
     current_chains: BTreeMap<NodeId, usize>,
     message_chains: BTreeMap<MessageKey, usize>,
@@ -96,15 +97,12 @@ impl Timeline {
         clients.sort();
         let mut lanes: Vec<NodeId> = clients.iter().map(|&client| client.into()).collect();
         lanes.insert(clients.len().div_ceil(2), NodeId::Backend);
-        let numbered_steps = plan.steps.iter().zip(1..);
         Self {
             lanes,
             omitted_client_count: plan.clients.len() - clients.len(),
             entries: Vec::new(),
             chains: vec![Chain::default()],
-            numbered_steps: numbered_steps
-                .map(|(step, number)| (step.id, (number, step.clone())))
-                .collect(),
+            numbered_steps: NumberedSteps::new(plan),
             witness_edit: witness.edit,
             current_chains: BTreeMap::new(),
             message_chains: BTreeMap::new(),
@@ -215,7 +213,7 @@ impl Timeline {
         let is_client = node != NodeId::Backend;
         match &record.event {
             TraceEvent::Step { step } => {
-                let (number, step) = self.numbered_steps.get(step)?;
+                let (number, step) = self.numbered_steps.find_step(*step)?;
                 let text = format!("Step {number}: {}", step.describe_action());
                 (!matches!(step.action, Action::Edit(_))).then_some(EntryKind::Banner {
                     class: "step",
@@ -229,7 +227,7 @@ impl Timeline {
             TraceEvent::Edit { id, kind, .. } => {
                 let number = self
                     .numbered_steps
-                    .get(&StepId(id.0))
+                    .find_step(StepId(id.0))
                     .map_or(0, |step| step.0);
                 let class = if self.witness_edit == Some(*id) {
                     "edit witness"
