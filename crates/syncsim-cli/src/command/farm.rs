@@ -145,9 +145,13 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
         .map(spawn_node)
         .collect::<CliResult<Vec<Child>>>()?;
     let expected_count = running_processes.len() + nodes.len();
-    tokio::select! {
-        error = wait_for_exit(&nodes, &mut children) => return Err(error),
-        result = wait_until_ready(directory, expected_count, client_config) => result?,
+    let result = tokio::select! {
+        error = wait_for_exit(&nodes, &mut children) => Err(error),
+        result = wait_until_ready(directory, expected_count, client_config) => result,
+    };
+    if let Err(error) = result {
+        children.iter_mut().for_each(|child| _ = child.kill());
+        return Err(error);
     }
     let lines = list_node_processes(directory).into_iter().map(|process| {
         format!(

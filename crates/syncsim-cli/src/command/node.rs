@@ -5,6 +5,8 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use syncsim_farm_protocol::config::{ConfigFile, StoreConfig, WorkerConfig};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 use super::block_on;
 use crate::arguments::{NodeArguments, StoreArguments, WorkerArguments};
@@ -52,14 +54,29 @@ fn prepare_process(arguments: &NodeArguments) -> CliResult<Option<ProcessIdFile>
         exit_with_parent(parent_process_id);
     }
     raise_open_file_limit();
-    tracing_subscriber::fmt()
-        .with_max_level(arguments.log_level)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .init();
+    install_logger(arguments.log_level);
     arguments
         .process_id_file
         .as_deref()
         .map(ProcessIdFile::create)
         .transpose()
+}
+
+/// Libraries log only warnings unless `level` is `debug` or `trace`: openraft's `info` is per request.
+fn install_logger(level: LevelFilter) {
+    let library_level = if level >= LevelFilter::DEBUG {
+        level
+    } else {
+        level.min(LevelFilter::WARN)
+    };
+    let targets = Targets::new()
+        .with_target("syncsim", level)
+        .with_default(library_level);
+    let layer = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    tracing_subscriber::registry()
+        .with(layer)
+        .with(targets)
+        .init();
 }
