@@ -11,7 +11,7 @@ use crate::document::Document;
 use crate::engine::sometimes;
 use crate::log_file::LogFile;
 use crate::operation::{Operation, OperationId, OperationReader};
-use crate::protocol::{Encoder, MAX_PAGE_LENGTH, Page, Snapshot};
+use crate::protocol::{Encoder, Page, Snapshot};
 
 /// A local operation that has not yet come back in the backend's log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,10 +110,10 @@ impl Replica {
         self.state.outbox.iter().any(|entry| entry.id == id)
     }
 
-    /// Returns the oldest operations of the outbox, as many as fit in one request.
-    pub fn encode_outbox(&self) -> Vec<u8> {
+    /// Returns the oldest `max_count` operations of the outbox.
+    pub fn encode_outbox(&self, max_count: usize) -> Vec<u8> {
         let mut operations = Vec::new();
-        for entry in self.state.outbox.iter().take(MAX_PAGE_LENGTH) {
+        for entry in self.state.outbox.iter().take(max_count) {
             operations.extend_from_slice(&entry.encoded);
         }
         operations

@@ -8,7 +8,7 @@ use super::connection::Connection;
 use super::replica::Replica;
 use crate::defects::{Bug, Defects};
 use crate::engine::sometimes;
-use crate::protocol::{ClientMessage, Content, Page, Request};
+use crate::protocol::{ClientMessage, Content, MAX_PAGE_LENGTH, Page, Request};
 
 /// Its token is the notebook's ID.
 pub const RETRY_TIMER: &str = "retry";
@@ -27,6 +27,9 @@ pub struct Subscription {
     pub replica: Replica,
     /// By start position, which is always after the cursor.
     pending_pages: BTreeMap<u64, PendingPage>,
+    /// Whether the latest response left more to pull. Requests push nothing meanwhile, because
+    /// every page would push the same unconfirmed operations again.
+    is_behind: bool,
     /// The ID of the latest request.
     request_id: u32,
     /// It is set while that request is outstanding.
@@ -45,6 +48,7 @@ impl Subscription {
             notebook,
             replica: Replica::load(context, notebook, defects)?,
             pending_pages: BTreeMap::new(),
+            is_behind: false,
             request_id: 0,
             retry_timer: None,
             retry_count: 0,
@@ -76,7 +80,7 @@ impl Subscription {
 
     /// Forgets the outstanding request, because it was answered or its connection ended.
     pub fn finish_request(&mut self, context: &mut Context<'_>) {
-        self.retry_count = 0;
+        (self.retry_count, self.is_behind) = (0, false);
         if let Some(timer) = self.retry_timer.take() {
             context.cancel_timer(timer);
         }
@@ -107,9 +111,9 @@ impl Subscription {
             return Ok(());
         }
         self.finish_request(context);
-        let is_behind = self.replica.get_cursor() < head;
-        context.assert_sometimes(sometimes::CATCH_UP_PAGED, is_behind);
-        if is_behind || self.replica.has_unconfirmed_operations() {
+        self.is_behind = self.replica.get_cursor() < head;
+        context.assert_sometimes(sometimes::CATCH_UP_PAGED, self.is_behind);
+        if self.is_behind || self.replica.has_unconfirmed_operations() {
             self.start_request(context, connection)?;
         }
         Ok(())
@@ -122,11 +126,12 @@ impl Subscription {
     ) -> EngineResult<()> {
         let delay = connection.compute_backoff(self.retry_count);
         self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
+        let max_count = if self.is_behind { 0 } else { MAX_PAGE_LENGTH };
         let request = Request {
             notebook: self.notebook,
             id: self.request_id,
             cursor: self.replica.get_cursor(),
-            operations: &self.replica.encode_outbox(),
+            operations: &self.replica.encode_outbox(max_count),
         };
         connection.send_message(context, &ClientMessage::Request(request))
     }
