@@ -76,13 +76,19 @@ pub trait AsyncClient<M: Model>: 'static {
 /// Makes an [`AsyncEngine`] an [`Engine`]: `syncsim::define_main!(AsyncAdapter<MyEngine>);`.
 pub struct AsyncAdapter<E>(Rc<E>);
 
+impl<E> AsyncAdapter<E> {
+    pub fn new(engine: E) -> Self {
+        Self(Rc::new(engine))
+    }
+}
+
 impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
     type Model = E::Model;
     type Client = AsyncClientNode<E>;
     type Backend = AsyncNode;
 
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
-        Ok(Self(Rc::new(E::configure(options)?)))
+        E::configure(options).map(Self::new)
     }
 
     fn get_contract(&self) -> Contract {

@@ -1,0 +1,154 @@
+//! SQLite's files, on the running node's disk.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+
+use libsqlite3_sys::{SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_SHORT_READ};
+use syncsim::ambient::{try_get_node_local, try_with_context};
+use syncsim::{Context, FileId, SyncScope};
+
+use crate::lock::{FileLock, HandleId, LockLevel};
+use crate::shared_memory::SharedMemory;
+
+/// The error is a SQLite result code.
+pub type VfsResult<T> = Result<T, i32>;
+
+/// A crashed node's connections are closed without a context. Failing their I/O keeps SQLite from
+/// checkpointing or rolling back, which a crashed process could not have done.
+pub fn access_node<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> VfsResult<T> {
+    try_with_context(function).ok_or(SQLITE_IOERR)
+}
+
+/// What the handles of one file share.
+#[derive(Default)]
+pub struct SharedFile {
+    pub lock: FileLock,
+    memory: RefCell<Weak<SharedMemory>>,
+}
+
+/// The open files of one start of a node.
+#[derive(Default)]
+struct FileTable {
+    files: RefCell<BTreeMap<FileId, Weak<SharedFile>>>,
+    next_handle: Cell<HandleId>,
+}
+
+pub struct OpenFile {
+    file: FileId,
+    pub handle: HandleId,
+    pub shared: Rc<SharedFile>,
+    memory: Option<Rc<SharedMemory>>,
+    name_to_delete: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub struct OpenOptions {
+    pub may_create: bool,
+    pub should_delete_on_close: bool,
+}
+
+impl OpenFile {
+    /// Without a `name` it opens an empty temporary file.
+    pub fn open(name: Option<&str>, options: OpenOptions) -> VfsResult<Self> {
+        let table = try_get_node_local::<FileTable>().ok_or(SQLITE_CANTOPEN)?;
+        let handle = table.next_handle.replace(table.next_handle.get() + 1);
+        let path = name.map_or_else(|| format!("sqlite-{handle}.tmp"), String::from);
+        let file = access_node(|context| {
+            if name.is_none() {
+                // A crash may have left one behind.
+                context.delete_file(&path);
+            }
+            match options.may_create {
+                true => Some(context.open_file(&path)),
+                false => context.find_file(&path),
+            }
+        })?;
+        let file = file.ok_or(SQLITE_CANTOPEN)?;
+        let mut files = table.files.borrow_mut();
+        files.retain(|_, shared| shared.strong_count() > 0);
+        Ok(Self {
+            file,
+            handle,
+            shared: upgrade_or_create(files.entry(file).or_default()),
+            memory: None,
+            name_to_delete: options.should_delete_on_close.then_some(path),
+        })
+    }
+
+    /// Leaves the part of `buffer` beyond the end of the file unchanged.
+    pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> VfsResult<()> {
+        access_node(|context| {
+            let content = context.read_file(self.file);
+            let available = content.get(offset as usize..).unwrap_or_default();
+            let (filled, unfilled) = buffer.split_at_mut(available.len().min(buffer.len()));
+            filled.copy_from_slice(&available[..filled.len()]);
+            unfilled
+                .is_empty()
+                .then_some(())
+                .ok_or(SQLITE_IOERR_SHORT_READ)
+        })?
+    }
+
+    pub fn write_bytes(&self, offset: u64, data: &[u8]) -> VfsResult<()> {
+        access_node(|context| context.write_file(self.file, offset, data))
+    }
+
+    pub fn get_length(&self) -> VfsResult<u64> {
+        access_node(|context| context.read_file(self.file).len() as u64)
+    }
+
+    pub fn set_length(&self, length: u64) -> VfsResult<()> {
+        access_node(|context| context.set_file_length(self.file, length))
+    }
+
+    /// Returns at once, but the node's later effects wait for the sync, as they would for `fsync`.
+    pub fn sync_data(&self) -> VfsResult<()> {
+        access_node(|context| context.sync_blocking(SyncScope::File(self.file)))
+    }
+
+    /// Returns the file's WAL index, which is created if no handle has it mapped.
+    pub fn map_memory(&mut self) -> &SharedMemory {
+        let memory = &self.shared.memory;
+        (self.memory).get_or_insert_with(|| upgrade_or_create(&mut memory.borrow_mut()))
+    }
+
+    pub fn unmap_memory(&mut self) {
+        if let Some(memory) = self.memory.take() {
+            memory.locks.remove_handle(self.handle);
+        }
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        self.unmap_memory();
+        self.shared.lock.release(self.handle, LockLevel::Unlocked);
+        if let Some(name) = &self.name_to_delete {
+            try_with_context(|context| context.delete_file(name));
+        }
+    }
+}
+
+pub fn delete_file(name: &str, should_sync_directory: bool) -> VfsResult<()> {
+    access_node(|context| {
+        context.delete_file(name);
+        if should_sync_directory {
+            // Any sync makes deletions durable, and this scope covers none of SQLite's files.
+            context.sync_blocking(SyncScope::KeyValueStore);
+        }
+    })
+}
+
+/// An empty file counts as missing, as in SQLite's Unix VFS.
+pub fn has_content(name: &str) -> VfsResult<bool> {
+    access_node(|context| {
+        (context.find_file(name)).is_some_and(|file| !context.read_file(file).is_empty())
+    })
+}
+
+fn upgrade_or_create<T: Default>(weak: &mut Weak<T>) -> Rc<T> {
+    let strong = weak.upgrade().unwrap_or_default();
+    *weak = Rc::downgrade(&strong);
+    strong
+}

@@ -1,0 +1,84 @@
+//! An async, server-authoritative sync engine on SQLite and request/response.
+//!
+//! A client shows the backend's rows with its own pending mutations replayed on top. The backend
+//! applies each mutation once, and rejects an update whose column has changed since its author saw
+//! it.
+//!
+//! | Engine option | Effect |
+//! | --- | --- |
+//! | `synchronous=full\|off` | SQLite's `synchronous` pragma. `off` loses acknowledged edits. |
+//! | `journal_mode=wal\|truncate` | SQLite's `journal_mode` pragma. |
+//! | `bug=retry_not_deduplicated` | After a lost response the backend applies a mutation again. |
+
+mod backend;
+mod client;
+mod protocol;
+
+use rusqlite::Connection;
+use syncsim::model::rows::RowModel;
+use syncsim::runtime::AsyncEngine;
+use syncsim::{
+    BackendConfig, ClientConfig, Contract, EditKind, EngineError, EngineOptions, EngineResult,
+};
+
+pub struct SqliteRows {
+    synchronous: String,
+    journal_mode: String,
+    deduplicates_retries: bool,
+}
+
+impl SqliteRows {
+    fn open_database(&self, schema: &str) -> EngineResult<Connection> {
+        syncsim_sqlite::install()?;
+        let database = Connection::open("rows.db")?;
+        database.pragma_update(None, "synchronous", &self.synchronous)?;
+        database.pragma_update(None, "journal_mode", &self.journal_mode)?;
+        database.execute_batch(&format!("BEGIN; {schema} COMMIT;"))?;
+        Ok(database)
+    }
+}
+
+impl AsyncEngine for SqliteRows {
+    type Model = RowModel;
+    type Client = client::Client;
+
+    fn configure(options: &EngineOptions) -> EngineResult<Self> {
+        let mut engine = Self {
+            synchronous: "full".into(),
+            journal_mode: "wal".into(),
+            deduplicates_retries: true,
+        };
+        for (key, value) in options {
+            match (key.as_str(), value.to_lowercase().as_str()) {
+                ("synchronous", "full" | "off") => engine.synchronous.clone_from(value),
+                ("journal_mode", "wal" | "truncate") => engine.journal_mode.clone_from(value),
+                ("bug", "retry_not_deduplicated") => engine.deduplicates_retries = false,
+                _ => {
+                    return Err(EngineError::new(format!(
+                        "unknown engine option {key}={value}; use synchronous=full|off, \
+                         journal_mode=wal|truncate or bug=retry_not_deduplicated"
+                    )));
+                }
+            }
+        }
+        Ok(engine)
+    }
+
+    fn get_contract(&self) -> Contract {
+        Contract {
+            edit_kinds: EditKind::ROW_KINDS.into(),
+            rejects_edits: true,
+            ..Contract::default()
+        }
+    }
+
+    async fn start_client(&self, config: ClientConfig) -> EngineResult<client::Client> {
+        let database = self.open_database(client::SCHEMA)?;
+        Ok(client::Client::start(database, config.notebooks))
+    }
+
+    async fn run_backend(&self, _: BackendConfig) -> EngineResult<()> {
+        let database = self.open_database(backend::SCHEMA)?;
+        backend::serve_clients(database, self.deduplicates_retries).await
+    }
+}

@@ -1,0 +1,1 @@
+syncsim::define_main!(syncsim::runtime::AsyncAdapter<sqlite_rows::SqliteRows>);
