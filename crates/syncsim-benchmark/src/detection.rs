@@ -1,6 +1,7 @@
 //! How often seeds fail, and how much CPU time passes before the first failure.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use rayon::prelude::*;
 use syncsim_core::distribution::Distribution;
@@ -37,6 +38,7 @@ pub fn run_seeds(arguments: &Arguments, scenario: &Scenario, bug: Option<Bug>) -
         u64::from(arguments.seed_count),
     );
     let mut samples = Vec::<Sample>::new();
+    let runners = rayon::broadcast(|_| Mutex::new(Runner::start(bug)));
     loop {
         let mut failure_indexes = (0..samples.len()).filter(|&index| samples[index].is_failure());
         if let Some(index) = failure_indexes.nth(arguments.failure_count.max(1) - 1) {
@@ -48,20 +50,17 @@ pub fn run_seeds(arguments: &Arguments, scenario: &Scenario, bug: Option<Bug>) -
             return samples;
         }
         let end = seed_count.min(start + MIN_BATCH_LENGTH.max(start / 4));
-        let seeds = (first_seed + start..first_seed + end)
-            .into_par_iter()
-            .map(Seed);
-        samples.par_extend(seeds.map_init(
-            || Runner::start(bug),
-            |runner, seed| {
-                let (outcome, cpu_seconds) = runner.execute_seed(scenario, seed);
-                Sample {
-                    seed,
-                    outcome,
-                    cpu_seconds,
-                }
-            },
-        ));
+        let seeds: Vec<_> = (first_seed + start..first_seed + end).map(Seed).collect();
+        samples.par_extend(seeds.into_par_iter().with_max_len(1).map(|seed| {
+            let runner = &runners[rayon::current_thread_index().unwrap_or_default()];
+            let mut runner = runner.lock().expect("no thread has panicked");
+            let (outcome, cpu_seconds) = runner.execute_seed(scenario, seed);
+            Sample {
+                seed,
+                outcome,
+                cpu_seconds,
+            }
+        }));
     }
 }
 

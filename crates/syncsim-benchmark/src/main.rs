@@ -60,7 +60,6 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     };
     rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.jobs)
-        .stack_size(64 << 20)
         .build_global()?;
     let is_success = match arguments.benchmark {
         Benchmark::Detection => detection::print_detection_table(&arguments, &scenario, false),

@@ -1,99 +1,72 @@
-//! Executes plans on the reference engine.
+//! Executes plans on the reference engine as a worker does: contained, with one fork each.
 
-use std::cell::RefCell;
-use std::convert::Infallible;
-use std::rc::Rc;
+use std::sync::LazyLock;
 
 use rustix::time::{ClockId, clock_gettime};
-use syncsim_core::contract::Contract;
-use syncsim_core::engine::Engine;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::{Plan, generate_plan};
-use syncsim_core::result::{ExecutionResult, Outcome};
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{HarnessError, HarnessErrorReason, Outcome};
+use syncsim_core::runner::{Attempt, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
-use syncsim_core::simulator::execute_plan;
-use syncsim_core::trace::{FiredFault, Interest, NullObserver, Observer};
-use syncsim_reference::{Bug, ReferenceEngine};
+use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
+use syncsim_reference::Bug;
 
-pub struct Runner(ReferenceEngine);
+static REFERENCE_BUILD: LazyLock<Build> = LazyLock::new(|| exit_on_error(Build::open_reference()));
 
-/// Returns the result of `run` and the CPU seconds that it took.
-fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, f64) {
-    let read_seconds = || {
-        let time = clock_gettime(ClockId::ThreadCPUTime);
-        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-    };
-    let start = read_seconds();
-    (run(), read_seconds() - start)
+pub struct Runner(Executor);
+
+/// A fault of the host would falsify the figures, so it ends the benchmark.
+fn exit_on_error<T>(result: Result<T, ExecutorError>) -> T {
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error}");
+        std::process::exit(2)
+    })
 }
 
 impl Runner {
     pub fn start(bug: Option<Bug>) -> Self {
         let options = bug.map(|bug| ("bug".to_owned(), bug.to_string()));
-        Self(ReferenceEngine::configure(&options.into_iter().collect()).expect("the bug exists"))
+        let build = exit_on_error(REFERENCE_BUILD.replace_options(&options.into_iter().collect()));
+        Self(exit_on_error(Executor::start(&build, None)))
     }
 
-    pub fn generate_plan(&mut self, scenario: &Scenario, seed: Seed) -> Plan {
-        generate_plan(scenario, &self.0.get_contract(), seed).expect("the scenario is valid")
-    }
-
+    /// Returns the outcome and the CPU seconds that it took.
     pub fn execute_seed(&mut self, scenario: &Scenario, seed: Seed) -> (Outcome, f64) {
-        measure_cpu_time(|| {
-            let plan = self.generate_plan(scenario, seed);
-            self.execute_plan(&plan)
-        })
+        self.measure_cpu_time(|runner| runner.execute_source(PlanSource::Seed(scenario, seed)))
     }
 
     pub fn execute_plan(&mut self, plan: &Plan) -> Outcome {
-        execute_plan(&self.0, plan, Box::new(NullObserver)).outcome
+        self.execute_source(PlanSource::Plan(plan))
     }
 
-    pub fn shrink_seed(&mut self, scenario: &Scenario, seed: Seed) -> (ShrinkOutcome, f64) {
-        measure_cpu_time(|| {
-            let plan = self.generate_plan(scenario, seed);
-            let Ok(outcome) = shrink_plan(self, &plan, ShrinkOptions::default());
-            outcome
+    /// Returns the outcome and the CPU seconds that it took.
+    pub fn shrink_seed(&mut self, scenario: &Scenario, seed: Seed) -> (Option<ShrinkOutcome>, f64) {
+        let (source, limits) = (PlanSource::Seed(scenario, seed), ExecutionLimits::default());
+        self.measure_cpu_time(|runner| {
+            exit_on_error(runner.0.shrink(source, limits, ShrinkOptions::default())).ok()
         })
     }
-}
 
-struct FaultRecorder(Rc<RefCell<Vec<FiredFault>>>, bool);
-
-impl Observer for FaultRecorder {
-    fn get_interest(&self) -> Interest {
-        Interest {
-            fired_faults: self.1,
-            ..Interest::default()
+    fn execute_source(&mut self, source: PlanSource<'_>) -> Outcome {
+        match exit_on_error(self.0.execute(source, ExecutionLimits::default())) {
+            Attempt::Completed(report) => report.result.outcome,
+            Attempt::Failed(attempt) => Outcome::HarnessError(HarnessError {
+                reason: HarnessErrorReason::AttemptsExhausted,
+                message: attempt.message,
+            }),
         }
     }
 
-    fn record_fired_fault(&mut self, fault: &FiredFault) {
-        self.0.borrow_mut().push(*fault);
-    }
-}
-
-impl CandidateExecutor for Runner {
-    type Error = Infallible;
-
-    fn get_contract(&self) -> Contract {
-        self.0.get_contract()
-    }
-
-    fn execute_candidate(
-        &mut self,
-        plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
-    ) -> Result<Option<ExecutionResult>, Infallible> {
-        let recorded = Rc::new(RefCell::default());
-        let result = execute_plan(
-            &self.0,
-            plan,
-            Box::new(FaultRecorder(recorded.clone(), fired_faults.is_some())),
-        );
-        if let Some(fired_faults) = fired_faults {
-            *fired_faults = recorded.take();
-        }
-        Ok(Some(result))
+    /// Counts the runner's processes and this thread, which runs the shrinker.
+    fn measure_cpu_time<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> (T, f64) {
+        let read_seconds = |runner: &Self| {
+            let time = clock_gettime(ClockId::ThreadCPUTime);
+            time.tv_sec as f64
+                + time.tv_nsec as f64 / 1e9
+                + runner.0.get_total_cpu_micros() as f64 / 1e6
+        };
+        let start = read_seconds(self);
+        (run(self), read_seconds(self) - start)
     }
 }

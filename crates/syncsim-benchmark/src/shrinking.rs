@@ -28,7 +28,7 @@ fn measure_shrinking(scenario: &Scenario, bug: Bug, sample: &Sample) -> Measurem
     let (outcome, cpu_seconds) = runner.shrink_seed(scenario, sample.seed);
     let is_repeated = runner.shrink_seed(scenario, sample.seed).0 == outcome;
     let shrunk = match outcome {
-        ShrinkOutcome::Shrunk(shrunk) => *shrunk,
+        Some(ShrinkOutcome::Shrunk(shrunk)) => *shrunk,
         outcome => panic!("seed {} of {bug} was not shrunk: {outcome:?}", sample.seed),
     };
     let get_oracle = |outcome: &Outcome| match outcome {

@@ -101,6 +101,11 @@ impl Executor {
         &self.mechanisms
     }
 
+    /// Returns the CPU time of all executions so far, including those of the shrinker.
+    pub fn get_total_cpu_micros(&self) -> u64 {
+        self.session.get_total_cpu_micros()
+    }
+
     pub fn get_abort_handle(&self) -> AbortHandle {
         self.abort_handle.clone()
     }

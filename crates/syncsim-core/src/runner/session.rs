@@ -77,6 +77,7 @@ pub struct Session {
     runner: Box<dyn TaskRunner>,
     configuration: Vec<u8>,
     description: EngineDescription,
+    total_cpu_micros: u64,
 }
 
 impl Session {
@@ -117,11 +118,17 @@ impl Session {
             runner,
             configuration,
             description,
+            total_cpu_micros: 0,
         })
     }
 
     pub fn get_description(&self) -> &EngineDescription {
         &self.description
+    }
+
+    /// Returns the CPU time of all executions so far.
+    pub fn get_total_cpu_micros(&self) -> u64 {
+        self.total_cpu_micros
     }
 
     pub fn generate_plan(&mut self, scenario: &Scenario, seed: Seed) -> Result<Plan, RunnerError> {
@@ -142,6 +149,7 @@ impl Session {
             settings,
         };
         let ended_task = run_task(&mut *self.runner, request, visit_message)?;
+        self.total_cpu_micros += ended_task.termination.cpu_micros;
         Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
     }
 

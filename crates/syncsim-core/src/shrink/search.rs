@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ShrinkOptions;
+use super::candidate::is_edit;
 use crate::contract::Contract;
 use crate::failure::{ShrinkStatus, ShrunkFailure};
 use crate::id::StepId;
@@ -154,7 +155,12 @@ impl<'a, 'e> Search<'a, 'e> {
     /// Like [`Search::try_change`], without the rule about the witness edit.
     pub fn try_plan(&mut self, mut candidate: Plan) -> SearchResult<bool> {
         candidate.steps.sort_by_key(|step| step.at);
-        if candidate.validate().is_err() || !self.tried_plans.insert(hash_plan(&candidate)) {
+        // Without an edit the plan would be a harness error on a correct engine, not a pass.
+        let has_edit = candidate.steps.iter().any(is_edit);
+        if !has_edit
+            || candidate.validate().is_err()
+            || !self.tried_plans.insert(hash_plan(&candidate))
+        {
             return Ok(false);
         }
         match self.execute_bounded(&mut candidate, None)? {

@@ -5,12 +5,16 @@
 
 use super::edit_values::change_edit;
 use super::steps::remove_step_chunks;
+use crate::contract::EditKind;
 use crate::plan::{Action, Plan, Step};
 use crate::random::Probability;
+use crate::shrink::candidate::is_edit;
 use crate::shrink::search::{Search, SearchResult};
 use crate::time::VirtualTime;
 
-const LARGE_EDIT_BYTES: [u32; 2] = [512, 16_384];
+const LARGE_EDIT_BYTES: [u32; 3] = [256, 2_048, 32_768];
+/// Each of this many first edits is also enlarged on its own.
+const MAX_SINGLE_EDIT_COUNT: usize = 4;
 
 pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
     for name in search.contract.fault_points.clone() {
@@ -32,13 +36,27 @@ pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
         })?;
     }
     for size_bytes in LARGE_EDIT_BYTES {
-        try_amplification(search, |plan| {
-            for step in &mut plan.steps {
-                change_edit(step, |edit| {
-                    edit.size_bytes = edit.size_bytes.max(size_bytes)
-                });
+        let ids = search.list_step_ids(is_edit);
+        let single_edits = ids
+            .iter()
+            .take(MAX_SINGLE_EDIT_COUNT)
+            .map(std::slice::from_ref);
+        for ids in single_edits.chain([&ids[..]]) {
+            let has_text = search.contract.edit_kinds.contains(&EditKind::InsertText);
+            let enlarge_edits = |plan: &mut Plan| {
+                for step in plan.steps.iter_mut().filter(|step| ids.contains(&step.id)) {
+                    change_edit(step, |edit| {
+                        edit.size_bytes = edit.size_bytes.max(size_bytes);
+                        if has_text && ids.len() == 1 {
+                            edit.kind = EditKind::InsertText;
+                        }
+                    });
+                }
+            };
+            if try_amplification(search, enlarge_edits)? {
+                return Ok(());
             }
-        })?;
+        }
     }
     Ok(())
 }

@@ -6,6 +6,7 @@
 mod amplification;
 mod client_merging;
 mod clients;
+mod counted_faults;
 mod edit_values;
 mod explicit_faults;
 mod fault_kinds;
@@ -25,7 +26,7 @@ use super::ShrinkOptions;
 use super::search::{Search, SearchResult};
 
 /// Passes that try each step, client or gap on its own run only on plans up to this size.
-const MAX_SMALL_STEP_COUNT: usize = 64;
+const MAX_SMALL_STEP_COUNT: usize = 128;
 /// Above this size the costly passes run even without `ShrinkOptions::is_thorough`.
 const MAX_READABLE_STEP_COUNT: usize = 12;
 
@@ -80,6 +81,7 @@ fn reduce_finely(search: &mut Search<'_, '_>) -> SearchResult {
         return Ok(());
     }
     message_selectors::select_messages_by_position(search)?;
+    counted_faults::postpone_counted_faults(search)?;
     weaker_faults::weaken_faults(search)?;
     edit_values::simplify_edits(search)?;
     fault_values::simplify_faults(search)?;
