@@ -1,14 +1,12 @@
 //! The worker node of the syncsim farm.
+//!
+//! A worker holds nothing irreplaceable. [`run_worker`] runs one on this host. [`run_worker_logic`]
+//! runs the same logic on any [`Backend`], for simulations and load tests.
 
-use syncsim_farm_protocol::config::{ConfigError, WorkerConfig};
+mod backend;
+mod host;
+mod logic;
 
-#[derive(Debug, thiserror::Error)]
-pub enum WorkerError {
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-}
-
-/// Runs a worker until the future is dropped. It outlasts any outage of the store.
-pub async fn run_worker(_config: WorkerConfig) -> Result<std::convert::Infallible, WorkerError> {
-    todo!()
-}
+pub use self::backend::{Backend, ExchangeEvent, Job, JobOutput, TaskOutcome};
+pub use self::host::{WorkerError, keep_connected, run_worker};
+pub use self::logic::{WorkerOptions, run_worker_logic};

@@ -1,12 +1,14 @@
 //! The one request that a worker sends: it reports records, renews leases and takes new ones.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use syncsim_core::runner::BuildDigest;
 
 use super::{BuildManifest, CampaignSpec, Environment, FarmError};
 use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
 use crate::limits::{MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_NAME_BYTES};
-use crate::record::RecordBatch;
+use crate::record::{RecordBatch, TaskKind};
 
 /// A successful reply confirms that `batches` are saved on a majority.
 ///
@@ -31,6 +33,8 @@ pub struct WorkerState {
     pub builds: Vec<HeldBuild>,
     /// The campaigns whose specification the worker has.
     pub known_campaigns: Vec<CampaignId>,
+    /// The executions since the previous request. They set the size of leases.
+    pub timings: Vec<(CampaignId, Timing)>,
     /// How many more leases the worker can start at once.
     pub idle_job_count: u32,
     /// How many short leases it can queue beyond those.
@@ -76,6 +80,35 @@ impl ExchangeRequest {
     }
 }
 
+/// The wall time of some executions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timing {
+    pub execution_count: u64,
+    pub wall_micros: u64,
+}
+
+impl Timing {
+    pub fn add(&mut self, other: Self) {
+        self.execution_count = self.execution_count.saturating_add(other.execution_count);
+        self.wall_micros = self.wall_micros.saturating_add(other.wall_micros);
+    }
+
+    /// Returns the mean time of an execution, or `None` without executions.
+    pub fn get_mean(self) -> Option<Duration> {
+        self.wall_micros
+            .checked_div(self.execution_count)
+            .map(Duration::from_micros)
+    }
+
+    /// Returns how many executions fit into `duration`: at least 1, and at most four times as many
+    /// as were measured, because a few fast executions say little about the rest.
+    pub fn count_executions_in(self, duration: Duration) -> u64 {
+        let mean_micros = self.get_mean().map_or(1, |mean| mean.as_micros().max(1));
+        let count = (duration.as_micros() / mean_micros) as u64;
+        count.min(self.execution_count.saturating_mul(4)).max(1)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLease {
     /// The lease as granted, with `seeds` reduced to those without a reported record.
@@ -86,9 +119,33 @@ pub struct HeldLease {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldBuild {
+    pub key: BuildKey,
+    pub state: BuildState,
+}
+
+/// A build, started in one environment.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BuildKey {
     pub digest: BuildDigest,
     pub environment: Environment,
-    pub state: BuildState,
+}
+
+impl From<&CampaignSpec> for BuildKey {
+    fn from(spec: &CampaignSpec) -> Self {
+        Self {
+            digest: spec.build,
+            environment: spec.environment.clone(),
+        }
+    }
+}
+
+impl From<&BuildOffer> for BuildKey {
+    fn from(offer: &BuildOffer) -> Self {
+        Self {
+            digest: offer.manifest.digest,
+            environment: offer.environment.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +178,15 @@ pub enum Task {
     Execute { is_first: bool },
     /// A thorough task also runs the costly shrink passes.
     Shrink { is_thorough: bool },
+}
+
+impl Task {
+    pub fn get_kind(self) -> TaskKind {
+        match self {
+            Self::Execute { .. } => TaskKind::Execute,
+            Self::Shrink { .. } => TaskKind::Shrink,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,64 +1,160 @@
 //! The leader's scheduler. Its state is soft: it is rebuilt from [`SchedulerEvent`]s and the workers'
 //! requests after each leader change, and no verdict depends on it.
-#![allow(unused_variables)]
+//!
+//! This file is the asynchronous shell. The other files are a state machine without I/O or a clock.
 
+mod assignment;
+mod build_holders;
+mod campaign;
 mod event;
+mod lease;
+mod range_set;
+mod reconciliation;
+mod state;
+mod task_table;
+mod timeouts;
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use syncsim_farm_protocol::id::CampaignId;
+pub use syncsim_farm_protocol::config::SchedulerConfig;
+use syncsim_farm_protocol::id::{CampaignId, WorkerId};
 use syncsim_farm_protocol::message::{
     ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
 };
 use syncsim_farm_protocol::record::RecordBatch;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 pub use self::event::*;
-pub use syncsim_farm_protocol::config::SchedulerConfig;
+use self::state::Scheduler;
 
 /// How often the leader calls [`SchedulerHandle::advance_time`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The scheduler of one leader term. Clones share it.
 #[derive(Clone)]
-pub struct SchedulerHandle {}
+pub struct SchedulerHandle {
+    shell: Arc<Mutex<Shell>>,
+}
+
+struct Shell {
+    scheduler: Scheduler,
+    held_requests: BTreeMap<WorkerId, oneshot::Sender<ExchangeResponse>>,
+    is_closed: bool,
+}
 
 impl SchedulerHandle {
     /// `random_seed` must differ between terms, because lease IDs derive from it.
     pub fn new(config: SchedulerConfig, random_seed: u64) -> Self {
-        todo!()
+        let scheduler = Scheduler::new(config, random_seed, Instant::now());
+        let shell = Shell {
+            scheduler,
+            held_requests: BTreeMap::new(),
+            is_closed: false,
+        };
+        Self {
+            shell: Arc::new(Mutex::new(shell)),
+        }
     }
 
     /// Applies the events of committed entries, in log order, and answers waiting workers.
     pub fn apply_events(&self, events: impl IntoIterator<Item = SchedulerEvent>) {
-        todo!()
+        self.update_shell(|shell, now| {
+            events
+                .into_iter()
+                .for_each(|event| shell.scheduler.apply_event(event, now));
+        });
     }
 
     /// Answers an exchange after its batches are committed and their events applied. It may wait
     /// for up to `worker.wait_millis`, and may be canceled.
     pub async fn answer_exchange(&self, worker: WorkerState) -> ExchangeResponse {
-        todo!()
+        let (id, sequence) = (worker.id, worker.sequence);
+        let (sender, mut receiver) = oneshot::channel();
+        self.update_shell(|shell, now| {
+            if shell.is_closed {
+                return;
+            }
+            match shell.scheduler.handle_exchange(worker, now) {
+                Some(response) => drop(sender.send(response)),
+                None => drop(shell.held_requests.insert(id, sender)),
+            }
+        });
+        if let Ok(response) = receiver.try_recv() {
+            return response;
+        }
+        let _guard = HeldRequest {
+            handle: self,
+            id,
+            sequence,
+        };
+        receiver.await.unwrap_or_default()
     }
 
     /// Expires leases. Returns failed attempts, which the caller proposes like a worker's batches.
     pub fn advance_time(&self) -> Vec<RecordBatch> {
-        todo!()
+        self.update_shell(|shell, now| {
+            shell.held_requests.retain(|_, sender| !sender.is_closed());
+            shell.scheduler.advance_time(now)
+        })
     }
 
     /// While leasing is paused, leases are renewed but none is granted.
     pub fn set_leasing_paused(&self, is_paused: bool) {
-        todo!()
+        if self.lock_shell().scheduler.is_leasing_paused != is_paused {
+            self.update_shell(|shell, _| shell.scheduler.is_leasing_paused = is_paused);
+        }
     }
 
     /// Answers every waiting worker at once. The leader calls it when its term ends.
     pub fn close(&self) {
-        todo!()
+        let mut shell = self.lock_shell();
+        shell.is_closed = true;
+        shell.held_requests.clear();
     }
 
     pub fn get_fleet_status(&self) -> FleetStatus {
-        todo!()
+        self.lock_shell().scheduler.get_fleet_status()
     }
 
     pub fn get_scheduling_status(&self, campaign: CampaignId) -> Option<SchedulingStatus> {
-        todo!()
+        self.lock_shell().scheduler.get_scheduling_status(campaign)
+    }
+
+    fn lock_shell(&self) -> MutexGuard<'_, Shell> {
+        self.shell.lock().expect("the scheduler does not panic")
+    }
+
+    /// Runs `update`, then answers the waiting workers for which there now is work.
+    fn update_shell<T>(&self, update: impl FnOnce(&mut Shell, Instant) -> T) -> T {
+        let shell = &mut *self.lock_shell();
+        let now = Instant::now();
+        let result = update(shell, now);
+        shell.scheduler.serve_waiting_workers(now);
+        for (id, response) in shell.scheduler.replies.drain(..) {
+            if let Some(sender) = shell.held_requests.remove(&id) {
+                // If the request was canceled, the worker's next one releases these leases.
+                _ = sender.send(response);
+            }
+        }
+        result
+    }
+}
+
+/// Tells the scheduler when a held request is canceled.
+struct HeldRequest<'a> {
+    handle: &'a SchedulerHandle,
+    id: WorkerId,
+    sequence: u64,
+}
+
+impl Drop for HeldRequest<'_> {
+    fn drop(&mut self) {
+        self.handle
+            .lock_shell()
+            .scheduler
+            .cancel_wait(self.id, self.sequence, Instant::now());
     }
 }

@@ -1,0 +1,140 @@
+//! The workers that hold one build, and the tree along which they pass it on.
+
+use std::collections::BTreeMap;
+
+use syncsim_farm_protocol::id::{MachineId, WorkerId};
+use syncsim_farm_protocol::message::{BuildState, SchedulingStatus, WorkerState};
+use tokio::time::Instant;
+
+/// How many workers download from the store nodes when the tree is on.
+const ROOT_COUNT: usize = 3;
+
+struct Holder {
+    state: BuildState,
+    machine: MachineId,
+    job_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct BuildHolders {
+    holders: BTreeMap<WorkerId, Holder>,
+    /// The number of holders on each machine that have not rejected the build.
+    machines: BTreeMap<MachineId, u64>,
+    ready_job_count: u64,
+    preparing_job_count: u64,
+    /// The chunk tree in breadth-first order, which is the order of the offers. A parent is thus
+    /// never behind its child by more than a network delay, and there is no cycle.
+    tree: Vec<(WorkerId, String)>,
+    first_offered_at: Option<Instant>,
+    last_ready_at: Option<Instant>,
+}
+
+impl BuildHolders {
+    pub fn is_empty(&self) -> bool {
+        self.holders.is_empty()
+    }
+
+    pub fn get_state(&self, worker: WorkerId) -> Option<&BuildState> {
+        self.holders.get(&worker).map(|holder| &holder.state)
+    }
+
+    pub fn count_preparing_jobs(&self) -> u64 {
+        self.preparing_job_count
+    }
+
+    /// Counts the job slots of the workers that have the build or will have it soon.
+    pub fn count_jobs(&self) -> u64 {
+        self.ready_job_count + self.preparing_job_count
+    }
+
+    /// Returns whether `machine` would be the first or second one with the build.
+    pub fn lacks_machine(&self, machine: MachineId) -> bool {
+        self.machines.len() < 2 && !self.machines.contains_key(&machine)
+    }
+
+    pub fn has_other_machine(&self, machine: MachineId) -> bool {
+        self.machines.keys().any(|&other| other != machine)
+    }
+
+    pub fn set_state(&mut self, worker: &WorkerState, state: BuildState, now: Instant) {
+        if self.get_state(worker.id) == Some(&BuildState::Preparing) && state == BuildState::Ready {
+            self.last_ready_at = Some(now);
+        }
+        self.remove_holder(worker.id);
+        let holder = Holder {
+            state,
+            machine: worker.machine,
+            job_count: worker.job_count.into(),
+        };
+        if let Some(job_count) = self.get_job_counter(&holder.state) {
+            *job_count += holder.job_count;
+            *self.machines.entry(holder.machine).or_default() += 1;
+        }
+        self.holders.insert(worker.id, holder);
+    }
+
+    pub fn remove_holder(&mut self, worker: WorkerId) {
+        let Some(holder) = self.holders.remove(&worker) else {
+            return;
+        };
+        let Some(job_count) = self.get_job_counter(&holder.state) else {
+            return;
+        };
+        *job_count -= holder.job_count;
+        match self.machines.get_mut(&holder.machine) {
+            Some(holder_count @ 2..) => *holder_count -= 1,
+            _ => drop(self.machines.remove(&holder.machine)),
+        }
+    }
+
+    /// Records an offer to `worker`. Returns the addresses of its ancestors, nearest first.
+    pub fn add_offer(&mut self, worker: &WorkerState, fanout: usize, now: Instant) -> Vec<String> {
+        self.first_offered_at.get_or_insert(now);
+        self.set_state(worker, BuildState::Preparing, now);
+        let get_parent = |index: &usize| index.checked_sub(ROOT_COUNT)?.checked_div(fanout);
+        let known_index = self.tree.iter().position(|(id, _)| *id == worker.id);
+        let index = known_index.unwrap_or(self.tree.len());
+        if let (None, Some(address)) = (known_index, &worker.peer_address) {
+            self.tree.push((worker.id, address.clone()));
+        }
+        std::iter::successors(get_parent(&index), get_parent)
+            .map(|index| &self.tree[index])
+            .filter(|(id, _)| {
+                matches!(
+                    self.get_state(*id),
+                    Some(BuildState::Preparing | BuildState::Ready)
+                )
+            })
+            .map(|(_, address)| address.clone())
+            .collect()
+    }
+
+    /// Returns the status without its lease count.
+    pub fn get_status(&self) -> SchedulingStatus {
+        let mut status = SchedulingStatus::default();
+        for holder in self.holders.values() {
+            match &holder.state {
+                BuildState::Preparing => status.preparing_worker_count += 1,
+                BuildState::Ready => status.ready_worker_count += 1,
+                BuildState::Rejected(reason) => {
+                    status.rejecting_worker_count += 1;
+                    status
+                        .rejection_reason
+                        .get_or_insert_with(|| reason.clone());
+                }
+            }
+        }
+        let interval = self.first_offered_at.zip(self.last_ready_at);
+        status.build_distribution_seconds =
+            interval.map(|(start, end)| (end - start).as_secs_f64());
+        status
+    }
+
+    fn get_job_counter(&mut self, state: &BuildState) -> Option<&mut u64> {
+        match state {
+            BuildState::Preparing => Some(&mut self.preparing_job_count),
+            BuildState::Ready => Some(&mut self.ready_job_count),
+            BuildState::Rejected(_) => None,
+        }
+    }
+}

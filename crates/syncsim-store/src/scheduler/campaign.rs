@@ -1,0 +1,208 @@
+//! The work of one campaign: which tasks are left, and which of them the next lease gets.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
+use syncsim_farm_protocol::id::SeedRange;
+use syncsim_farm_protocol::limits::MAX_LEASE_SEED_COUNT;
+use syncsim_farm_protocol::message::{BuildKey, Task, Timing};
+use syncsim_farm_protocol::record::TaskKind;
+use tokio::time::Instant;
+
+use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
+use super::range_set::RangeSet;
+use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
+
+/// The measured work in a lease, unless a single execution takes longer.
+const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// How long after a leader change workers may still be re-announcing their leases.
+const REANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(2);
+/// How many failures of each kind are shrunk at once and thoroughly.
+const URGENT_SHRINK_COUNT: u64 = 3;
+
+pub(super) struct Campaign {
+    pub definition: CampaignDefinition,
+    pub build_key: BuildKey,
+    pub timing: Timing,
+    pub lease_count: u64,
+    /// The indexes of the seeds that have had neither a lease nor a record.
+    untouched: RangeSet,
+    executions: TaskTable,
+    shrinks: TaskTable,
+    failure_counts: BTreeMap<(Oracle, String), u64>,
+    added_at: Instant,
+    /// Whether an earlier leader has granted leases of this campaign.
+    is_resumed: bool,
+}
+
+impl Campaign {
+    pub fn new(definition: CampaignDefinition, now: Instant) -> Self {
+        Self {
+            build_key: BuildKey::from(&definition.spec),
+            untouched: RangeSet::from_range(0..definition.spec.seeds.count),
+            definition,
+            timing: Timing::default(),
+            lease_count: 0,
+            executions: TaskTable::default(),
+            shrinks: TaskTable::default(),
+            failure_counts: BTreeMap::new(),
+            added_at: now,
+            is_resumed: false,
+        }
+    }
+
+    /// Returns the indexes of `seeds`, or an empty range if the first is not in the campaign.
+    pub fn get_indexes(&self, seeds: SeedRange) -> Range<u64> {
+        let all_seeds = self.definition.spec.seeds;
+        let start = all_seeds.get_index(seeds.first).unwrap_or(all_seeds.count);
+        start..start.saturating_add(seeds.count).min(all_seeds.count)
+    }
+
+    pub fn get_seeds(&self, indexes: &Range<u64>) -> SeedRange {
+        let first = Seed(self.definition.spec.seeds.first.0 + indexes.start);
+        SeedRange {
+            first,
+            count: indexes.end - indexes.start,
+        }
+    }
+
+    pub fn get_table(&mut self, kind: TaskKind) -> &mut TaskTable {
+        match kind {
+            TaskKind::Execute => &mut self.executions,
+            TaskKind::Shrink => &mut self.shrinks,
+        }
+    }
+
+    pub fn count_unleased_executions(&self) -> u64 {
+        let execution_count = u64::from(self.definition.spec.execution_count);
+        self.untouched.count_indexes() * execution_count + self.executions.count_queued()
+    }
+
+    pub fn count_unleased_tasks(&self) -> u64 {
+        self.count_unleased_executions() + self.shrinks.count_queued()
+    }
+
+    /// Returns whether a lease may wait behind another on a worker. A long lease, or one of the
+    /// last, would then delay the campaign while other workers are idle.
+    pub fn allows_prefetch(&self, job_count: u64) -> bool {
+        self.timing
+            .get_mean()
+            .is_some_and(|mean| mean <= LEASE_DURATION)
+            && self.count_unleased_executions() > job_count
+    }
+
+    pub fn decide_seeds(&mut self, seeds: SeedRange) {
+        let indexes = self.get_indexes(seeds);
+        self.is_resumed |= !self.untouched.remove(indexes.clone()).is_empty();
+        self.executions.remove_tasks(indexes);
+    }
+
+    pub fn set_progress(&mut self, seed: Seed, progress: SeedProgress, now: Instant) {
+        let indexes = self.get_indexes(SeedRange::from_seed(seed));
+        self.resume_seeds(indexes.clone());
+        let exclusion = Exclusion {
+            machine: progress.result_machine,
+            hedged_worker: None,
+        };
+        self.executions
+            .update_tasks(indexes, exclusion, now, |task| {
+                task.missing_count = progress.missing_result_count.max(1);
+                task.class.timeout_count = progress.attempts.cpu_timeout_count;
+                task.has_first_execution |= progress.result_machine.is_some();
+            });
+    }
+
+    pub fn set_shrink_pending(&mut self, seed: Seed, shrink: PendingShrink, now: Instant) {
+        let indexes = self.get_indexes(SeedRange::from_seed(seed));
+        if self.shrinks.get_task(indexes.start).is_none() {
+            let failure_count = self
+                .failure_counts
+                .entry((shrink.oracle, shrink.kind))
+                .or_default();
+            *failure_count += 1;
+            let mut state = TaskState::new(1);
+            state.class.is_urgent = *failure_count <= URGENT_SHRINK_COUNT;
+            self.shrinks.insert_tasks(indexes.clone(), state);
+        }
+        self.shrinks
+            .update_tasks(indexes, Exclusion::default(), now, |task| {
+                task.class.timeout_count = shrink.attempts.cpu_timeout_count;
+            });
+    }
+
+    pub fn end_shrink(&mut self, seed: Seed) {
+        self.shrinks
+            .remove_tasks(self.get_indexes(SeedRange::from_seed(seed)));
+    }
+
+    /// Creates the tasks of seeds that an earlier leader has leased.
+    pub fn resume_seeds(&mut self, indexes: Range<u64>) {
+        self.is_resumed |= self.create_tasks(indexes);
+    }
+
+    /// Returns the next tasks for `requester`, in this order: the first failures of each kind, second
+    /// executions and reruns, new seeds, all other failures. The caller must claim them.
+    pub fn take_run(&mut self, requester: &Requester, job_count: u64) -> Option<(Task, TaskRun)> {
+        // Leases get smaller towards the end, so that all workers finish together.
+        let max_count = (self.timing.count_executions_in(LEASE_DURATION))
+            .min(
+                self.count_unleased_executions()
+                    .div_ceil(2 * job_count.max(1)),
+            )
+            .clamp(1, MAX_LEASE_SEED_COUNT);
+        let as_shrink = |run: TaskRun| {
+            (
+                Task::Shrink {
+                    is_thorough: run.class.is_urgent,
+                },
+                run,
+            )
+        };
+        let as_execution = |run: TaskRun| {
+            (
+                Task::Execute {
+                    is_first: run.is_first,
+                },
+                run,
+            )
+        };
+        if self.is_resumed && requester.now < self.added_at + REANNOUNCEMENT_PERIOD {
+            // The earlier leader granted the lowest seeds, which may still be running.
+            let indexes = self.untouched.get_highest(max_count)?;
+            return Some(as_execution(self.create_run(indexes)));
+        }
+        if let Some(run) = self.shrinks.take_run(requester, 1, true) {
+            return Some(as_shrink(run));
+        }
+        if let Some(run) = self.executions.take_run(requester, max_count, false) {
+            return Some(as_execution(run));
+        }
+        match self.untouched.get_lowest(max_count) {
+            Some(indexes) => Some(as_execution(self.create_run(indexes))),
+            None => self.shrinks.take_run(requester, 1, false).map(as_shrink),
+        }
+    }
+
+    fn create_run(&mut self, indexes: Range<u64>) -> TaskRun {
+        self.create_tasks(indexes.clone());
+        TaskRun {
+            indexes,
+            class: TaskClass::default(),
+            is_first: true,
+            is_hedge: false,
+        }
+    }
+
+    /// Returns whether any of `indexes` was untouched.
+    fn create_tasks(&mut self, indexes: Range<u64>) -> bool {
+        let ranges = self.untouched.remove(indexes);
+        for range in &ranges {
+            let state = TaskState::new(self.definition.spec.execution_count);
+            self.executions.insert_tasks(range.clone(), state);
+        }
+        !ranges.is_empty()
+    }
+}

@@ -1,0 +1,158 @@
+//! The life of a lease: granted or re-announced, then narrowed, hedged, released or lost.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use syncsim_farm_protocol::id::{MachineId, WorkerId};
+use syncsim_farm_protocol::message::{Lease, Task};
+use tokio::time::Instant;
+
+use super::campaign::Campaign;
+use super::task_table::{Exclusion, TaskState};
+
+/// A lease is a straggler after this many times its expected duration, plus [`HEDGE_DELAY`].
+const HEDGE_FACTOR: u32 = 2;
+/// Longer than the time that a healthy worker keeps a finished result to itself.
+const HEDGE_DELAY: Duration = Duration::from_millis(1500);
+
+pub(super) struct ActiveLease {
+    pub lease: Lease,
+    pub is_started: bool,
+    /// The tasks without a reported record.
+    indexes: Range<u64>,
+    machine: MachineId,
+    /// The tasks' loss count when the lease was granted.
+    loss_count: u8,
+    /// When the lease was granted or last narrowed.
+    progressed_at: Instant,
+    hedging: Hedging,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hedging {
+    Allowed,
+    /// The lease is itself a hedge. Hedging it would copy a long execution to the whole fleet.
+    Forbidden,
+    /// The lease keeps running, but has given up its claim, so that its tasks are leased again.
+    Hedged,
+}
+
+impl ActiveLease {
+    /// Claims the lease's tasks, and queues a second execution of those that need one.
+    pub fn claim(
+        lease: Lease,
+        campaign: &mut Campaign,
+        machine: MachineId,
+        is_hedge: bool,
+        now: Instant,
+    ) -> Self {
+        let indexes = campaign.get_indexes(lease.seeds);
+        let mut loss_count = 0;
+        campaign.lease_count += 1;
+        let table = campaign.get_table(lease.task.get_kind());
+        table.update_tasks(
+            indexes.clone(),
+            Exclusion::from_machine(machine),
+            now,
+            |task| {
+                task.claim_count += 1;
+                task.has_first_execution |= lease.task == Task::Execute { is_first: true };
+                loss_count = loss_count.max(task.class.loss_count);
+            },
+        );
+        let hedging = if is_hedge {
+            Hedging::Forbidden
+        } else {
+            Hedging::Allowed
+        };
+        Self {
+            lease,
+            is_started: false,
+            indexes,
+            machine,
+            loss_count,
+            progressed_at: now,
+            hedging,
+        }
+    }
+
+    /// Returns whether any of the lease's tasks is still pending.
+    pub fn is_needed(&self, campaign: &mut Campaign) -> bool {
+        campaign
+            .get_table(self.lease.task.get_kind())
+            .has_task_in(self.indexes.clone())
+    }
+
+    /// Releases the tasks before `remaining`, whose records the worker has reported.
+    pub fn narrow(&mut self, remaining: Range<u64>, campaign: &mut Campaign, now: Instant) {
+        let start = remaining.start.clamp(self.indexes.start, self.indexes.end);
+        if start > self.indexes.start {
+            self.release_tasks(self.indexes.start..start, campaign, None, now, |_| {});
+            self.indexes.start = start;
+            self.progressed_at = now;
+        }
+    }
+
+    pub fn release(self, campaign: &mut Campaign, now: Instant) {
+        campaign.lease_count -= 1;
+        self.release_tasks(self.indexes.clone(), campaign, None, now, |_| {});
+    }
+
+    /// Releases the lease of a worker that stopped responding. Its tasks may be the cause.
+    pub fn expire(self, campaign: &mut Campaign, now: Instant) {
+        campaign.lease_count -= 1;
+        // Two leases of one task that are lost in the same outage raise its count only once.
+        let loss_count = self.loss_count.saturating_add(1);
+        self.release_tasks(self.indexes.clone(), campaign, None, now, |task| {
+            task.class.loss_count = task.class.loss_count.max(loss_count);
+            task.has_first_execution &= self.lease.task != Task::Execute { is_first: true };
+        });
+    }
+
+    /// Queues the tasks for other workers if the lease is a straggler. Returns whether it did.
+    pub fn hedge_if_late(
+        &mut self,
+        holder: WorkerId,
+        campaign: &mut Campaign,
+        now: Instant,
+    ) -> bool {
+        let is_eligible = self.hedging == Hedging::Allowed
+            && matches!(self.lease.task, Task::Execute { .. })
+            && !self.lease.is_isolated
+            && self.lease.timeout_count == 0
+            && campaign.count_unleased_executions() == 0;
+        let Some(mean) = campaign.timing.get_mean().filter(|_| is_eligible) else {
+            return false;
+        };
+        let seed_count = (self.indexes.end - self.indexes.start) as u32;
+        let elapsed = now
+            .duration_since(self.progressed_at)
+            .saturating_sub(HEDGE_DELAY);
+        if elapsed <= mean.saturating_mul(seed_count * HEDGE_FACTOR) {
+            return false;
+        }
+        self.release_tasks(self.indexes.clone(), campaign, Some(holder), now, |_| {});
+        self.hedging = Hedging::Hedged;
+        true
+    }
+
+    fn release_tasks(
+        &self,
+        indexes: Range<u64>,
+        campaign: &mut Campaign,
+        hedged_worker: Option<WorkerId>,
+        now: Instant,
+        update: impl Fn(&mut TaskState),
+    ) {
+        let exclusion = Exclusion {
+            machine: Some(self.machine),
+            hedged_worker,
+        };
+        let claim_count = u32::from(self.hedging != Hedging::Hedged);
+        let table = campaign.get_table(self.lease.task.get_kind());
+        table.update_tasks(indexes, exclusion, now, |task| {
+            task.claim_count = task.claim_count.saturating_sub(claim_count);
+            update(task);
+        });
+    }
+}

@@ -1,0 +1,258 @@
+//! The scheduler as a pure state machine: the caller supplies the time and delivers the replies.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use syncsim_farm_protocol::config::SchedulerConfig;
+use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::message::{
+    BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
+};
+use tokio::time::Instant;
+
+use super::build_holders::BuildHolders;
+use super::campaign::Campaign;
+use super::event::{CampaignDefinition, SchedulerEvent};
+use super::lease::ActiveLease;
+
+/// How many waiting workers may be tried in vain before the rest is left to the next tick. It bounds
+/// the cost of work that no waiting worker can take.
+const MAX_MISS_COUNT: usize = 64;
+
+pub(super) struct Scheduler {
+    pub config: SchedulerConfig,
+    pub campaigns: BTreeMap<CampaignId, Campaign>,
+    pub teams: BTreeMap<TeamName, Team>,
+    pub workers: BTreeMap<WorkerId, Worker>,
+    pub builds: BTreeMap<BuildKey, BuildHolders>,
+    /// Workers whose request is held, longest first, with the request's sequence number.
+    pub waiting_workers: VecDeque<(WorkerId, u64)>,
+    /// Answers to held requests, for the caller to deliver.
+    pub replies: Vec<(WorkerId, ExchangeResponse)>,
+    pub is_leasing_paused: bool,
+    pub job_count: u64,
+    pub grant_count: u64,
+    /// Lease IDs and the IDs of lost attempts count up from here.
+    pub first_lease_id: u64,
+    pub expired_lease_count: u64,
+    pub hedged_lease_count: u64,
+    pub last_tick_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Team {
+    pub campaigns: BTreeSet<CampaignId>,
+    /// The value of `grant_count` at the team's latest lease.
+    pub last_grant: u64,
+}
+
+pub(super) struct Worker {
+    /// The latest request, without its leases, and with the builds offered since.
+    pub state: WorkerState,
+    pub leases: BTreeMap<LeaseId, ActiveLease>,
+    pub last_contact_at: Instant,
+    /// When the held request must be answered, if there is one.
+    pub waiting_until: Option<Instant>,
+}
+
+impl Scheduler {
+    pub fn new(config: SchedulerConfig, random_seed: u64, now: Instant) -> Self {
+        Self {
+            config,
+            campaigns: BTreeMap::new(),
+            teams: BTreeMap::new(),
+            workers: BTreeMap::new(),
+            builds: BTreeMap::new(),
+            waiting_workers: VecDeque::new(),
+            replies: Vec::new(),
+            is_leasing_paused: false,
+            job_count: 0,
+            grant_count: 0,
+            // The multiplication separates the ID ranges of seeds that are consecutive numbers.
+            first_lease_id: random_seed.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            expired_lease_count: 0,
+            hedged_lease_count: 0,
+            last_tick_at: now,
+        }
+    }
+
+    pub fn apply_event(&mut self, event: SchedulerEvent, now: Instant) {
+        match event {
+            SchedulerEvent::CampaignAdded {
+                campaign,
+                definition,
+            } => {
+                self.add_campaign(campaign, *definition, now);
+            }
+            SchedulerEvent::CampaignRemoved { campaign } => self.remove_campaign(campaign),
+            SchedulerEvent::SeedsDecided { campaign, seeds } => {
+                self.update_campaign(campaign, |campaign| campaign.decide_seeds(seeds));
+            }
+            SchedulerEvent::SeedProgressed {
+                campaign,
+                seed,
+                progress,
+            } => {
+                self.update_campaign(campaign, |campaign| {
+                    campaign.set_progress(seed, progress, now)
+                });
+            }
+            SchedulerEvent::ShrinkPending {
+                campaign,
+                seed,
+                task,
+            } => {
+                self.update_campaign(campaign, |campaign| {
+                    campaign.set_shrink_pending(seed, task, now)
+                });
+            }
+            SchedulerEvent::ShrinkEnded { campaign, seed } => {
+                self.update_campaign(campaign, |campaign| campaign.end_shrink(seed));
+            }
+        }
+    }
+
+    /// Returns the answer, or `None` if the request is held. Its answer then appears in `replies`.
+    pub fn handle_exchange(
+        &mut self,
+        state: WorkerState,
+        now: Instant,
+    ) -> Option<ExchangeResponse> {
+        let (id, sequence) = (state.id, state.sequence);
+        if self
+            .workers
+            .get(&id)
+            .is_some_and(|worker| worker.state.sequence >= sequence)
+        {
+            return Some(ExchangeResponse::default());
+        }
+        let wait = Duration::from_millis(state.wait_millis.into()).min(self.config.lease_timeout);
+        let revoked_leases = self.reconcile_worker(state, now);
+        let response = ExchangeResponse {
+            revoked_leases,
+            ..self.assign_work(id, now)
+        };
+        if !response.is_empty() || wait.is_zero() {
+            return Some(response);
+        }
+        self.workers.get_mut(&id)?.waiting_until = Some(now + wait);
+        self.waiting_workers.push_back((id, sequence));
+        None
+    }
+
+    /// Forgets a held request whose sender has gone.
+    pub fn cancel_wait(&mut self, id: WorkerId, sequence: u64, now: Instant) {
+        if let Some(worker) = self.workers.get_mut(&id)
+            && worker.state.sequence == sequence
+            && worker.waiting_until.take().is_some()
+        {
+            worker.last_contact_at = now;
+        }
+    }
+
+    /// Gives work to waiting workers for as long as there is any.
+    pub fn serve_waiting_workers(&mut self, now: Instant) {
+        let mut miss_count = 0;
+        for _ in 0..self.waiting_workers.len() {
+            if miss_count >= MAX_MISS_COUNT || !self.has_unleased_task() {
+                return;
+            }
+            let Some((id, sequence)) = self.waiting_workers.pop_front() else {
+                return;
+            };
+            if !is_waiting(&self.workers, id, sequence) {
+                continue;
+            }
+            let response = self.assign_work(id, now);
+            if response.is_empty() {
+                miss_count += 1;
+                self.waiting_workers.push_back((id, sequence));
+            } else {
+                self.cancel_wait(id, sequence, now);
+                self.replies.push((id, response));
+            }
+        }
+    }
+
+    pub fn get_fleet_status(&self) -> FleetStatus {
+        let workers = self.workers.values();
+        let machines: BTreeSet<_> = workers.clone().map(|worker| worker.state.machine).collect();
+        FleetStatus {
+            worker_count: self.workers.len() as u64,
+            machine_count: machines.len() as u64,
+            job_count: self.job_count,
+            lease_count: workers.map(|worker| worker.leases.len() as u64).sum(),
+            expired_lease_count: self.expired_lease_count,
+            hedged_lease_count: self.hedged_lease_count,
+        }
+    }
+
+    pub fn get_scheduling_status(&self, id: CampaignId) -> Option<SchedulingStatus> {
+        let campaign = self.campaigns.get(&id)?;
+        let status = self
+            .builds
+            .get(&campaign.build_key)
+            .map(BuildHolders::get_status);
+        Some(SchedulingStatus {
+            lease_count: campaign.lease_count,
+            ..status.unwrap_or_default()
+        })
+    }
+
+    fn has_unleased_task(&self) -> bool {
+        !self.is_leasing_paused
+            && self
+                .campaigns
+                .values()
+                .any(|campaign| campaign.count_unleased_tasks() > 0)
+    }
+
+    fn add_campaign(&mut self, id: CampaignId, definition: CampaignDefinition, now: Instant) {
+        self.teams
+            .entry(definition.team.clone())
+            .or_default()
+            .campaigns
+            .insert(id);
+        self.campaigns
+            .entry(id)
+            .or_insert_with(|| Campaign::new(definition, now));
+    }
+
+    /// The campaign's leases are revoked when their workers next report them.
+    fn remove_campaign(&mut self, id: CampaignId) {
+        let status = self.get_scheduling_status(id).unwrap_or_default();
+        let Some(campaign) = self.campaigns.remove(&id) else {
+            return;
+        };
+        tracing::info!(
+            campaign = %id,
+            status.ready_worker_count,
+            status.build_distribution_seconds,
+            "campaign ended"
+        );
+        let name = &campaign.definition.team;
+        if let Some(team) = self.teams.get_mut(name) {
+            team.campaigns.remove(&id);
+            if team.campaigns.is_empty() {
+                self.teams.remove(name);
+            }
+        }
+    }
+
+    fn update_campaign(&mut self, id: CampaignId, update: impl FnOnce(&mut Campaign)) {
+        if let Some(campaign) = self.campaigns.get_mut(&id) {
+            update(campaign);
+        }
+    }
+}
+
+/// Returns whether the request with `sequence` is still held.
+pub(super) fn is_waiting(
+    workers: &BTreeMap<WorkerId, Worker>,
+    id: WorkerId,
+    sequence: u64,
+) -> bool {
+    let worker = workers.get(&id);
+    worker.is_some_and(|worker| worker.state.sequence == sequence && worker.waiting_until.is_some())
+}

@@ -1,0 +1,98 @@
+//! What the passing of time does: it ends long polls, expires workers and hedges stragglers.
+
+use std::time::Duration;
+
+use syncsim_core::runner::AttemptFailureCause;
+use syncsim_farm_protocol::id::{ExecutionId, MachineId, WorkerId};
+use syncsim_farm_protocol::message::{ExchangeResponse, Lease};
+use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch};
+use tokio::time::Instant;
+
+use super::state::{Scheduler, is_waiting};
+
+/// A longer gap between ticks means that the leader was stalled, not that the workers were silent.
+const MAX_TICK_GAP: Duration = Duration::from_secs(1);
+
+impl Scheduler {
+    /// Returns the failed attempts of the workers that were lost while they ran a task alone.
+    pub(super) fn advance_time(&mut self, now: Instant) -> Vec<RecordBatch> {
+        let was_stalled = now > self.last_tick_at + MAX_TICK_GAP;
+        self.last_tick_at = now;
+        let mut lost_workers = Vec::new();
+        for (&id, worker) in &mut self.workers {
+            if worker
+                .waiting_until
+                .take_if(|deadline| now >= *deadline)
+                .is_some()
+            {
+                self.replies.push((id, ExchangeResponse::default()));
+                worker.last_contact_at = now;
+            } else if was_stalled || worker.waiting_until.is_some() {
+                worker.last_contact_at = now;
+            } else if now >= worker.last_contact_at + self.config.lease_timeout {
+                lost_workers.push(id);
+            }
+        }
+        self.waiting_workers
+            .retain(|&(id, sequence)| is_waiting(&self.workers, id, sequence));
+        let attempts = lost_workers
+            .into_iter()
+            .flat_map(|id| self.expire_worker(id, now))
+            .collect();
+        self.hedge_stragglers(now);
+        attempts
+    }
+
+    fn expire_worker(&mut self, id: WorkerId, now: Instant) -> Vec<RecordBatch> {
+        let Some(worker) = self.workers.remove(&id) else {
+            return Vec::new();
+        };
+        tracing::info!(worker = %id, lease_count = worker.leases.len(), "worker lost");
+        self.job_count -= u64::from(worker.state.job_count);
+        self.remove_holder(id, &worker.state.builds);
+        let mut attempts = Vec::new();
+        for active in worker.leases.into_values() {
+            let Some(campaign) = self.campaigns.get_mut(&active.lease.campaign) else {
+                continue;
+            };
+            self.expired_lease_count += 1;
+            if active.lease.is_isolated && active.is_started {
+                attempts.push(create_lost_attempt(&active.lease, id, worker.state.machine));
+            }
+            active.expire(campaign, now);
+        }
+        attempts
+    }
+
+    /// Hedges only while a worker other than the holder is idle, so it takes time from no other task.
+    fn hedge_stragglers(&mut self, now: Instant) {
+        let idle_workers: Vec<WorkerId> = (self.waiting_workers.iter())
+            .map(|&(id, _)| id)
+            .filter(|id| self.workers[id].state.idle_job_count > 0)
+            .take(2)
+            .collect();
+        for (&id, worker) in &mut self.workers {
+            if idle_workers.iter().all(|&idle_worker| idle_worker == id) {
+                continue;
+            }
+            for active in worker.leases.values_mut() {
+                if let Some(campaign) = self.campaigns.get_mut(&active.lease.campaign) {
+                    self.hedged_lease_count += u64::from(active.hedge_if_late(id, campaign, now));
+                }
+            }
+        }
+    }
+}
+
+/// The attempt has the ID of its lease, so a lease that expires twice counts once.
+fn create_lost_attempt(lease: &Lease, worker: WorkerId, machine: MachineId) -> RecordBatch {
+    let mut batch = RecordBatch::new(lease.campaign, machine);
+    batch.attempts.push(AttemptRecord {
+        seed: lease.seeds.first,
+        execution_id: ExecutionId(lease.id.0),
+        task: lease.task.get_kind(),
+        cause: AttemptFailureCause::WorkerLost,
+        message: format!("worker {worker} stopped responding while it ran only this seed"),
+    });
+    batch
+}

@@ -1,0 +1,67 @@
+//! The boundary between the worker's logic and its host. Simulations and load generators replace it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_core::runner::{Attempt, ExecutionLimits};
+use syncsim_farm_protocol::client::BoxFuture;
+use syncsim_farm_protocol::id::{LogId, SeedRange};
+use syncsim_farm_protocol::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Task};
+use syncsim_farm_protocol::record::ShrinkResult;
+
+/// Dropping a returned future cancels its work.
+pub trait Backend: Send + Sync {
+    /// Downloads the build and proves that it starts in the offer's environment. The error says why
+    /// it does not.
+    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), String>>;
+
+    /// Frees what [`Self::prepare_build`] holds.
+    fn release_build(&self, key: &BuildKey);
+
+    fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput>;
+
+    /// Is told what the worker sends and what the farm confirms.
+    fn observe_exchange(&self, _event: ExchangeEvent<'_>) {}
+}
+
+/// Some seeds of one lease, to run in order. A slot has one job at a time.
+#[derive(Clone, Debug)]
+pub struct Job {
+    pub slot_index: usize,
+    pub spec: Arc<CampaignSpec>,
+    pub task: Task,
+    pub seeds: SeedRange,
+    pub limits: ExecutionLimits,
+}
+
+impl Job {
+    /// A backend should return after this long even if seeds remain, so that finished results are
+    /// reported while slow seeds run.
+    pub const TARGET_DURATION: Duration = Duration::from_millis(200);
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct JobOutput {
+    /// One outcome for each of the job's first seeds. Without `host_error`, there is at least one.
+    pub outcomes: Vec<(Seed, TaskOutcome)>,
+    /// The build no longer starts on this host. That says nothing about the next seed.
+    pub host_error: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub enum TaskOutcome {
+    /// An execution, or a failed attempt of either kind of task.
+    Attempt(Attempt),
+    Shrink(ShrinkResult),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ExchangeEvent<'a> {
+    /// The request is about to be sent.
+    Sent(&'a ExchangeRequest),
+    /// The request's batches are saved, at or before this log ID.
+    Confirmed(&'a ExchangeRequest, LogId),
+    /// The request failed. Its batches are sent again.
+    Failed(&'a ExchangeRequest),
+}

@@ -1,0 +1,113 @@
+//! Downloads a build from the worker's ancestors in the chunk tree, and then from the store nodes.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use syncsim_farm_protocol::client::FarmClient;
+use syncsim_farm_protocol::http::{Connection, TlsContext};
+use syncsim_farm_protocol::id::{Digest, generate_random_u64};
+use syncsim_farm_protocol::identity::Identity;
+use syncsim_farm_protocol::message::{
+    BuildChunk, BuildManifest, BuildOffer, FarmError, Request, Response,
+};
+use tokio::time::{Instant, timeout};
+
+use super::chunk_server::{CHUNK_WAIT, ChunkPublisher};
+
+/// Enough to keep a 1 Gbit/s link busy at a round trip of 15 ms.
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// A parent that sends nothing for this long is replaced.
+const PEER_TIMEOUT: Duration = CHUNK_WAIT.saturating_mul(3);
+/// So is one that keeps answering that it waits for its own parent. The longer timeout keeps a
+/// subtree together while its root changes parent.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A verified chunk and its content.
+type VerifiedChunk = (BuildChunk, Vec<u8>);
+
+struct Download<'a> {
+    manifest: &'a BuildManifest,
+    publisher: ChunkPublisher,
+    content: Vec<u8>,
+    next_index: u32,
+}
+
+/// Returns the verified content, and how many of its bytes came from other workers.
+pub(super) async fn download_build(
+    offer: &BuildOffer,
+    publisher: ChunkPublisher,
+    client: &FarmClient,
+    tls: &TlsContext,
+) -> Result<(Vec<u8>, u64), String> {
+    let manifest = &offer.manifest;
+    manifest.validate().map_err(|error| error.to_string())?;
+    let content = Vec::with_capacity(manifest.size_bytes as usize);
+    let mut download = Download { manifest, publisher, content, next_index: 0 };
+    for address in &offer.peer_addresses {
+        let peer = Connection::new(tls, address, Identity::Worker);
+        match download.fetch_remaining(|index| fetch_from_peer(&peer, manifest, index)).await {
+            Ok(()) => break,
+            Err(error) => tracing::info!(address, error, "changing parent in the chunk tree"),
+        }
+    }
+    let peer_bytes = download.content.len() as u64;
+    let store = AtomicU64::new(1 + generate_random_u64() % client.get_store_count());
+    let fetch_from_store = |index| {
+        let store = &store;
+        async move {
+            let mut id = store.load(Ordering::Relaxed);
+            let result = client.download_chunk(manifest, index, &mut id).await;
+            store.store(id, Ordering::Relaxed);
+            result.map_err(|error| format!("cannot download build {}: {error}", manifest.digest))
+        }
+    };
+    download.fetch_remaining(fetch_from_store).await?;
+    if Digest::from_content(&download.content).0 != manifest.digest.0 {
+        return Err(format!("the chunks of build {} have another digest", manifest.digest));
+    }
+    download.publisher.complete_download();
+    Ok((download.content, peer_bytes))
+}
+
+impl Download<'_> {
+    /// Fetches and publishes chunks until the build is complete or a fetch fails.
+    async fn fetch_remaining<F: Future<Output = Result<VerifiedChunk, String>>>(
+        &mut self,
+        fetch_chunk: impl Fn(u32) -> F,
+    ) -> Result<(), String> {
+        let indexes = self.next_index..self.manifest.chunk_digests.len() as u32;
+        let mut chunks = stream::iter(indexes).map(fetch_chunk).buffered(CONCURRENT_CHUNK_COUNT);
+        while let Some(result) = chunks.next().await {
+            let (chunk, content) = result?;
+            self.publisher.publish_chunk(self.next_index, chunk);
+            self.content.extend(content);
+            self.next_index += 1;
+        }
+        Ok(())
+    }
+}
+
+async fn fetch_from_peer(
+    peer: &Connection,
+    manifest: &BuildManifest,
+    index: u32,
+) -> Result<VerifiedChunk, String> {
+    let request = Request::GetBuildChunk { build: manifest.digest, index };
+    let deadline = Instant::now() + STALL_TIMEOUT;
+    loop {
+        let reply = timeout(PEER_TIMEOUT, peer.send_request(&request))
+            .await
+            .map_err(|_| format!("no answer within {PEER_TIMEOUT:?}"))?
+            .map_err(|error| error.to_string())?;
+        match reply.result {
+            Ok(Response::BuildChunk(chunk)) => {
+                let content = manifest.verify_chunk(index, &chunk).map_err(|error| error.to_string())?;
+                return Ok((chunk, content));
+            }
+            Ok(_) => return Err("the answer is not a chunk".to_owned()),
+            Err(FarmError::Unavailable(_)) if Instant::now() < deadline => {}
+            Err(error) => return Err(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The worker on a real host: sockets, the build cache, the chunk tree and executors.
+
+mod cache;
+mod chunk_server;
+mod download;
+mod history;
+mod metrics;
+mod native_backend;
+mod slot;
+
+use std::convert::Infallible;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use syncsim_farm_protocol::client::{ClientError, FarmClient};
+use syncsim_farm_protocol::config::{ConfigError, ConfigFile, WorkerConfig};
+use syncsim_farm_protocol::http::{
+    Connection, HttpTransport, TlsContext, bind_listener, create_rpc_router, serve_router,
+};
+use syncsim_farm_protocol::id::{ClusterId, MachineId, generate_random_u64};
+use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
+use syncsim_farm_protocol::message::{FarmError, Reply, Request, Response};
+use tokio::net::UdpSocket;
+use tokio::task::JoinSet;
+
+use self::cache::BuildCache;
+use self::chunk_server::ChunkServer;
+use self::history::HistoryFile;
+use self::metrics::WorkerMetrics;
+use self::native_backend::NativeBackend;
+use self::slot::Slot;
+use crate::logic::{WorkerOptions, run_worker_logic};
+
+/// The mean time between checks that every store node is connected.
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(4);
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("invalid worker configuration: {0}")]
+    InvalidConfig(String),
+    #[error("cannot {operation}: {error}")]
+    Io { operation: String, error: io::Error },
+    #[error(transparent)]
+    Farm(#[from] ClientError),
+}
+
+fn describe_io(operation: String) -> impl FnOnce(io::Error) -> WorkerError {
+    |error| WorkerError::Io { operation, error }
+}
+
+/// Runs a worker until the future is dropped. It outlasts any outage of the store.
+pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError> {
+    config.validate().map_err(WorkerError::InvalidConfig)?;
+    let farm = &config.farm;
+    let tls = TlsContext::load(farm)?;
+    let transport = HttpTransport::new(farm, &tls);
+    let store_count = farm.store_addresses.len() as u64;
+    let client = FarmClient::new(transport.clone(), farm.cluster_id, store_count);
+    let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u32);
+    let job_count = config.job_count.unwrap_or(core_count.min(MAX_JOB_COUNT));
+    let backend = create_backend(&config, client.clone(), tls.clone(), job_count)?;
+
+    let mut background_tasks = JoinSet::new();
+    background_tasks.spawn(async move { keep_connected(transport.get_connections()).await });
+    let mut peer_address = None;
+    if let Some(address) = &config.listen_address {
+        let listen = async { bind_listener(address).await.and_then(|it| Ok((it.local_addr()?, it))) };
+        let (local_address, listener) =
+            listen.await.map_err(describe_io(format!("listen on {address}")))?;
+        peer_address = find_peer_address(&config, local_address).await;
+        background_tasks.spawn(serve_router(listener, tls, create_router(farm.cluster_id, &backend)));
+    }
+
+    let machine_name = config.machine_name.clone().unwrap_or_else(read_machine_name);
+    tracing::info!(machine_name, job_count, peer_address, "worker started");
+    let machine = MachineId::from_name(&machine_name);
+    let options = WorkerOptions { machine, job_count, peer_address, random_seed: generate_random_u64() };
+    Err(run_worker_logic(options, client, &backend).await.into())
+}
+
+fn create_backend(
+    config: &WorkerConfig,
+    client: FarmClient,
+    tls: TlsContext,
+    job_count: u32,
+) -> Result<NativeBackend, WorkerError> {
+    let open_history = |path| HistoryFile::open(path).map_err(describe_io(format!("open {path:?}")));
+    let slots = (0..job_count as usize).map(Slot::start).collect::<io::Result<_>>();
+    let cache = BuildCache::new(config.cache_directory.clone());
+    Ok(NativeBackend {
+        client,
+        tls,
+        chunk_server: ChunkServer::new(cache.clone()),
+        cache,
+        metrics: WorkerMetrics::default(),
+        history: config.history_file.as_deref().map(open_history).transpose()?,
+        slots: slots.map_err(describe_io(format!("start {job_count} threads")))?,
+        builds: Default::default(),
+    })
+}
+
+fn create_router(cluster_id: ClusterId, backend: &NativeBackend) -> axum::Router {
+    let (chunk_server, metrics) = (backend.chunk_server.clone(), backend.metrics.clone());
+    let handle_request = move |_, request| {
+        let chunk_server = chunk_server.clone();
+        async move {
+            let result = match request {
+                Request::GetBuildChunk { build, index } => {
+                    chunk_server.get_chunk(build, index).await.map(Response::BuildChunk)
+                }
+                _ => Err(FarmError::InvalidRequest("a worker serves only build chunks".to_owned())),
+            };
+            Reply { cluster_id, log_id: None, result }
+        }
+    };
+    let get_metrics = axum::routing::get(move || std::future::ready(metrics.encode_text()));
+    create_rpc_router(cluster_id, handle_request).route("/metrics", get_metrics)
+}
+
+/// Keeps a connection to every store node open, so that a leader change needs no handshakes. The
+/// random delay spreads out the handshakes of a fleet.
+pub async fn keep_connected(connections: &[Connection]) {
+    loop {
+        for connection in connections {
+            let mean_delay = RECONNECT_INTERVAL / connections.len() as u32;
+            tokio::time::sleep(mean_delay.mul_f64(2.0 * fastrand::f64())).await;
+            connection.start_connecting();
+        }
+    }
+}
+
+/// Returns the address that other workers should use, or `None` if it cannot be determined.
+async fn find_peer_address(config: &WorkerConfig, local_address: SocketAddr) -> Option<String> {
+    let port = local_address.port();
+    if let Some(host) = &config.advertised_host {
+        return Some(format!("{host}:{port}"));
+    }
+    if !local_address.ip().is_unspecified() {
+        return Some(local_address.to_string());
+    }
+    let any_host: IpAddr =
+        if local_address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any_host, 0)).await.ok()?;
+    for store_address in &config.farm.store_addresses {
+        // Connecting a UDP socket selects a route and sends nothing.
+        if socket.connect(store_address).await.is_ok() {
+            return Some(SocketAddr::new(socket.local_addr().ok()?.ip(), port).to_string());
+        }
+    }
+    None
+}
+
+/// Clones of one machine image may share a host name, but not a boot ID.
+fn read_machine_name() -> String {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    format!("{}/{}", gethostname::gethostname().to_string_lossy(), boot_id.trim())
+}

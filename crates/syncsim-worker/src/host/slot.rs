@@ -1,0 +1,190 @@
+//! A job slot: one thread with one executor.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc;
+use std::time::Instant;
+
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
+use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::message::{BuildKey, Environment, Task};
+use syncsim_farm_protocol::record::ShrinkResult;
+use tokio::sync::oneshot;
+
+use crate::backend::{Job, JobOutput, TaskOutcome};
+
+/// How often a task is tried on a new runner before the runner's death is blamed on the task.
+const MAX_HOST_FAULT_COUNT: usize = 3;
+
+enum Message {
+    RunJob(Job, Build, oneshot::Sender<JobOutput>),
+    ReleaseBuild(BuildKey),
+}
+
+/// Dropping the slot ends its thread and its runner.
+pub(super) struct Slot {
+    sender: mpsc::Sender<Message>,
+}
+
+impl Slot {
+    pub fn start(slot_index: usize) -> std::io::Result<Self> {
+        let (sender, receiver) = mpsc::channel();
+        let thread = std::thread::Builder::new().name(format!("slot-{slot_index}"));
+        thread.spawn(move || SlotThread::default().serve_messages(receiver))?;
+        Ok(Self { sender })
+    }
+
+    /// Dropping the future cancels the job.
+    pub fn run_job(&self, job: Job, build: Build) -> impl Future<Output = JobOutput> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.sender.send(Message::RunJob(job, build, sender));
+        async move {
+            let host_error = Some("the job slot's thread has ended".to_owned());
+            receiver.await.unwrap_or(JobOutput { outcomes: Vec::new(), host_error })
+        }
+    }
+
+    pub fn release_build(&self, key: &BuildKey) {
+        _ = self.sender.send(Message::ReleaseBuild(key.clone()));
+    }
+}
+
+/// Starts `build`, which runs its self-test, and checks that it has the expected environment.
+pub(super) fn start_executor(build: &Build, expected: &Environment) -> Result<Executor, String> {
+    let executor =
+        Executor::start(build, Some(expected.containment_level)).map_err(|error| error.to_string())?;
+    let actual = Environment::from(executor.get_description());
+    if actual != *expected {
+        return Err(format!("the campaign needs {expected:?}, but this host gives {actual:?}"));
+    }
+    Ok(executor)
+}
+
+#[derive(Default)]
+struct SlotThread {
+    executor: Option<(BuildKey, Executor)>,
+}
+
+impl SlotThread {
+    fn serve_messages(&mut self, receiver: mpsc::Receiver<Message>) {
+        for message in receiver {
+            match message {
+                Message::RunJob(job, build, sender) => {
+                    let output = self.run_job(&job, &build, &|| sender.is_closed());
+                    _ = sender.send(output);
+                }
+                Message::ReleaseBuild(key) => _ = self.executor.take_if(|(held, _)| *held == key),
+            }
+        }
+    }
+
+    fn run_job(&mut self, job: &Job, build: &Build, is_canceled: &dyn Fn() -> bool) -> JobOutput {
+        let started_at = Instant::now();
+        let key = BuildKey::from(&*job.spec);
+        self.executor.take_if(|(held, _)| *held != key);
+        let scenario = job.spec.scenario.parse::<Scenario>();
+        let mut output = JobOutput::default();
+        for seed in job.seeds.iter() {
+            let outcome = match &scenario {
+                Ok(scenario) => self.run_task(job, build, scenario, seed, is_canceled),
+                Err(error) => Ok(reject_input(job.task, format!("invalid scenario: {error}"))),
+            };
+            match outcome {
+                Ok(outcome) => output.outcomes.push((seed, outcome)),
+                Err(error) => output.host_error = Some(error),
+            }
+            if output.host_error.is_some() || started_at.elapsed() >= Job::TARGET_DURATION {
+                break;
+            }
+        }
+        output
+    }
+
+    /// A fault of the host is the task's only if it recurs on runners that pass their self-test.
+    fn run_task(
+        &mut self,
+        job: &Job,
+        build: &Build,
+        scenario: &Scenario,
+        seed: Seed,
+        is_canceled: &dyn Fn() -> bool,
+    ) -> Result<TaskOutcome, String> {
+        let mut message = String::new();
+        for _ in 0..MAX_HOST_FAULT_COUNT {
+            if is_canceled() {
+                return Err("the job was canceled".to_owned());
+            }
+            let executor = self.get_executor(job, build)?;
+            let call = AssertUnwindSafe(|| call_executor(executor, job, PlanSource::Seed(scenario, seed)));
+            message = match catch_unwind(call) {
+                Ok(Ok(outcome)) => return Ok(outcome),
+                Ok(Err(ExecutorError::InvalidInput(message))) => {
+                    return Ok(reject_input(job.task, message));
+                }
+                Ok(Err(ExecutorError::IncompatibleHost(message))) => return Err(message),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "the executor panicked; the worker's log has the location".to_owned(),
+            };
+            self.executor = None;
+        }
+        self.get_executor(job, build)?;
+        Ok(create_killed_attempt(message))
+    }
+
+    fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&mut Executor, String> {
+        let started = match self.executor.take() {
+            Some(started) => started,
+            None => (BuildKey::from(&*job.spec), start_executor(build, &job.spec.environment)?),
+        };
+        Ok(&mut self.executor.insert(started).1)
+    }
+}
+
+fn call_executor(
+    executor: &mut Executor,
+    job: &Job,
+    source: PlanSource<'_>,
+) -> Result<TaskOutcome, ExecutorError> {
+    let Task::Shrink { is_thorough } = job.task else {
+        return executor.execute(source, job.limits).map(TaskOutcome::Attempt);
+    };
+    Ok(match executor.shrink(source, job.limits, ShrinkOptions { is_thorough })? {
+        Ok(ShrinkOutcome::Shrunk(shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
+            group: shrunk.get_group_key(),
+            step_count: shrunk.plan.steps.len() as u32,
+            shrunk_failure: Document::from_value(&shrunk),
+        }),
+        Ok(ShrinkOutcome::Nondeterministic { message }) => {
+            TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message })
+        }
+        Err(attempt) => TaskOutcome::Attempt(Attempt::Failed(attempt)),
+    })
+}
+
+/// Input that the build cannot run fails alike on every worker, so it is a result.
+fn reject_input(task: Task, message: String) -> TaskOutcome {
+    if let Task::Shrink { .. } = task {
+        return create_killed_attempt(message);
+    }
+    let reason = HarnessErrorReason::InvalidPlan;
+    let result = ExecutionResult {
+        outcome: Outcome::HarnessError(HarnessError { reason, message }),
+        trace_hash: TraceHash::default(),
+        client_count: 0,
+        edit_count: 0,
+        event_count: 0,
+        coverage: Default::default(),
+    };
+    let report =
+        ExecutionReport { result, checkpoints: Default::default(), cpu_micros: 0, peak_memory_bytes: 0 };
+    TaskOutcome::Attempt(Attempt::Completed(Box::new(report)))
+}
+
+fn create_killed_attempt(message: String) -> TaskOutcome {
+    let attempt = FailedAttempt { cause: AttemptFailureCause::Killed, message, cpu_micros: 0 };
+    TaskOutcome::Attempt(Attempt::Failed(attempt))
+}

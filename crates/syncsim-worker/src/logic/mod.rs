@@ -1,0 +1,191 @@
+//! The worker's logic. It uses only `tokio::time`, a [`FarmClient`] and a [`Backend`], so it runs
+//! deterministically under paused time. This file is the asynchronous shell.
+
+mod build_table;
+mod outbox;
+mod state;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::{AbortHandle, BoxFuture, abortable};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use syncsim_farm_protocol::client::{ClientError, FarmClient, compute_retry_delay};
+use syncsim_farm_protocol::id::MachineId;
+use syncsim_farm_protocol::message::{
+    BuildKey, ExchangeRequest, ExchangeResponse, FarmError, Request, Response,
+};
+use tokio::time::{Instant, sleep_until};
+
+use self::state::{Command, WorkerLogic};
+use crate::backend::{Backend, ExchangeEvent, JobOutput};
+
+/// How often a worker that needs nothing renews its leases and reports its records.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The shortest time between two long polls, in case the leader answers them at once.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// After this many failures in a row, about a second, the outage is logged.
+const LOGGED_FAILURE_COUNT: u32 = 24;
+
+#[derive(Clone, Debug)]
+pub struct WorkerOptions {
+    pub machine: MachineId,
+    pub job_count: u32,
+    pub peer_address: Option<String>,
+    /// The source of the worker's ID, its execution IDs and its jitter. It must differ for each start.
+    pub random_seed: u64,
+}
+
+/// Runs a worker until the future is dropped, or until the farm gives an error that no retry cures.
+pub async fn run_worker_logic(
+    options: WorkerOptions,
+    client: FarmClient,
+    backend: &dyn Backend,
+) -> ClientError {
+    let mut random = fastrand::Rng::with_seed(options.random_seed);
+    let mut shell = Shell {
+        logic: WorkerLogic::new(options, random.fork()),
+        random,
+        backend,
+        tasks: FuturesUnordered::new(),
+        job_handles: BTreeMap::new(),
+        failure_count: 0,
+    };
+    loop {
+        if let Err(error) = shell.run_exchange(&client).await {
+            return error;
+        }
+    }
+}
+
+enum Completion {
+    Build(BuildKey, Result<(), String>),
+    Job(usize, JobOutput),
+    Canceled,
+}
+
+struct Shell<'a> {
+    logic: WorkerLogic,
+    random: fastrand::Rng,
+    backend: &'a dyn Backend,
+    tasks: FuturesUnordered<BoxFuture<'a, Completion>>,
+    job_handles: BTreeMap<usize, AbortHandle>,
+    failure_count: u32,
+}
+
+impl Shell<'_> {
+    /// Sends one request, handles its answer, and waits until the next one is due.
+    async fn run_exchange(&mut self, client: &FarmClient) -> Result<(), ClientError> {
+        let started_at = Instant::now();
+        let request = Request::Exchange(Box::new(self.logic.create_request(started_at)));
+        let Request::Exchange(exchange) = &request else { unreachable!("it was just created") };
+        let is_poll = exchange.worker.wait_millis > 0;
+        self.backend.observe_exchange(ExchangeEvent::Sent(exchange));
+        // News cancels a long poll. Leases in its lost reply are released by the next request.
+        let Some(result) = self.run_tasks_until(client.try_call_leader(&request), is_poll).await else {
+            return Ok(());
+        };
+        let response = match result {
+            Ok(Response::Exchange(response)) => response,
+            Ok(_) => return Err(ClientError::InvalidResponse("it is not an exchange".to_owned())),
+            Err(error) => return self.handle_failure(exchange, error).await,
+        };
+        if std::mem::take(&mut self.failure_count) >= LOGGED_FAILURE_COUNT {
+            tracing::info!("the farm is reachable again");
+        }
+        let log_id = client.get_confirmed_log_id();
+        self.backend.observe_exchange(ExchangeEvent::Confirmed(exchange, log_id));
+        let was_fruitless = is_poll && response.is_empty();
+        self.logic.handle_response(exchange.batches.len(), response, Instant::now());
+        let interval = match self.logic.count_idle_jobs() {
+            0 => HEARTBEAT_INTERVAL,
+            _ if was_fruitless => MIN_POLL_INTERVAL,
+            _ => return Ok(()),
+        };
+        self.run_tasks_until(sleep_until(started_at + interval), true).await;
+        Ok(())
+    }
+
+    async fn handle_failure(
+        &mut self,
+        exchange: &ExchangeRequest,
+        error: ClientError,
+    ) -> Result<(), ClientError> {
+        self.backend.observe_exchange(ExchangeEvent::Failed(exchange));
+        match &error {
+            // Resending would fail forever. The tasks stay pending, so they are leased again.
+            ClientError::Farm(FarmError::InvalidRequest(_)) => {
+                tracing::error!(%error, "the farm rejected a request; dropping its records");
+                let response = ExchangeResponse::default();
+                self.logic.handle_response(exchange.batches.len(), response, Instant::now());
+            }
+            // After a regression, campaign IDs may be reused, so no held record can be trusted.
+            ClientError::Farm(FarmError::PermissionDenied(_))
+            | ClientError::WrongCluster { .. }
+            | ClientError::LogRegression { .. } => return Err(error),
+            _ if self.failure_count == LOGGED_FAILURE_COUNT => tracing::warn!(%error, "retrying"),
+            _ => {}
+        }
+        let jitter_percent = self.random.u32(50..150);
+        let delay = compute_retry_delay(self.failure_count) * jitter_percent / 100;
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.run_tasks_until(sleep_until(Instant::now() + delay), false).await;
+        Ok(())
+    }
+
+    /// Runs jobs and downloads until `future` completes. With `stops_on_news`, it returns `None` as
+    /// soon as there is something to tell the leader.
+    async fn run_tasks_until<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+        stops_on_news: bool,
+    ) -> Option<T> {
+        let mut future = std::pin::pin!(future);
+        loop {
+            self.run_commands();
+            if stops_on_news && self.logic.has_news() {
+                return None;
+            }
+            tokio::select! {
+                biased;
+                output = &mut future => return Some(output),
+                Some(completion) = self.tasks.next() => self.handle_completion(completion),
+            }
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        let now = Instant::now();
+        match completion {
+            Completion::Build(key, result) => self.logic.handle_prepared_build(&key, result, now),
+            Completion::Job(slot_index, output) => self.logic.handle_job_output(slot_index, output, now),
+            Completion::Canceled => {}
+        }
+    }
+
+    fn run_commands(&mut self) {
+        let backend = self.backend;
+        for command in self.logic.commands.drain(..) {
+            match command {
+                Command::PrepareBuild(offer) => {
+                    let key = BuildKey::from(&offer);
+                    let task = backend.prepare_build(offer).map(|result| Completion::Build(key, result));
+                    self.tasks.push(task.boxed());
+                }
+                Command::ReleaseBuild(key) => backend.release_build(&key),
+                Command::RunJob(job) => {
+                    let slot_index = job.slot_index;
+                    let (task, handle) = abortable(backend.run_job(job));
+                    self.job_handles.insert(slot_index, handle);
+                    self.tasks.push(Box::pin(task.map(move |output| {
+                        output.map_or(Completion::Canceled, |output| Completion::Job(slot_index, output))
+                    })));
+                }
+                Command::CancelJob { slot_index } => {
+                    self.job_handles.remove(&slot_index).inspect(|handle| handle.abort());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Records that the farm has not confirmed yet.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::{Coverage, Outcome};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
+use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId};
+use syncsim_farm_protocol::limits::MAX_MESSAGE_BYTES;
+use syncsim_farm_protocol::message::{Lease, Task};
+use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+
+use crate::backend::TaskOutcome;
+
+/// A batch is sealed at this size, and a request takes batches until it has reached it.
+const BATCH_BYTES: usize = 1 << 20;
+/// The largest shrunk failure. Half a message is left for the batches that are sent with it.
+const MAX_SHRUNK_FAILURE_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+/// While the farm is unreachable, no job starts beyond this many unconfirmed bytes.
+const MAX_OUTBOX_BYTES: usize = 64 << 20;
+/// An upper bound on a record without its texts.
+const RECORD_BYTES: usize = 128;
+/// The engine chooses these texts and names, so they are bounded here.
+const MAX_TEXT_BYTES: usize = 16 << 10;
+const MAX_DETAIL_BYTES: usize = 64 << 10;
+const MAX_KIND_BYTES: usize = 1 << 10;
+const MAX_COUNTER_COUNT: usize = 512;
+const MAX_COUNTER_NAME_BYTES: usize = 256;
+
+struct SizedBatch {
+    batch: RecordBatch,
+    size_bytes: usize,
+}
+
+pub(super) struct Outbox {
+    machine: MachineId,
+    random: fastrand::Rng,
+    open_batches: BTreeMap<CampaignId, SizedBatch>,
+    /// A sealed batch never changes, so that the store recognizes a resend as a whole.
+    sealed_batches: VecDeque<SizedBatch>,
+}
+
+impl Outbox {
+    pub fn new(machine: MachineId, random: fastrand::Rng) -> Self {
+        Self { machine, random, open_batches: BTreeMap::new(), sealed_batches: VecDeque::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open_batches.is_empty() && self.sealed_batches.is_empty()
+    }
+
+    pub fn has_sealed_batch(&self) -> bool {
+        !self.sealed_batches.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.sealed_batches.iter().map(|sealed| sealed.size_bytes).sum::<usize>() > MAX_OUTBOX_BYTES
+    }
+
+    pub fn add_outcome(&mut self, lease: &Lease, seed: Seed, outcome: TaskOutcome) {
+        let execution_id = ExecutionId(self.random.u64(..));
+        let open = self.open_batches.entry(lease.campaign).or_insert_with(|| SizedBatch {
+            batch: RecordBatch::new(lease.campaign, self.machine),
+            size_bytes: 0,
+        });
+        let batch = &mut open.batch;
+        let text_bytes = match outcome {
+            TaskOutcome::Attempt(Attempt::Completed(report)) => {
+                add_result(batch, lease, seed, execution_id, *report)
+            }
+            TaskOutcome::Attempt(Attempt::Failed(attempt)) => {
+                add_attempt(batch, lease, seed, execution_id, attempt)
+            }
+            TaskOutcome::Shrink(result) => add_shrink(batch, lease, seed, execution_id, result),
+        };
+        open.size_bytes += RECORD_BYTES + text_bytes;
+        if open.size_bytes >= BATCH_BYTES {
+            self.sealed_batches.extend(self.open_batches.remove(&lease.campaign).map(seal_batch));
+        }
+    }
+
+    /// Seals the open batches and returns the oldest batches that fit into one request.
+    pub fn list_next_batches(&mut self) -> Vec<RecordBatch> {
+        let open_batches = std::mem::take(&mut self.open_batches);
+        self.sealed_batches.extend(open_batches.into_values().map(seal_batch));
+        let mut request_bytes = 0;
+        let has_room = |sealed: &&SizedBatch| {
+            request_bytes += sealed.size_bytes;
+            request_bytes - sealed.size_bytes < BATCH_BYTES
+        };
+        self.sealed_batches.iter().take_while(has_room).map(|sealed| sealed.batch.clone()).collect()
+    }
+
+    /// Forgets the `batch_count` oldest batches.
+    pub fn remove_batches(&mut self, batch_count: usize) {
+        self.sealed_batches.drain(..batch_count);
+    }
+}
+
+fn seal_batch(SizedBatch { mut batch, size_bytes }: SizedBatch) -> SizedBatch {
+    let Coverage { fault_counts, sometimes_counts, timer_counts, .. } = &mut batch.coverage;
+    let mut coverage_bytes = 0;
+    for counts in [fault_counts, sometimes_counts, timer_counts] {
+        counts.retain(|name, _| name.len() <= MAX_COUNTER_NAME_BYTES);
+        while counts.len() > MAX_COUNTER_COUNT {
+            counts.pop_last();
+        }
+        coverage_bytes += counts.keys().map(|name| name.len() + 12).sum::<usize>();
+    }
+    SizedBatch { batch, size_bytes: size_bytes + coverage_bytes }
+}
+
+/// Each of these functions returns the size of the record's texts.
+fn add_result(
+    batch: &mut RecordBatch,
+    lease: &Lease,
+    seed: Seed,
+    execution_id: ExecutionId,
+    report: ExecutionReport,
+) -> usize {
+    let mut result = report.result;
+    let text_bytes = match &mut result.outcome {
+        Outcome::Pass => 0,
+        Outcome::HarnessError(error) => truncate_text(&mut error.message, MAX_TEXT_BYTES),
+        Outcome::Fail(violation) => {
+            let mut detail_bytes = 0;
+            violation.details.retain_mut(|line| {
+                detail_bytes += truncate_text(line, MAX_TEXT_BYTES) + 3;
+                detail_bytes <= MAX_DETAIL_BYTES
+            });
+            detail_bytes.min(MAX_DETAIL_BYTES)
+                + violation.witness.clients.len() * 5
+                + truncate_text(&mut violation.kind, MAX_KIND_BYTES)
+                + truncate_text(&mut violation.message, MAX_TEXT_BYTES)
+        }
+    };
+    if lease.task == (Task::Execute { is_first: true }) {
+        batch.coverage.merge(&result.coverage);
+    }
+    batch.cpu_micros += report.cpu_micros;
+    batch.results.push(ResultRecord {
+        seed,
+        execution_id,
+        outcome: result.outcome,
+        trace_hash: result.trace_hash,
+        client_count: result.client_count,
+        edit_count: result.edit_count,
+        event_count: result.event_count,
+        checkpoints: report.checkpoints,
+    });
+    text_bytes
+}
+
+fn add_attempt(
+    batch: &mut RecordBatch,
+    lease: &Lease,
+    seed: Seed,
+    mut execution_id: ExecutionId,
+    FailedAttempt { cause, mut message, .. }: FailedAttempt,
+) -> usize {
+    let task = lease.task.get_kind();
+    // Concurrent executions that exceed the same limit are one attempt. With a shared ID they count
+    // once, so a seed is always tried with 1, 2 and 4 times the limit, however it was scheduled.
+    if cause == AttemptFailureCause::CpuTimeout {
+        execution_id = ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.timeout_count));
+    }
+    let text_bytes = truncate_text(&mut message, MAX_TEXT_BYTES);
+    batch.attempts.push(AttemptRecord { seed, execution_id, task, cause, message });
+    text_bytes
+}
+
+fn add_shrink(
+    batch: &mut RecordBatch,
+    lease: &Lease,
+    seed: Seed,
+    execution_id: ExecutionId,
+    mut result: ShrinkResult,
+) -> usize {
+    let text_bytes = match &mut result {
+        ShrinkResult::Nondeterminism { message } => truncate_text(message, MAX_TEXT_BYTES),
+        ShrinkResult::Shrunk { group, shrunk_failure, .. } => {
+            truncate_text(&mut group.kind, MAX_KIND_BYTES) + shrunk_failure.as_str().len()
+        }
+    };
+    if text_bytes > MAX_SHRUNK_FAILURE_BYTES {
+        let message = format!(
+            "the shrunk failure has {text_bytes} bytes; the limit is {MAX_SHRUNK_FAILURE_BYTES}"
+        );
+        let attempt = FailedAttempt { cause: AttemptFailureCause::Killed, message, cpu_micros: 0 };
+        return add_attempt(batch, lease, seed, execution_id, attempt);
+    }
+    batch.shrinks.push(ShrinkRecord { seed, execution_id, result });
+    text_bytes
+}
+
+/// Returns the new length.
+pub(super) fn truncate_text(text: &mut String, max_bytes: usize) -> usize {
+    if text.len() > max_bytes {
+        text.truncate(text.floor_char_boundary(max_bytes));
+        text.push_str(" [truncated]");
+    }
+    text.len()
+}

@@ -1,0 +1,262 @@
+//! The worker as a pure state machine: leases in, jobs out; outcomes in, requests out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm_protocol::message::{
+    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease, Task,
+    Timing, WorkerState,
+};
+use tokio::time::Instant;
+
+use super::WorkerOptions;
+use super::build_table::BuildTable;
+use super::outbox::Outbox;
+use crate::backend::{Job, JobOutput};
+
+/// How long the leader may hold the request of a worker without leases, and of one with leases.
+const IDLE_WAIT: Duration = Duration::from_secs(3);
+const BUSY_WAIT: Duration = Duration::from_secs(1);
+/// Specifications without a lease are forgotten beyond this count.
+const MAX_CAMPAIGN_COUNT: usize = 64;
+
+struct LocalLease {
+    lease: Lease,
+    spec: Arc<CampaignSpec>,
+    build_key: BuildKey,
+    progress: LeaseProgress,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LeaseProgress {
+    /// An isolated lease that waits for all others to end.
+    Deferred,
+    /// An isolated lease whose start the latest request has announced.
+    Announced,
+    Runnable,
+    Running { slot_index: usize },
+}
+
+#[derive(Clone, Default)]
+struct Slot {
+    /// When the current job started.
+    busy_since: Option<Instant>,
+    /// The build that the slot's executor has started.
+    build_key: Option<BuildKey>,
+}
+
+/// What the shell must do for the state machine.
+pub(super) enum Command {
+    PrepareBuild(BuildOffer),
+    ReleaseBuild(BuildKey),
+    RunJob(Job),
+    CancelJob { slot_index: usize },
+}
+
+pub(super) struct WorkerLogic {
+    options: WorkerOptions,
+    id: WorkerId,
+    sequence: u64,
+    /// In the order of their grants.
+    leases: Vec<LocalLease>,
+    slots: Vec<Slot>,
+    campaigns: BTreeMap<CampaignId, Arc<CampaignSpec>>,
+    timings: BTreeMap<CampaignId, Timing>,
+    builds: BuildTable,
+    outbox: Outbox,
+    /// Whether something has happened that the leader should learn at once.
+    has_news: bool,
+    pub commands: Vec<Command>,
+}
+
+impl WorkerLogic {
+    pub fn new(options: WorkerOptions, mut random: fastrand::Rng) -> Self {
+        Self {
+            id: WorkerId(random.u64(..)),
+            sequence: 0,
+            leases: Vec::new(),
+            slots: vec![Slot::default(); options.job_count as usize],
+            campaigns: BTreeMap::new(),
+            timings: BTreeMap::new(),
+            builds: BuildTable::default(),
+            outbox: Outbox::new(options.machine, random),
+            has_news: false,
+            commands: Vec::new(),
+            options,
+        }
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    pub fn count_idle_jobs(&self) -> u32 {
+        if self.leases.iter().any(|local| local.lease.is_isolated) {
+            return 0;
+        }
+        self.options.job_count.saturating_sub(self.leases.len() as u32)
+    }
+
+    pub fn create_request(&mut self, now: Instant) -> ExchangeRequest {
+        self.evict_unused(now);
+        self.has_news = false;
+        self.sequence += 1;
+        if let Some(local) = self.find_next_isolated_lease() {
+            local.progress = LeaseProgress::Announced;
+        }
+        // A request with records is answered at once, because the reply is their confirmation.
+        let wait = match (self.count_idle_jobs(), self.leases.len()) {
+            (1.., 0) if self.outbox.is_empty() => IDLE_WAIT,
+            (1.., _) if self.outbox.is_empty() => BUSY_WAIT,
+            _ => Duration::ZERO,
+        };
+        let describe_lease = |local: &LocalLease| HeldLease {
+            lease: local.lease.clone(),
+            is_started: local.progress != LeaseProgress::Deferred,
+        };
+        let job_count = self.options.job_count;
+        let worker = WorkerState {
+            id: self.id,
+            sequence: self.sequence,
+            machine: self.options.machine,
+            job_count,
+            peer_address: self.options.peer_address.clone(),
+            leases: self.leases.iter().map(describe_lease).collect(),
+            builds: self.builds.list_builds(),
+            known_campaigns: self.campaigns.keys().copied().collect(),
+            timings: std::mem::take(&mut self.timings).into_iter().collect(),
+            idle_job_count: self.count_idle_jobs(),
+            prefetch_count: (2 * job_count).saturating_sub(self.leases.len() as u32).min(job_count),
+            wait_millis: wait.as_millis() as u32,
+        };
+        ExchangeRequest { batches: self.outbox.list_next_batches(), worker }
+    }
+
+    /// Handles the answer to the latest request, which carried `batch_count` batches.
+    pub fn handle_response(&mut self, batch_count: usize, response: ExchangeResponse, now: Instant) {
+        self.outbox.remove_batches(batch_count);
+        self.has_news |= self.outbox.has_sealed_batch();
+        for local in &mut self.leases {
+            if local.progress == LeaseProgress::Announced {
+                local.progress = LeaseProgress::Runnable;
+            }
+        }
+        self.remove_leases(|local| response.revoked_leases.contains(&local.lease.id));
+        let campaigns = response.campaigns.into_iter();
+        self.campaigns.extend(campaigns.map(|(id, spec)| (id, Arc::new(spec))));
+        for offer in response.build_offers {
+            if self.builds.accept_offer(&offer, now) {
+                self.commands.push(Command::PrepareBuild(offer));
+            }
+        }
+        for lease in response.leases {
+            self.accept_lease(lease, now);
+        }
+        self.start_jobs(now);
+    }
+
+    pub fn handle_prepared_build(&mut self, key: &BuildKey, result: Result<(), String>, now: Instant) {
+        self.builds.set_result(key, result, now);
+        self.has_news = true;
+    }
+
+    pub fn handle_job_output(&mut self, slot_index: usize, output: JobOutput, now: Instant) {
+        let running = LeaseProgress::Running { slot_index };
+        let Some(local) = self.leases.iter_mut().find(|local| local.progress == running) else {
+            return;
+        };
+        let started_at = self.slots[slot_index].busy_since.take().unwrap_or(now);
+        local.progress = LeaseProgress::Runnable;
+        if matches!(local.lease.task, Task::Execute { .. }) && output.host_error.is_none() {
+            self.timings.entry(local.lease.campaign).or_default().add(Timing {
+                execution_count: output.outcomes.len() as u64,
+                wall_micros: (now - started_at).as_micros() as u64,
+            });
+        }
+        for (seed, outcome) in output.outcomes {
+            assert_eq!(local.lease.seeds.get_index(seed), Some(0), "a job runs its seeds in order");
+            self.outbox.add_outcome(&local.lease, seed, outcome);
+            local.lease.seeds.first.0 = seed.0.wrapping_add(1);
+            local.lease.seeds.count -= 1;
+        }
+        let build_key = local.build_key.clone();
+        self.builds.use_build(&build_key, now);
+        self.remove_leases(|local| local.lease.seeds.count == 0);
+        if let Some(reason) = output.host_error {
+            self.builds.set_result(&build_key, Err(reason), now);
+            self.remove_leases(|local| local.build_key == build_key);
+        }
+        self.start_jobs(now);
+    }
+
+    /// A lease that cannot be run is dropped, which the next request tells the leader.
+    fn accept_lease(&mut self, lease: Lease, now: Instant) {
+        let Some(spec) = self.campaigns.get(&lease.campaign).cloned() else { return };
+        let build_key = BuildKey::from(&*spec);
+        if lease.seeds.count == 0 || self.has_lease(lease.id) || !self.builds.use_build(&build_key, now) {
+            self.has_news = true;
+            return;
+        }
+        let progress =
+            if lease.is_isolated { LeaseProgress::Deferred } else { LeaseProgress::Runnable };
+        self.leases.push(LocalLease { lease, spec, build_key, progress });
+        self.has_news |= self.find_next_isolated_lease().is_some();
+    }
+
+    fn has_lease(&self, id: LeaseId) -> bool {
+        self.leases.iter().any(|local| local.lease.id == id)
+    }
+
+    /// Returns the isolated lease that may be announced because nothing else is left to run.
+    fn find_next_isolated_lease(&mut self) -> Option<&mut LocalLease> {
+        let is_drained = self.leases.iter().all(|local| local.progress == LeaseProgress::Deferred);
+        self.leases.first_mut().filter(|_| is_drained)
+    }
+
+    fn remove_leases(&mut self, predicate: impl Fn(&LocalLease) -> bool) {
+        for local in self.leases.extract_if(.., |local| predicate(local)) {
+            self.has_news = true;
+            if let LeaseProgress::Running { slot_index } = local.progress {
+                self.slots[slot_index].busy_since = None;
+                self.commands.push(Command::CancelJob { slot_index });
+            }
+        }
+    }
+
+    fn start_jobs(&mut self, now: Instant) {
+        if self.outbox.is_full() {
+            return;
+        }
+        for local in self.leases.iter_mut().filter(|local| local.progress == LeaseProgress::Runnable) {
+            let idle_slots =
+                self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.busy_since.is_none());
+            // Prefer the slot whose executor has this build, then one without an executor.
+            let Some((slot_index, slot)) = idle_slots.min_by_key(|(_, slot)| {
+                (slot.build_key.as_ref() != Some(&local.build_key), slot.build_key.is_some())
+            }) else {
+                return;
+            };
+            *slot = Slot { busy_since: Some(now), build_key: Some(local.build_key.clone()) };
+            local.progress = LeaseProgress::Running { slot_index };
+            let Lease { task, seeds, timeout_count, .. } = local.lease;
+            let mut limits = local.spec.limits;
+            let timeout_factor = 2u64.saturating_pow(timeout_count.into());
+            limits.cpu_timeout_millis = limits.cpu_timeout_millis.saturating_mul(timeout_factor);
+            let spec = local.spec.clone();
+            self.commands.push(Command::RunJob(Job { slot_index, spec, task, seeds, limits }));
+        }
+    }
+
+    /// Runs only when a request is created, so the leader never grants on the basis of a build or
+    /// specification that is gone.
+    fn evict_unused(&mut self, now: Instant) {
+        let has_lease = |key: &BuildKey| self.leases.iter().any(|local| local.build_key == *key);
+        let evicted = self.builds.evict_builds(has_lease, now);
+        self.commands.extend(evicted.into_iter().map(Command::ReleaseBuild));
+        if self.campaigns.len() > MAX_CAMPAIGN_COUNT {
+            self.campaigns.retain(|id, _| self.leases.iter().any(|local| local.lease.campaign == *id));
+        }
+    }
+}
