@@ -35,7 +35,9 @@ impl BuildCache {
     /// The returned bytes are the ones that were verified, so a later change of the file is harmless.
     pub fn load_build(&self, manifest: &BuildManifest) -> CacheLookup {
         let path = self.get_path(manifest.digest);
-        let Ok(metadata) = fs::metadata(&path) else { return CacheLookup::Miss };
+        let Ok(metadata) = fs::metadata(&path) else {
+            return CacheLookup::Miss;
+        };
         if metadata.len() == manifest.size_bytes
             && let Ok(content) = fs::read(&path)
             && Digest::from_content(&content).0 == manifest.digest.0

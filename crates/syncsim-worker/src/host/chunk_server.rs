@@ -26,12 +26,20 @@ pub(super) struct ChunkServer {
 
 impl ChunkServer {
     pub fn new(cache: BuildCache) -> Self {
-        Self { downloads: Arc::new(watch::Sender::default()), cache }
+        Self {
+            downloads: Arc::new(watch::Sender::default()),
+            cache,
+        }
     }
 
     pub fn start_download(&self, build: BuildDigest) -> ChunkPublisher {
-        self.downloads.send_modify(|downloads| _ = downloads.entry(build).or_default());
-        ChunkPublisher { downloads: self.downloads.clone(), build, is_complete: false }
+        self.downloads
+            .send_modify(|downloads| _ = downloads.entry(build).or_default());
+        ChunkPublisher {
+            downloads: self.downloads.clone(),
+            build,
+            is_complete: false,
+        }
     }
 
     /// `Unavailable` means that the download is running and the child should ask again. `NotFound`
@@ -40,20 +48,29 @@ impl ChunkServer {
         let is_downloading = || self.downloads.borrow().contains_key(&build);
         if !is_downloading() {
             let cache = self.cache.clone();
-            let read = move || cache.read_chunk(build, index).map(|data| BuildChunk::compress(&data));
+            let read = move || {
+                cache
+                    .read_chunk(build, index)
+                    .map(|data| BuildChunk::compress(&data))
+            };
             if let Ok(Ok(chunk)) = tokio::task::spawn_blocking(read).await {
                 return Ok(chunk);
             }
         }
         // The child's offer can overtake its parent's, so an unknown build is awaited too.
-        let find_chunk = |downloads: &Downloads| downloads.get(&build)?.get(index as usize).cloned();
+        let find_chunk =
+            |downloads: &Downloads| downloads.get(&build)?.get(index as usize).cloned();
         let mut receiver = self.downloads.subscribe();
         let arrival = receiver.wait_for(|downloads| find_chunk(downloads).is_some());
         _ = tokio::time::timeout(CHUNK_WAIT, arrival).await;
         let chunk = find_chunk(&self.downloads.borrow());
         chunk.ok_or_else(|| {
             let subject = format!("chunk {index} of build {build}");
-            if is_downloading() { FarmError::Unavailable(subject) } else { FarmError::NotFound(subject) }
+            if is_downloading() {
+                FarmError::Unavailable(subject)
+            } else {
+                FarmError::NotFound(subject)
+            }
         })
     }
 }
@@ -89,7 +106,8 @@ impl ChunkPublisher {
 impl Drop for ChunkPublisher {
     fn drop(&mut self) {
         if !self.is_complete {
-            self.downloads.send_modify(|downloads| _ = downloads.remove(&self.build));
+            self.downloads
+                .send_modify(|downloads| _ = downloads.remove(&self.build));
         }
     }
 }

@@ -43,10 +43,18 @@ pub(super) async fn download_build(
     let manifest = &offer.manifest;
     manifest.validate().map_err(|error| error.to_string())?;
     let content = Vec::with_capacity(manifest.size_bytes as usize);
-    let mut download = Download { manifest, publisher, content, next_index: 0 };
+    let mut download = Download {
+        manifest,
+        publisher,
+        content,
+        next_index: 0,
+    };
     for address in &offer.peer_addresses {
         let peer = Connection::new(tls, address, Identity::Worker);
-        match download.fetch_remaining(|index| fetch_from_peer(&peer, manifest, index)).await {
+        match download
+            .fetch_remaining(|index| fetch_from_peer(&peer, manifest, index))
+            .await
+        {
             Ok(()) => break,
             Err(error) => tracing::info!(address, error, "changing parent in the chunk tree"),
         }
@@ -64,7 +72,10 @@ pub(super) async fn download_build(
     };
     download.fetch_remaining(fetch_from_store).await?;
     if Digest::from_content(&download.content).0 != manifest.digest.0 {
-        return Err(format!("the chunks of build {} have another digest", manifest.digest));
+        return Err(format!(
+            "the chunks of build {} have another digest",
+            manifest.digest
+        ));
     }
     download.publisher.complete_download();
     Ok((download.content, peer_bytes))
@@ -77,7 +88,9 @@ impl Download<'_> {
         fetch_chunk: impl Fn(u32) -> F,
     ) -> Result<(), String> {
         let indexes = self.next_index..self.manifest.chunk_digests.len() as u32;
-        let mut chunks = stream::iter(indexes).map(fetch_chunk).buffered(CONCURRENT_CHUNK_COUNT);
+        let mut chunks = stream::iter(indexes)
+            .map(fetch_chunk)
+            .buffered(CONCURRENT_CHUNK_COUNT);
         while let Some(result) = chunks.next().await {
             let (chunk, content) = result?;
             self.publisher.publish_chunk(self.next_index, chunk);
@@ -93,7 +106,10 @@ async fn fetch_from_peer(
     manifest: &BuildManifest,
     index: u32,
 ) -> Result<VerifiedChunk, String> {
-    let request = Request::GetBuildChunk { build: manifest.digest, index };
+    let request = Request::GetBuildChunk {
+        build: manifest.digest,
+        index,
+    };
     let deadline = Instant::now() + STALL_TIMEOUT;
     loop {
         let reply = timeout(PEER_TIMEOUT, peer.send_request(&request))
@@ -102,7 +118,9 @@ async fn fetch_from_peer(
             .map_err(|error| error.to_string())?;
         match reply.result {
             Ok(Response::BuildChunk(chunk)) => {
-                let content = manifest.verify_chunk(index, &chunk).map_err(|error| error.to_string())?;
+                let content = manifest
+                    .verify_chunk(index, &chunk)
+                    .map_err(|error| error.to_string())?;
                 return Ok((chunk, content));
             }
             Ok(_) => return Err("the answer is not a chunk".to_owned()),

@@ -17,15 +17,18 @@ pub(super) struct HistoryFile {
 
 impl HistoryFile {
     pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self { file: File::options().create(true).append(true).open(path)? })
+        Ok(Self {
+            file: File::options().create(true).append(true).open(path)?,
+        })
     }
 
     /// Writes a line with one system call, so that workers can share the file.
     pub fn append_event(&self, event: ExchangeEvent<'_>) {
         let (request, mut line) = match event {
-            ExchangeEvent::Sent(request) => {
-                (request, json!({"event": "sent", "batches": request.batches}))
-            }
+            ExchangeEvent::Sent(request) => (
+                request,
+                json!({"event": "sent", "batches": request.batches}),
+            ),
             ExchangeEvent::Confirmed(request, log_id) => {
                 (request, json!({"event": "confirmed", "log_id": log_id}))
             }
@@ -34,7 +37,9 @@ impl HistoryFile {
         if request.batches.is_empty() {
             return;
         }
-        let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let time = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
         line["version"] = json!(HISTORY_VERSION);
         line["unix_micros"] = json!(time.as_micros() as u64);
         line["worker"] = json!(request.worker.id);

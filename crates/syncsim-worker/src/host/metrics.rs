@@ -31,7 +31,8 @@ impl WorkerMetrics {
         for (_, outcome) in &output.outcomes {
             let counter = match outcome {
                 TaskOutcome::Attempt(Attempt::Completed(report)) => {
-                    self.execution_cpu_seconds.inc_by(report.cpu_micros as f64 / 1e6);
+                    self.execution_cpu_seconds
+                        .inc_by(report.cpu_micros as f64 / 1e6);
                     &self.executions
                 }
                 TaskOutcome::Attempt(Attempt::Failed(_)) => &self.failed_attempts,
@@ -48,7 +49,8 @@ impl WorkerMetrics {
                 self.idle_jobs.set(request.worker.idle_job_count.into());
             }
             ExchangeEvent::Confirmed(request, _) => {
-                let record_count: usize = request.batches.iter().map(RecordBatch::count_records).sum();
+                let record_count: usize =
+                    request.batches.iter().map(RecordBatch::count_records).sum();
                 self.confirmed_records.inc_by(record_count as u64);
             }
             ExchangeEvent::Failed(_) => _ = self.failed_exchanges.inc(),
@@ -59,22 +61,62 @@ impl WorkerMetrics {
     pub fn encode_text(&self) -> String {
         let mut registry = Registry::with_prefix("syncsim_worker");
         for (name, help, counter) in [
-            ("executions", "Executions that gave a result", &self.executions),
-            ("failed_attempts", "Tasks that ended without a result", &self.failed_attempts),
+            (
+                "executions",
+                "Executions that gave a result",
+                &self.executions,
+            ),
+            (
+                "failed_attempts",
+                "Tasks that ended without a result",
+                &self.failed_attempts,
+            ),
             ("shrinks", "Finished shrink tasks", &self.shrinks),
-            ("confirmed_records", "Records that the farm has saved", &self.confirmed_records),
-            ("failed_exchanges", "Requests that had to be resent", &self.failed_exchanges),
-            ("peer_download_bytes", "Build content from other workers", &self.peer_download_bytes),
-            ("store_download_bytes", "Build content from store nodes", &self.store_download_bytes),
-            ("corrupt_cached_builds", "Cached builds with a wrong digest", &self.corrupt_cached_builds),
-            ("rejected_builds", "Builds that could not be started", &self.rejected_builds),
+            (
+                "confirmed_records",
+                "Records that the farm has saved",
+                &self.confirmed_records,
+            ),
+            (
+                "failed_exchanges",
+                "Requests that had to be resent",
+                &self.failed_exchanges,
+            ),
+            (
+                "peer_download_bytes",
+                "Build content from other workers",
+                &self.peer_download_bytes,
+            ),
+            (
+                "store_download_bytes",
+                "Build content from store nodes",
+                &self.store_download_bytes,
+            ),
+            (
+                "corrupt_cached_builds",
+                "Cached builds with a wrong digest",
+                &self.corrupt_cached_builds,
+            ),
+            (
+                "rejected_builds",
+                "Builds that could not be started",
+                &self.rejected_builds,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
         let cpu_seconds = self.execution_cpu_seconds.clone();
-        registry.register("execution_cpu_seconds", "CPU time of executions", cpu_seconds);
+        registry.register(
+            "execution_cpu_seconds",
+            "CPU time of executions",
+            cpu_seconds,
+        );
         registry.register("leases", "Held leases", self.leases.clone());
-        registry.register("idle_jobs", "Job slots without a lease", self.idle_jobs.clone());
+        registry.register(
+            "idle_jobs",
+            "Job slots without a lease",
+            self.idle_jobs.clone(),
+        );
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to a string does not fail");

@@ -67,17 +67,34 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
     background_tasks.spawn(async move { keep_connected(transport.get_connections()).await });
     let mut peer_address = None;
     if let Some(address) = &config.listen_address {
-        let listen = async { bind_listener(address).await.and_then(|it| Ok((it.local_addr()?, it))) };
-        let (local_address, listener) =
-            listen.await.map_err(describe_io(format!("listen on {address}")))?;
+        let listen = async {
+            bind_listener(address)
+                .await
+                .and_then(|it| Ok((it.local_addr()?, it)))
+        };
+        let (local_address, listener) = listen
+            .await
+            .map_err(describe_io(format!("listen on {address}")))?;
         peer_address = find_peer_address(&config, local_address).await;
-        background_tasks.spawn(serve_router(listener, tls, create_router(farm.cluster_id, &backend)));
+        background_tasks.spawn(serve_router(
+            listener,
+            tls,
+            create_router(farm.cluster_id, &backend),
+        ));
     }
 
-    let machine_name = config.machine_name.clone().unwrap_or_else(read_machine_name);
+    let machine_name = config
+        .machine_name
+        .clone()
+        .unwrap_or_else(read_machine_name);
     tracing::info!(machine_name, job_count, peer_address, "worker started");
     let machine = MachineId::from_name(&machine_name);
-    let options = WorkerOptions { machine, job_count, peer_address, random_seed: generate_random_u64() };
+    let options = WorkerOptions {
+        machine,
+        job_count,
+        peer_address,
+        random_seed: generate_random_u64(),
+    };
     Err(run_worker_logic(options, client, &backend).await.into())
 }
 
@@ -87,8 +104,11 @@ fn create_backend(
     tls: TlsContext,
     job_count: u32,
 ) -> Result<NativeBackend, WorkerError> {
-    let open_history = |path| HistoryFile::open(path).map_err(describe_io(format!("open {path:?}")));
-    let slots = (0..job_count as usize).map(Slot::start).collect::<io::Result<_>>();
+    let open_history =
+        |path| HistoryFile::open(path).map_err(describe_io(format!("open {path:?}")));
+    let slots = (0..job_count as usize)
+        .map(Slot::start)
+        .collect::<io::Result<_>>();
     let cache = BuildCache::new(config.cache_directory.clone());
     Ok(NativeBackend {
         client,
@@ -96,7 +116,11 @@ fn create_backend(
         chunk_server: ChunkServer::new(cache.clone()),
         cache,
         metrics: WorkerMetrics::default(),
-        history: config.history_file.as_deref().map(open_history).transpose()?,
+        history: config
+            .history_file
+            .as_deref()
+            .map(open_history)
+            .transpose()?,
         slots: slots.map_err(describe_io(format!("start {job_count} threads")))?,
         builds: Default::default(),
     })
@@ -108,12 +132,19 @@ fn create_router(cluster_id: ClusterId, backend: &NativeBackend) -> axum::Router
         let chunk_server = chunk_server.clone();
         async move {
             let result = match request {
-                Request::GetBuildChunk { build, index } => {
-                    chunk_server.get_chunk(build, index).await.map(Response::BuildChunk)
-                }
-                _ => Err(FarmError::InvalidRequest("a worker serves only build chunks".to_owned())),
+                Request::GetBuildChunk { build, index } => chunk_server
+                    .get_chunk(build, index)
+                    .await
+                    .map(Response::BuildChunk),
+                _ => Err(FarmError::InvalidRequest(
+                    "a worker serves only build chunks".to_owned(),
+                )),
             };
-            Reply { cluster_id, log_id: None, result }
+            Reply {
+                cluster_id,
+                log_id: None,
+                result,
+            }
         }
     };
     let get_metrics = axum::routing::get(move || std::future::ready(metrics.encode_text()));
@@ -141,8 +172,11 @@ async fn find_peer_address(config: &WorkerConfig, local_address: SocketAddr) -> 
     if !local_address.ip().is_unspecified() {
         return Some(local_address.to_string());
     }
-    let any_host: IpAddr =
-        if local_address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let any_host: IpAddr = if local_address.is_ipv4() {
+        Ipv4Addr::UNSPECIFIED.into()
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
     let socket = UdpSocket::bind((any_host, 0)).await.ok()?;
     for store_address in &config.farm.store_addresses {
         // Connecting a UDP socket selects a route and sends nothing.
@@ -156,5 +190,9 @@ async fn find_peer_address(config: &WorkerConfig, local_address: SocketAddr) -> 
 /// Clones of one machine image may share a host name, but not a boot ID.
 fn read_machine_name() -> String {
     let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    format!("{}/{}", gethostname::gethostname().to_string_lossy(), boot_id.trim())
+    format!(
+        "{}/{}",
+        gethostname::gethostname().to_string_lossy(),
+        boot_id.trim()
+    )
 }

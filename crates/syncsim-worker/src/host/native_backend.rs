@@ -38,9 +38,12 @@ impl NativeBackend {
             CacheLookup::Miss => {}
         }
         let publisher = self.chunk_server.start_download(offer.manifest.digest);
-        let (content, peer_bytes) = download_build(offer, publisher, &self.client, &self.tls).await?;
+        let (content, peer_bytes) =
+            download_build(offer, publisher, &self.client, &self.tls).await?;
         self.metrics.peer_download_bytes.inc_by(peer_bytes);
-        self.metrics.store_download_bytes.inc_by(content.len() as u64 - peer_bytes);
+        self.metrics
+            .store_download_bytes
+            .inc_by(content.len() as u64 - peer_bytes);
         Ok((content, false))
     }
 
@@ -104,5 +107,7 @@ impl Backend for NativeBackend {
 async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, String> {
-    tokio::task::spawn_blocking(function).await.map_err(|error| error.to_string())
+    tokio::task::spawn_blocking(function)
+        .await
+        .map_err(|error| error.to_string())
 }

@@ -1,7 +1,7 @@
 //! A job slot: one thread with one executor.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::Instant;
 
 use syncsim_core::id::{Seed, TraceHash};
@@ -9,7 +9,7 @@ use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Ou
 use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_core::scenario::Scenario;
 use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
-use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
+use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, PlanSource};
 use syncsim_farm_protocol::document::Document;
 use syncsim_farm_protocol::message::{BuildKey, Environment, Task};
 use syncsim_farm_protocol::record::ShrinkResult;
@@ -21,8 +21,44 @@ use crate::backend::{Job, JobOutput, TaskOutcome};
 const MAX_HOST_FAULT_COUNT: usize = 3;
 
 enum Message {
-    RunJob(Job, Build, oneshot::Sender<JobOutput>),
+    RunJob(Job, Build, Cancellation, oneshot::Sender<JobOutput>),
     ReleaseBuild(BuildKey),
+}
+
+/// Lets the future of one job abort that job's executor call, and no other.
+#[derive(Clone, Default)]
+struct Cancellation(Arc<Mutex<CancellationState>>);
+
+#[derive(Default)]
+struct CancellationState {
+    is_canceled: bool,
+    running_call: Option<AbortHandle>,
+}
+
+impl Cancellation {
+    fn lock_state(&self) -> MutexGuard<'_, CancellationState> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    fn set_running_call(&self, call: Option<AbortHandle>) -> Result<(), String> {
+        let mut state = self.lock_state();
+        state.running_call = call;
+        if state.is_canceled {
+            Err("the job was canceled".to_owned())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+struct CancelOnDrop(Cancellation);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        let mut state = self.0.lock_state();
+        state.is_canceled = true;
+        state.running_call.take().inspect(AbortHandle::abort);
+    }
 }
 
 /// Dropping the slot ends its thread and its runner.
@@ -41,10 +77,17 @@ impl Slot {
     /// Dropping the future cancels the job.
     pub fn run_job(&self, job: Job, build: Build) -> impl Future<Output = JobOutput> + use<> {
         let (sender, receiver) = oneshot::channel();
-        _ = self.sender.send(Message::RunJob(job, build, sender));
+        let guard = CancelOnDrop(Cancellation::default());
+        _ = self
+            .sender
+            .send(Message::RunJob(job, build, guard.0.clone(), sender));
         async move {
+            let _guard = guard;
             let host_error = Some("the job slot's thread has ended".to_owned());
-            receiver.await.unwrap_or(JobOutput { outcomes: Vec::new(), host_error })
+            receiver.await.unwrap_or(JobOutput {
+                outcomes: Vec::new(),
+                host_error,
+            })
         }
     }
 
@@ -55,11 +98,13 @@ impl Slot {
 
 /// Starts `build`, which runs its self-test, and checks that it has the expected environment.
 pub(super) fn start_executor(build: &Build, expected: &Environment) -> Result<Executor, String> {
-    let executor =
-        Executor::start(build, Some(expected.containment_level)).map_err(|error| error.to_string())?;
+    let executor = Executor::start(build, Some(expected.containment_level))
+        .map_err(|error| error.to_string())?;
     let actual = Environment::from(executor.get_description());
     if actual != *expected {
-        return Err(format!("the campaign needs {expected:?}, but this host gives {actual:?}"));
+        return Err(format!(
+            "the campaign needs {expected:?}, but this host gives {actual:?}"
+        ));
     }
     Ok(executor)
 }
@@ -73,8 +118,8 @@ impl SlotThread {
     fn serve_messages(&mut self, receiver: mpsc::Receiver<Message>) {
         for message in receiver {
             match message {
-                Message::RunJob(job, build, sender) => {
-                    let output = self.run_job(&job, &build, &|| sender.is_closed());
+                Message::RunJob(job, build, cancellation, sender) => {
+                    let output = self.run_job(&job, &build, &cancellation);
                     _ = sender.send(output);
                 }
                 Message::ReleaseBuild(key) => _ = self.executor.take_if(|(held, _)| *held == key),
@@ -82,7 +127,7 @@ impl SlotThread {
         }
     }
 
-    fn run_job(&mut self, job: &Job, build: &Build, is_canceled: &dyn Fn() -> bool) -> JobOutput {
+    fn run_job(&mut self, job: &Job, build: &Build, cancellation: &Cancellation) -> JobOutput {
         let started_at = Instant::now();
         let key = BuildKey::from(&*job.spec);
         self.executor.take_if(|(held, _)| *held != key);
@@ -90,7 +135,7 @@ impl SlotThread {
         let mut output = JobOutput::default();
         for seed in job.seeds.iter() {
             let outcome = match &scenario {
-                Ok(scenario) => self.run_task(job, build, scenario, seed, is_canceled),
+                Ok(scenario) => self.run_task(job, build, scenario, seed, cancellation),
                 Err(error) => Ok(reject_input(job.task, format!("invalid scenario: {error}"))),
             };
             match outcome {
@@ -111,16 +156,20 @@ impl SlotThread {
         build: &Build,
         scenario: &Scenario,
         seed: Seed,
-        is_canceled: &dyn Fn() -> bool,
+        cancellation: &Cancellation,
     ) -> Result<TaskOutcome, String> {
         let mut message = String::new();
         for _ in 0..MAX_HOST_FAULT_COUNT {
-            if is_canceled() {
-                return Err("the job was canceled".to_owned());
-            }
             let executor = self.get_executor(job, build)?;
-            let call = AssertUnwindSafe(|| call_executor(executor, job, PlanSource::Seed(scenario, seed)));
-            message = match catch_unwind(call) {
+            cancellation.set_running_call(Some(executor.get_abort_handle()))?;
+            let call =
+                AssertUnwindSafe(|| call_executor(executor, job, PlanSource::Seed(scenario, seed)));
+            let result = catch_unwind(call);
+            // An aborted executor refuses all later calls.
+            cancellation
+                .set_running_call(None)
+                .inspect_err(|_| self.executor = None)?;
+            message = match result {
                 Ok(Ok(outcome)) => return Ok(outcome),
                 Ok(Err(ExecutorError::InvalidInput(message))) => {
                     return Ok(reject_input(job.task, message));
@@ -138,7 +187,10 @@ impl SlotThread {
     fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&mut Executor, String> {
         let started = match self.executor.take() {
             Some(started) => started,
-            None => (BuildKey::from(&*job.spec), start_executor(build, &job.spec.environment)?),
+            None => (
+                BuildKey::from(&*job.spec),
+                start_executor(build, &job.spec.environment)?,
+            ),
         };
         Ok(&mut self.executor.insert(started).1)
     }
@@ -150,19 +202,23 @@ fn call_executor(
     source: PlanSource<'_>,
 ) -> Result<TaskOutcome, ExecutorError> {
     let Task::Shrink { is_thorough } = job.task else {
-        return executor.execute(source, job.limits).map(TaskOutcome::Attempt);
+        return executor
+            .execute(source, job.limits)
+            .map(TaskOutcome::Attempt);
     };
-    Ok(match executor.shrink(source, job.limits, ShrinkOptions { is_thorough })? {
-        Ok(ShrinkOutcome::Shrunk(shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
-            group: shrunk.get_group_key(),
-            step_count: shrunk.plan.steps.len() as u32,
-            shrunk_failure: Document::from_value(&shrunk),
-        }),
-        Ok(ShrinkOutcome::Nondeterministic { message }) => {
-            TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message })
-        }
-        Err(attempt) => TaskOutcome::Attempt(Attempt::Failed(attempt)),
-    })
+    Ok(
+        match executor.shrink(source, job.limits, ShrinkOptions { is_thorough })? {
+            Ok(ShrinkOutcome::Shrunk(shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
+                group: shrunk.get_group_key(),
+                step_count: shrunk.plan.steps.len() as u32,
+                shrunk_failure: Document::from_value(&shrunk),
+            }),
+            Ok(ShrinkOutcome::Nondeterministic { message }) => {
+                TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message })
+            }
+            Err(attempt) => TaskOutcome::Attempt(Attempt::Failed(attempt)),
+        },
+    )
 }
 
 /// Input that the build cannot run fails alike on every worker, so it is a result.
@@ -179,12 +235,20 @@ fn reject_input(task: Task, message: String) -> TaskOutcome {
         event_count: 0,
         coverage: Default::default(),
     };
-    let report =
-        ExecutionReport { result, checkpoints: Default::default(), cpu_micros: 0, peak_memory_bytes: 0 };
+    let report = ExecutionReport {
+        result,
+        checkpoints: Default::default(),
+        cpu_micros: 0,
+        peak_memory_bytes: 0,
+    };
     TaskOutcome::Attempt(Attempt::Completed(Box::new(report)))
 }
 
 fn create_killed_attempt(message: String) -> TaskOutcome {
-    let attempt = FailedAttempt { cause: AttemptFailureCause::Killed, message, cpu_micros: 0 };
+    let attempt = FailedAttempt {
+        cause: AttemptFailureCause::Killed,
+        message,
+        cpu_micros: 0,
+    };
     TaskOutcome::Attempt(Attempt::Failed(attempt))
 }

@@ -35,12 +35,21 @@ impl BuildTable {
             return false;
         }
         let size_bytes = offer.manifest.size_bytes;
-        self.entries.insert(key, BuildEntry { state: BuildState::Preparing, size_bytes, used_at: now });
+        self.entries.insert(
+            key,
+            BuildEntry {
+                state: BuildState::Preparing,
+                size_bytes,
+                used_at: now,
+            },
+        );
         true
     }
 
     pub fn set_result(&mut self, key: &BuildKey, result: Result<(), String>, now: Instant) {
-        let Some(entry) = self.entries.get_mut(key) else { return };
+        let Some(entry) = self.entries.get_mut(key) else {
+            return;
+        };
         entry.used_at = now;
         entry.state = match result {
             Ok(()) => BuildState::Ready,
@@ -54,12 +63,19 @@ impl BuildTable {
 
     /// Records a use of the build. Returns `false` if it is not ready.
     pub fn use_build(&mut self, key: &BuildKey, now: Instant) -> bool {
-        let entry = self.entries.get_mut(key).filter(|entry| entry.state == BuildState::Ready);
+        let entry = self
+            .entries
+            .get_mut(key)
+            .filter(|entry| entry.state == BuildState::Ready);
         entry.map(|entry| entry.used_at = now).is_some()
     }
 
     /// Forgets old builds for which `has_lease` is false, and returns them.
-    pub fn evict_builds(&mut self, has_lease: impl Fn(&BuildKey) -> bool, now: Instant) -> Vec<BuildKey> {
+    pub fn evict_builds(
+        &mut self,
+        has_lease: impl Fn(&BuildKey) -> bool,
+        now: Instant,
+    ) -> Vec<BuildKey> {
         let mut candidates: Vec<_> = (self.entries.iter())
             .filter(|(key, entry)| entry.state != BuildState::Preparing && !has_lease(key))
             .map(|(key, entry)| (entry.used_at, key.clone()))
@@ -68,7 +84,8 @@ impl BuildTable {
         let mut evicted = Vec::new();
         for (used_at, key) in candidates {
             let total_bytes: u64 = self.entries.values().map(|entry| entry.size_bytes).sum();
-            let is_over_bound = self.entries.len() > MAX_BUILD_COUNT || total_bytes > MAX_TOTAL_BYTES;
+            let is_over_bound =
+                self.entries.len() > MAX_BUILD_COUNT || total_bytes > MAX_TOTAL_BYTES;
             let timeout = match self.entries[&key].state {
                 BuildState::Rejected(_) => REJECTION_TIMEOUT,
                 // A build that has just become ready gets its chance of a lease.

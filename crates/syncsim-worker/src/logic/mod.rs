@@ -79,31 +79,43 @@ impl Shell<'_> {
     async fn run_exchange(&mut self, client: &FarmClient) -> Result<(), ClientError> {
         let started_at = Instant::now();
         let request = Request::Exchange(Box::new(self.logic.create_request(started_at)));
-        let Request::Exchange(exchange) = &request else { unreachable!("it was just created") };
+        let Request::Exchange(exchange) = &request else {
+            unreachable!("it was just created")
+        };
         let is_poll = exchange.worker.wait_millis > 0;
         self.backend.observe_exchange(ExchangeEvent::Sent(exchange));
         // News cancels a long poll. Leases in its lost reply are released by the next request.
-        let Some(result) = self.run_tasks_until(client.try_call_leader(&request), is_poll).await else {
+        let Some(result) = self
+            .run_tasks_until(client.try_call_leader(&request), is_poll)
+            .await
+        else {
             return Ok(());
         };
         let response = match result {
             Ok(Response::Exchange(response)) => response,
-            Ok(_) => return Err(ClientError::InvalidResponse("it is not an exchange".to_owned())),
+            Ok(_) => {
+                return Err(ClientError::InvalidResponse(
+                    "it is not an exchange".to_owned(),
+                ));
+            }
             Err(error) => return self.handle_failure(exchange, error).await,
         };
         if std::mem::take(&mut self.failure_count) >= LOGGED_FAILURE_COUNT {
             tracing::info!("the farm is reachable again");
         }
         let log_id = client.get_confirmed_log_id();
-        self.backend.observe_exchange(ExchangeEvent::Confirmed(exchange, log_id));
+        self.backend
+            .observe_exchange(ExchangeEvent::Confirmed(exchange, log_id));
         let was_fruitless = is_poll && response.is_empty();
-        self.logic.handle_response(exchange.batches.len(), response, Instant::now());
+        self.logic
+            .handle_response(exchange.batches.len(), response, Instant::now());
         let interval = match self.logic.count_idle_jobs() {
             0 => HEARTBEAT_INTERVAL,
             _ if was_fruitless => MIN_POLL_INTERVAL,
             _ => return Ok(()),
         };
-        self.run_tasks_until(sleep_until(started_at + interval), true).await;
+        self.run_tasks_until(sleep_until(started_at + interval), true)
+            .await;
         Ok(())
     }
 
@@ -112,13 +124,15 @@ impl Shell<'_> {
         exchange: &ExchangeRequest,
         error: ClientError,
     ) -> Result<(), ClientError> {
-        self.backend.observe_exchange(ExchangeEvent::Failed(exchange));
+        self.backend
+            .observe_exchange(ExchangeEvent::Failed(exchange));
         match &error {
             // Resending would fail forever. The tasks stay pending, so they are leased again.
             ClientError::Farm(FarmError::InvalidRequest(_)) => {
                 tracing::error!(%error, "the farm rejected a request; dropping its records");
                 let response = ExchangeResponse::default();
-                self.logic.handle_response(exchange.batches.len(), response, Instant::now());
+                self.logic
+                    .handle_response(exchange.batches.len(), response, Instant::now());
             }
             // After a regression, campaign IDs may be reused, so no held record can be trusted.
             ClientError::Farm(FarmError::PermissionDenied(_))
@@ -130,7 +144,8 @@ impl Shell<'_> {
         let jitter_percent = self.random.u32(50..150);
         let delay = compute_retry_delay(self.failure_count) * jitter_percent / 100;
         self.failure_count = self.failure_count.saturating_add(1);
-        self.run_tasks_until(sleep_until(Instant::now() + delay), false).await;
+        self.run_tasks_until(sleep_until(Instant::now() + delay), false)
+            .await;
         Ok(())
     }
 
@@ -159,7 +174,9 @@ impl Shell<'_> {
         let now = Instant::now();
         match completion {
             Completion::Build(key, result) => self.logic.handle_prepared_build(&key, result, now),
-            Completion::Job(slot_index, output) => self.logic.handle_job_output(slot_index, output, now),
+            Completion::Job(slot_index, output) => {
+                self.logic.handle_job_output(slot_index, output, now)
+            }
             Completion::Canceled => {}
         }
     }
@@ -170,7 +187,9 @@ impl Shell<'_> {
             match command {
                 Command::PrepareBuild(offer) => {
                     let key = BuildKey::from(&offer);
-                    let task = backend.prepare_build(offer).map(|result| Completion::Build(key, result));
+                    let task = backend
+                        .prepare_build(offer)
+                        .map(|result| Completion::Build(key, result));
                     self.tasks.push(task.boxed());
                 }
                 Command::ReleaseBuild(key) => backend.release_build(&key),
@@ -179,11 +198,15 @@ impl Shell<'_> {
                     let (task, handle) = abortable(backend.run_job(job));
                     self.job_handles.insert(slot_index, handle);
                     self.tasks.push(Box::pin(task.map(move |output| {
-                        output.map_or(Completion::Canceled, |output| Completion::Job(slot_index, output))
+                        output.map_or(Completion::Canceled, |output| {
+                            Completion::Job(slot_index, output)
+                        })
                     })));
                 }
                 Command::CancelJob { slot_index } => {
-                    self.job_handles.remove(&slot_index).inspect(|handle| handle.abort());
+                    self.job_handles
+                        .remove(&slot_index)
+                        .inspect(|handle| handle.abort());
                 }
             }
         }

@@ -8,7 +8,9 @@ use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, Failed
 use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm_protocol::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm_protocol::message::{Lease, Task};
-use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+use syncsim_farm_protocol::record::{
+    AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult,
+};
 
 use crate::backend::TaskOutcome;
 
@@ -42,7 +44,12 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(machine: MachineId, random: fastrand::Rng) -> Self {
-        Self { machine, random, open_batches: BTreeMap::new(), sealed_batches: VecDeque::new() }
+        Self {
+            machine,
+            random,
+            open_batches: BTreeMap::new(),
+            sealed_batches: VecDeque::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -54,15 +61,22 @@ impl Outbox {
     }
 
     pub fn is_full(&self) -> bool {
-        self.sealed_batches.iter().map(|sealed| sealed.size_bytes).sum::<usize>() > MAX_OUTBOX_BYTES
+        self.sealed_batches
+            .iter()
+            .map(|sealed| sealed.size_bytes)
+            .sum::<usize>()
+            > MAX_OUTBOX_BYTES
     }
 
     pub fn add_outcome(&mut self, lease: &Lease, seed: Seed, outcome: TaskOutcome) {
         let execution_id = ExecutionId(self.random.u64(..));
-        let open = self.open_batches.entry(lease.campaign).or_insert_with(|| SizedBatch {
-            batch: RecordBatch::new(lease.campaign, self.machine),
-            size_bytes: 0,
-        });
+        let open = self
+            .open_batches
+            .entry(lease.campaign)
+            .or_insert_with(|| SizedBatch {
+                batch: RecordBatch::new(lease.campaign, self.machine),
+                size_bytes: 0,
+            });
         let batch = &mut open.batch;
         let text_bytes = match outcome {
             TaskOutcome::Attempt(Attempt::Completed(report)) => {
@@ -75,20 +89,26 @@ impl Outbox {
         };
         open.size_bytes += RECORD_BYTES + text_bytes;
         if open.size_bytes >= BATCH_BYTES {
-            self.sealed_batches.extend(self.open_batches.remove(&lease.campaign).map(seal_batch));
+            self.sealed_batches
+                .extend(self.open_batches.remove(&lease.campaign).map(seal_batch));
         }
     }
 
     /// Seals the open batches and returns the oldest batches that fit into one request.
     pub fn list_next_batches(&mut self) -> Vec<RecordBatch> {
         let open_batches = std::mem::take(&mut self.open_batches);
-        self.sealed_batches.extend(open_batches.into_values().map(seal_batch));
+        self.sealed_batches
+            .extend(open_batches.into_values().map(seal_batch));
         let mut request_bytes = 0;
         let has_room = |sealed: &&SizedBatch| {
             request_bytes += sealed.size_bytes;
             request_bytes - sealed.size_bytes < BATCH_BYTES
         };
-        self.sealed_batches.iter().take_while(has_room).map(|sealed| sealed.batch.clone()).collect()
+        self.sealed_batches
+            .iter()
+            .take_while(has_room)
+            .map(|sealed| sealed.batch.clone())
+            .collect()
     }
 
     /// Forgets the `batch_count` oldest batches.
@@ -97,8 +117,18 @@ impl Outbox {
     }
 }
 
-fn seal_batch(SizedBatch { mut batch, size_bytes }: SizedBatch) -> SizedBatch {
-    let Coverage { fault_counts, sometimes_counts, timer_counts, .. } = &mut batch.coverage;
+fn seal_batch(
+    SizedBatch {
+        mut batch,
+        size_bytes,
+    }: SizedBatch,
+) -> SizedBatch {
+    let Coverage {
+        fault_counts,
+        sometimes_counts,
+        timer_counts,
+        ..
+    } = &mut batch.coverage;
     let mut coverage_bytes = 0;
     for counts in [fault_counts, sometimes_counts, timer_counts] {
         counts.retain(|name, _| name.len() <= MAX_COUNTER_NAME_BYTES);
@@ -107,7 +137,10 @@ fn seal_batch(SizedBatch { mut batch, size_bytes }: SizedBatch) -> SizedBatch {
         }
         coverage_bytes += counts.keys().map(|name| name.len() + 12).sum::<usize>();
     }
-    SizedBatch { batch, size_bytes: size_bytes + coverage_bytes }
+    SizedBatch {
+        batch,
+        size_bytes: size_bytes + coverage_bytes,
+    }
 }
 
 /// Each of these functions returns the size of the record's texts.
@@ -156,16 +189,25 @@ fn add_attempt(
     lease: &Lease,
     seed: Seed,
     mut execution_id: ExecutionId,
-    FailedAttempt { cause, mut message, .. }: FailedAttempt,
+    FailedAttempt {
+        cause, mut message, ..
+    }: FailedAttempt,
 ) -> usize {
     let task = lease.task.get_kind();
     // Concurrent executions that exceed the same limit are one attempt. With a shared ID they count
     // once, so a seed is always tried with 1, 2 and 4 times the limit, however it was scheduled.
     if cause == AttemptFailureCause::CpuTimeout {
-        execution_id = ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.timeout_count));
+        execution_id =
+            ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.timeout_count));
     }
     let text_bytes = truncate_text(&mut message, MAX_TEXT_BYTES);
-    batch.attempts.push(AttemptRecord { seed, execution_id, task, cause, message });
+    batch.attempts.push(AttemptRecord {
+        seed,
+        execution_id,
+        task,
+        cause,
+        message,
+    });
     text_bytes
 }
 
@@ -178,18 +220,28 @@ fn add_shrink(
 ) -> usize {
     let text_bytes = match &mut result {
         ShrinkResult::Nondeterminism { message } => truncate_text(message, MAX_TEXT_BYTES),
-        ShrinkResult::Shrunk { group, shrunk_failure, .. } => {
-            truncate_text(&mut group.kind, MAX_KIND_BYTES) + shrunk_failure.as_str().len()
-        }
+        ShrinkResult::Shrunk {
+            group,
+            shrunk_failure,
+            ..
+        } => truncate_text(&mut group.kind, MAX_KIND_BYTES) + shrunk_failure.as_str().len(),
     };
     if text_bytes > MAX_SHRUNK_FAILURE_BYTES {
         let message = format!(
             "the shrunk failure has {text_bytes} bytes; the limit is {MAX_SHRUNK_FAILURE_BYTES}"
         );
-        let attempt = FailedAttempt { cause: AttemptFailureCause::Killed, message, cpu_micros: 0 };
+        let attempt = FailedAttempt {
+            cause: AttemptFailureCause::Killed,
+            message,
+            cpu_micros: 0,
+        };
         return add_attempt(batch, lease, seed, execution_id, attempt);
     }
-    batch.shrinks.push(ShrinkRecord { seed, execution_id, result });
+    batch.shrinks.push(ShrinkRecord {
+        seed,
+        execution_id,
+        result,
+    });
     text_bytes
 }
 

@@ -36,7 +36,9 @@ enum LeaseProgress {
     /// An isolated lease whose start the latest request has announced.
     Announced,
     Runnable,
-    Running { slot_index: usize },
+    Running {
+        slot_index: usize,
+    },
 }
 
 #[derive(Clone, Default)]
@@ -96,7 +98,9 @@ impl WorkerLogic {
         if self.leases.iter().any(|local| local.lease.is_isolated) {
             return 0;
         }
-        self.options.job_count.saturating_sub(self.leases.len() as u32)
+        self.options
+            .job_count
+            .saturating_sub(self.leases.len() as u32)
     }
 
     pub fn create_request(&mut self, now: Instant) -> ExchangeRequest {
@@ -128,14 +132,24 @@ impl WorkerLogic {
             known_campaigns: self.campaigns.keys().copied().collect(),
             timings: std::mem::take(&mut self.timings).into_iter().collect(),
             idle_job_count: self.count_idle_jobs(),
-            prefetch_count: (2 * job_count).saturating_sub(self.leases.len() as u32).min(job_count),
+            prefetch_count: (2 * job_count)
+                .saturating_sub(self.leases.len() as u32)
+                .min(job_count),
             wait_millis: wait.as_millis() as u32,
         };
-        ExchangeRequest { batches: self.outbox.list_next_batches(), worker }
+        ExchangeRequest {
+            batches: self.outbox.list_next_batches(),
+            worker,
+        }
     }
 
     /// Handles the answer to the latest request, which carried `batch_count` batches.
-    pub fn handle_response(&mut self, batch_count: usize, response: ExchangeResponse, now: Instant) {
+    pub fn handle_response(
+        &mut self,
+        batch_count: usize,
+        response: ExchangeResponse,
+        now: Instant,
+    ) {
         self.outbox.remove_batches(batch_count);
         self.has_news |= self.outbox.has_sealed_batch();
         for local in &mut self.leases {
@@ -145,7 +159,8 @@ impl WorkerLogic {
         }
         self.remove_leases(|local| response.revoked_leases.contains(&local.lease.id));
         let campaigns = response.campaigns.into_iter();
-        self.campaigns.extend(campaigns.map(|(id, spec)| (id, Arc::new(spec))));
+        self.campaigns
+            .extend(campaigns.map(|(id, spec)| (id, Arc::new(spec))));
         for offer in response.build_offers {
             if self.builds.accept_offer(&offer, now) {
                 self.commands.push(Command::PrepareBuild(offer));
@@ -157,26 +172,42 @@ impl WorkerLogic {
         self.start_jobs(now);
     }
 
-    pub fn handle_prepared_build(&mut self, key: &BuildKey, result: Result<(), String>, now: Instant) {
+    pub fn handle_prepared_build(
+        &mut self,
+        key: &BuildKey,
+        result: Result<(), String>,
+        now: Instant,
+    ) {
         self.builds.set_result(key, result, now);
         self.has_news = true;
     }
 
     pub fn handle_job_output(&mut self, slot_index: usize, output: JobOutput, now: Instant) {
         let running = LeaseProgress::Running { slot_index };
-        let Some(local) = self.leases.iter_mut().find(|local| local.progress == running) else {
+        let Some(local) = self
+            .leases
+            .iter_mut()
+            .find(|local| local.progress == running)
+        else {
             return;
         };
         let started_at = self.slots[slot_index].busy_since.take().unwrap_or(now);
         local.progress = LeaseProgress::Runnable;
         if matches!(local.lease.task, Task::Execute { .. }) && output.host_error.is_none() {
-            self.timings.entry(local.lease.campaign).or_default().add(Timing {
-                execution_count: output.outcomes.len() as u64,
-                wall_micros: (now - started_at).as_micros() as u64,
-            });
+            self.timings
+                .entry(local.lease.campaign)
+                .or_default()
+                .add(Timing {
+                    execution_count: output.outcomes.len() as u64,
+                    wall_micros: (now - started_at).as_micros() as u64,
+                });
         }
         for (seed, outcome) in output.outcomes {
-            assert_eq!(local.lease.seeds.get_index(seed), Some(0), "a job runs its seeds in order");
+            assert_eq!(
+                local.lease.seeds.get_index(seed),
+                Some(0),
+                "a job runs its seeds in order"
+            );
             self.outbox.add_outcome(&local.lease, seed, outcome);
             local.lease.seeds.first.0 = seed.0.wrapping_add(1);
             local.lease.seeds.count -= 1;
@@ -193,15 +224,28 @@ impl WorkerLogic {
 
     /// A lease that cannot be run is dropped, which the next request tells the leader.
     fn accept_lease(&mut self, lease: Lease, now: Instant) {
-        let Some(spec) = self.campaigns.get(&lease.campaign).cloned() else { return };
+        let Some(spec) = self.campaigns.get(&lease.campaign).cloned() else {
+            return;
+        };
         let build_key = BuildKey::from(&*spec);
-        if lease.seeds.count == 0 || self.has_lease(lease.id) || !self.builds.use_build(&build_key, now) {
+        if lease.seeds.count == 0
+            || self.has_lease(lease.id)
+            || !self.builds.use_build(&build_key, now)
+        {
             self.has_news = true;
             return;
         }
-        let progress =
-            if lease.is_isolated { LeaseProgress::Deferred } else { LeaseProgress::Runnable };
-        self.leases.push(LocalLease { lease, spec, build_key, progress });
+        let progress = if lease.is_isolated {
+            LeaseProgress::Deferred
+        } else {
+            LeaseProgress::Runnable
+        };
+        self.leases.push(LocalLease {
+            lease,
+            spec,
+            build_key,
+            progress,
+        });
         self.has_news |= self.find_next_isolated_lease().is_some();
     }
 
@@ -211,7 +255,10 @@ impl WorkerLogic {
 
     /// Returns the isolated lease that may be announced because nothing else is left to run.
     fn find_next_isolated_lease(&mut self) -> Option<&mut LocalLease> {
-        let is_drained = self.leases.iter().all(|local| local.progress == LeaseProgress::Deferred);
+        let is_drained = self
+            .leases
+            .iter()
+            .all(|local| local.progress == LeaseProgress::Deferred);
         self.leases.first_mut().filter(|_| is_drained)
     }
 
@@ -229,23 +276,47 @@ impl WorkerLogic {
         if self.outbox.is_full() {
             return;
         }
-        for local in self.leases.iter_mut().filter(|local| local.progress == LeaseProgress::Runnable) {
-            let idle_slots =
-                self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.busy_since.is_none());
+        for local in self
+            .leases
+            .iter_mut()
+            .filter(|local| local.progress == LeaseProgress::Runnable)
+        {
+            let idle_slots = self
+                .slots
+                .iter_mut()
+                .enumerate()
+                .filter(|(_, slot)| slot.busy_since.is_none());
             // Prefer the slot whose executor has this build, then one without an executor.
             let Some((slot_index, slot)) = idle_slots.min_by_key(|(_, slot)| {
-                (slot.build_key.as_ref() != Some(&local.build_key), slot.build_key.is_some())
+                (
+                    slot.build_key.as_ref() != Some(&local.build_key),
+                    slot.build_key.is_some(),
+                )
             }) else {
                 return;
             };
-            *slot = Slot { busy_since: Some(now), build_key: Some(local.build_key.clone()) };
+            *slot = Slot {
+                busy_since: Some(now),
+                build_key: Some(local.build_key.clone()),
+            };
             local.progress = LeaseProgress::Running { slot_index };
-            let Lease { task, seeds, timeout_count, .. } = local.lease;
+            let Lease {
+                task,
+                seeds,
+                timeout_count,
+                ..
+            } = local.lease;
             let mut limits = local.spec.limits;
             let timeout_factor = 2u64.saturating_pow(timeout_count.into());
             limits.cpu_timeout_millis = limits.cpu_timeout_millis.saturating_mul(timeout_factor);
             let spec = local.spec.clone();
-            self.commands.push(Command::RunJob(Job { slot_index, spec, task, seeds, limits }));
+            self.commands.push(Command::RunJob(Job {
+                slot_index,
+                spec,
+                task,
+                seeds,
+                limits,
+            }));
         }
     }
 
@@ -254,9 +325,11 @@ impl WorkerLogic {
     fn evict_unused(&mut self, now: Instant) {
         let has_lease = |key: &BuildKey| self.leases.iter().any(|local| local.build_key == *key);
         let evicted = self.builds.evict_builds(has_lease, now);
-        self.commands.extend(evicted.into_iter().map(Command::ReleaseBuild));
+        self.commands
+            .extend(evicted.into_iter().map(Command::ReleaseBuild));
         if self.campaigns.len() > MAX_CAMPAIGN_COUNT {
-            self.campaigns.retain(|id, _| self.leases.iter().any(|local| local.lease.campaign == *id));
+            self.campaigns
+                .retain(|id, _| self.leases.iter().any(|local| local.lease.campaign == *id));
         }
     }
 }
