@@ -137,4 +137,19 @@ pub struct WorkerArguments {
     /// The number of concurrent executions [default: the configuration's, or the number of cores]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=i64::from(MAX_JOB_COUNT)))]
     pub jobs: Option<u32>,
+    /// Where downloaded builds are kept [default: the configuration's]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub cache_directory: Option<PathBuf>,
+    /// Where builds and metrics are served [default: the configuration's]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen_address: Option<String>,
+    /// The host at which other workers reach this one [default: that of the route to the store nodes]
+    #[arg(long, value_name = "HOST")]
+    pub advertised_host: Option<String>,
+    /// Workers with the same name count as one machine [default: the host name and boot ID]
+    #[arg(long, value_name = "NAME")]
+    pub machine_name: Option<String>,
+    /// Append each batch of records that is sent, and each confirmation, as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    pub history_file: Option<PathBuf>,
 }

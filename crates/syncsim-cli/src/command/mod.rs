@@ -35,7 +35,7 @@ pub fn run_command(command: Command) -> CliResult<ExitStatus> {
         }
         Command::Farm(command) => block_on(CLIENT_THREAD_COUNT, farm::run_farm_command(command)),
         Command::Store(arguments) => node::run_store_node(&arguments),
-        Command::Worker(arguments) => node::run_worker_node(&arguments),
+        Command::Worker(arguments) => node::run_worker_node(arguments),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "syncsim", &mut script);

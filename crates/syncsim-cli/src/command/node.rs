@@ -33,10 +33,18 @@ pub fn run_store_node(arguments: &StoreArguments) -> CliResult<ExitStatus> {
     })
 }
 
-pub fn run_worker_node(arguments: &WorkerArguments) -> CliResult<ExitStatus> {
+pub fn run_worker_node(arguments: WorkerArguments) -> CliResult<ExitStatus> {
     let _process_id_file = prepare_process(&arguments.node)?;
-    let mut config = WorkerConfig::load(&arguments.node.config)?;
-    config.job_count = arguments.jobs.or(config.job_count);
+    let config = WorkerConfig::load(&arguments.node.config)?;
+    let config = WorkerConfig {
+        job_count: arguments.jobs.or(config.job_count),
+        cache_directory: arguments.cache_directory.unwrap_or(config.cache_directory),
+        listen_address: arguments.listen_address.or(config.listen_address),
+        advertised_host: arguments.advertised_host.or(config.advertised_host),
+        machine_name: arguments.machine_name.or(config.machine_name),
+        history_file: arguments.history_file.or(config.history_file),
+        ..config
+    };
     block_on(WORKER_THREAD_COUNT, async {
         let mut signals = SignalListener::install()?;
         tokio::select! {
