@@ -36,7 +36,9 @@ fn create_plan(seed: u64) -> Plan {
 
 fn create_result(violation: Option<(Oracle, &str)>) -> ExecutionResult {
     ExecutionResult {
-        outcome: violation.map_or(Outcome::Pass, |(oracle, kind)| Outcome::Fail(Violation::new(oracle, kind, "message"))),
+        outcome: violation.map_or(Outcome::Pass, |(oracle, kind)| {
+            Outcome::Fail(Violation::new(oracle, kind, "message"))
+        }),
         trace_hash: TraceHash(1),
         client_count: 1,
         edit_count: 1,
@@ -46,11 +48,20 @@ fn create_result(violation: Option<(Oracle, &str)>) -> ExecutionResult {
 }
 
 fn fail_if(condition: bool) -> Judgment {
-    Ok(Some(create_result(condition.then_some((Oracle::Model, "kind")))))
+    Ok(Some(create_result(
+        condition.then_some((Oracle::Model, "kind")),
+    )))
 }
 
-fn run_shrinker(plan: &Plan, judge_plan: impl FnMut(&Plan) -> Judgment) -> Result<ShrinkOutcome, &'static str> {
-    shrink_plan(&mut PredicateExecutor(Contract::default(), judge_plan), plan, ShrinkOptions::default())
+fn run_shrinker(
+    plan: &Plan,
+    judge_plan: impl FnMut(&Plan) -> Judgment,
+) -> Result<ShrinkOutcome, &'static str> {
+    shrink_plan(
+        &mut PredicateExecutor(Contract::default(), judge_plan),
+        plan,
+        ShrinkOptions::default(),
+    )
 }
 
 fn expect_shrunk(outcome: Result<ShrinkOutcome, &str>) -> ShrunkFailure {
@@ -65,7 +76,9 @@ fn has_steps(plan: &Plan, ids: &[u32]) -> bool {
 }
 
 fn has_step_kind(plan: &Plan, kind: &str) -> bool {
-    plan.steps.iter().any(|step| step.action.get_kind_name() == kind)
+    plan.steps
+        .iter()
+        .any(|step| step.action.get_kind_name() == kind)
 }
 
 proptest! {
@@ -90,11 +103,18 @@ proptest! {
 fn another_oracle_or_kind_is_not_accepted() {
     for other in [(Oracle::Durability, "kind"), (Oracle::Model, "other kind")] {
         let shrunk = expect_shrunk(run_shrinker(&create_plan(1), |plan| {
-            let violation = if has_steps(plan, &[10, 20, 30]) { (Oracle::Model, "kind") } else { other };
+            let violation = if has_steps(plan, &[10, 20, 30]) {
+                (Oracle::Model, "kind")
+            } else {
+                other
+            };
             Ok(Some(create_result(Some(violation))))
         }));
         assert_eq!(shrunk.plan.steps.len(), 3);
-        assert_eq!((shrunk.violation.oracle, shrunk.violation.kind.as_str()), (Oracle::Model, "kind"));
+        assert_eq!(
+            (shrunk.violation.oracle, shrunk.violation.kind.as_str()),
+            (Oracle::Model, "kind")
+        );
     }
 }
 
@@ -125,11 +145,22 @@ fn one_edit_remains_even_if_the_failure_needs_none() {
 fn fault_is_weakened_only_within_the_contract() {
     for allows_resets in [true, false] {
         let mut contract = Contract::default();
-        contract.survived_faults.retain(|&kind| allows_resets || kind != FaultKind::ConnectionReset);
-        let judge_plan = |plan: &Plan| fail_if(has_step_kind(plan, "offline") || has_step_kind(plan, "connection_reset"));
+        contract
+            .survived_faults
+            .retain(|&kind| allows_resets || kind != FaultKind::ConnectionReset);
+        let judge_plan = |plan: &Plan| {
+            fail_if(has_step_kind(plan, "offline") || has_step_kind(plan, "connection_reset"))
+        };
         let mut executor = PredicateExecutor(contract, judge_plan);
-        let shrunk = expect_shrunk(shrink_plan(&mut executor, &create_plan(1), ShrinkOptions::default()));
-        assert_eq!(has_step_kind(&shrunk.plan, "connection_reset"), allows_resets);
+        let shrunk = expect_shrunk(shrink_plan(
+            &mut executor,
+            &create_plan(1),
+            ShrinkOptions::default(),
+        ));
+        assert_eq!(
+            has_step_kind(&shrunk.plan, "connection_reset"),
+            allows_resets
+        );
     }
 }
 
@@ -139,9 +170,16 @@ fn exhausted_budget_gives_a_partial_plan_that_still_fails() {
     let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
         execution_count += 1;
         // Every candidate but the original hangs.
-        if plan.steps == original.steps && plan.barrier == original.barrier { fail_if(true) } else { Ok(None) }
+        if plan.steps == original.steps && plan.barrier == original.barrier {
+            fail_if(true)
+        } else {
+            Ok(None)
+        }
     }));
-    assert_eq!((shrunk.status, &shrunk.plan.steps), (ShrinkStatus::Partial, &original.steps));
+    assert_eq!(
+        (shrunk.status, &shrunk.plan.steps),
+        (ShrinkStatus::Partial, &original.steps)
+    );
     assert!(execution_count < 12, "{execution_count}");
 }
 
@@ -152,21 +190,31 @@ fn candidates_have_a_bounded_event_limit() {
         event_limits.push(plan.event_limit);
         fail_if(has_steps(plan, &[5]))
     }));
-    let [_, candidates @ .., _, _] = &event_limits[..] else { panic!("{event_limits:?}") };
+    let [_, candidates @ .., _, _] = &event_limits[..] else {
+        panic!("{event_limits:?}")
+    };
     assert!(candidates.len() > 5 && candidates.iter().all(|&limit| limit < 30_000));
 }
 
 #[test]
 fn passing_original_and_changing_hash_are_nondeterminism() {
     let outcome = run_shrinker(&create_plan(1), |_| fail_if(false));
-    assert!(matches!(outcome, Ok(ShrinkOutcome::Nondeterministic { message }) if message.contains("passed")));
+    assert!(
+        matches!(outcome, Ok(ShrinkOutcome::Nondeterministic { message }) if message.contains("passed"))
+    );
     let mut execution_count = 0;
     let outcome = run_shrinker(&create_plan(1), |_| {
         execution_count += 1;
         let result = create_result(Some((Oracle::Model, "kind")));
-        Ok(Some(ExecutionResult { trace_hash: TraceHash(execution_count), ..result }))
+        Ok(Some(ExecutionResult {
+            trace_hash: TraceHash(execution_count),
+            ..result
+        }))
     });
-    assert!(matches!(outcome, Ok(ShrinkOutcome::Nondeterministic { .. })), "{outcome:?}");
+    assert!(
+        matches!(outcome, Ok(ShrinkOutcome::Nondeterministic { .. })),
+        "{outcome:?}"
+    );
 }
 
 #[test]
@@ -174,7 +222,11 @@ fn executor_error_ends_the_search() {
     let mut execution_count = 0;
     let outcome = run_shrinker(&create_plan(1), |_| {
         execution_count += 1;
-        if execution_count < 4 { fail_if(true) } else { Err("runner lost") }
+        if execution_count < 4 {
+            fail_if(true)
+        } else {
+            Err("runner lost")
+        }
     });
     assert_eq!((outcome, execution_count), (Err("runner lost"), 4));
 }

@@ -64,6 +64,22 @@ impl<T: Quantity> Distribution<T> {
         }
     }
 
+    /// Returns the distribution with each parameter replaced. `map_value` must be monotonic.
+    pub fn map_parameters(&self, map_value: impl Fn(T) -> T) -> Self {
+        let (low, high) = self.get_parameter_range();
+        let (low, high) = (map_value(low), map_value(high));
+        match self {
+            Self::Constant(_) => Self::Constant(low),
+            Self::Uniform(..) => Self::Uniform(low, high),
+            Self::LogUniform(..) => Self::LogUniform(low, high),
+            Self::LogNormal { .. } => Self::LogNormal {
+                median: low,
+                p99: high,
+            },
+            Self::Choice(values) => Self::Choice(values.iter().copied().map(map_value).collect()),
+        }
+    }
+
     /// Returns true if every value is 0.
     pub fn is_zero(&self) -> bool {
         let (low, high) = self.get_parameter_range();

@@ -100,6 +100,8 @@ fn check_counts(scenario: &Scenario) -> Validation {
     check_keys!(scenario, 1, MAX_CLIENT_COUNT, client_count);
     check_keys!(scenario, 1, MAX_EDIT_COUNT, edit_count, workload.burst_length);
     check_keys!(scenario, 1, MAX_EDIT_BYTES, workload.insert_bytes, workload.delete_bytes);
+    check_keys!(scenario, 1, MAX_EDIT_BYTES, workload.large_insert_bytes);
+    check_keys!(scenario, 0, MAX_ENTRY_COUNT, workload.large_insert_count);
     check_keys!(scenario, 1, MAX_ENTRY_COUNT, sessions.session_count);
     check_keys!(scenario, 0, MAX_ENTRY_COUNT, connectivity.reconnect_storm_count);
     check_keys!(

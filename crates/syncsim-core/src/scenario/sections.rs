@@ -103,6 +103,9 @@ define_section! {
         /// The fraction of bursts that another member starts on the same item as the previous one.
         conflict_probability: Rate = Constant(Probability::from_percent(10)),
         insert_bytes: Count = LogNormal { median: 16, p99: 200 },
+        /// The number of insertions that have `large_insert_bytes`, as when a user pastes a document.
+        large_insert_count: Count = Constant(0),
+        large_insert_bytes: Count = LogUniform(2_000, 100_000),
         delete_bytes: Count = LogNormal { median: 8, p99: 100 },
         non_ascii_probability: Rate = Constant(Probability::from_percent(10)),
         /// A kind that is not listed has the weight 0.

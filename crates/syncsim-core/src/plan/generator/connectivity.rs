@@ -129,10 +129,10 @@ impl Generator<'_> {
     pub(super) fn add_outages(&mut self) {
         let connectivity = &self.scenario.connectivity;
         for key in self.draw_fault_keys("outages", FaultKind::Offline, &connectivity.outage_count) {
-            let moment = self.moments.draw_moment(key);
             let duration = connectivity
                 .outage_duration
                 .sample(key.derive_named("duration"));
+            let moment = self.moments.draw_period(duration, key);
             self.add_offline_period(moment.time, moment.client, duration, key);
         }
     }
@@ -161,7 +161,7 @@ impl Generator<'_> {
             FaultKind::ConnectionReset,
             &connectivity.reset_count,
         ) {
-            let moment = self.moments.draw_moment(key);
+            let moment = self.moments.draw_period(VirtualDuration::ZERO, key);
             self.add_step(
                 moment.time,
                 Action::ResetConnections {
@@ -175,7 +175,7 @@ impl Generator<'_> {
             FaultKind::HalfOpenConnection,
             &connectivity.half_open_count,
         ) {
-            let moment = self.moments.draw_moment(key);
+            let moment = self.moments.draw_period(VirtualDuration::ZERO, key);
             let client = moment.client;
             let notified = choose_value(key, &[None, Some(NodeId::Backend), Some(client.into())]);
             self.add_step(

@@ -9,7 +9,9 @@ use crate::time::VirtualTime;
 
 impl Generator<'_> {
     pub(super) fn add_storage_conditions(&mut self) {
-        let latency = self.scenario.storage.sync_latency.clone();
+        let latency = self
+            .features
+            .vary_latency("sync_latency", &self.scenario.storage.sync_latency);
         self.add_step(VirtualTime::default(), Action::SyncLatency { latency });
         for name in &self.features.contract.fault_points {
             let key = self.key.derive_named("fault_points").derive_named(name);
@@ -53,7 +55,8 @@ impl Generator<'_> {
             ),
         ] {
             for key in self.draw_fault_keys(name, kind, count) {
-                let moment = self.moments.draw_moment(key);
+                let downtime = crashes.downtime.sample(key.derive_named("downtime"));
+                let moment = self.moments.draw_period(downtime, key);
                 let node = if kind == FaultKind::BackendCrash {
                     NodeId::Backend
                 } else {
@@ -63,7 +66,7 @@ impl Generator<'_> {
                     draw_trigger(node, key.derive_named("trigger")).filter(|_| moment.is_aimed);
                 let unsynced_writes =
                     draw_unsynced_writes(torn_probability, key.derive_named("writes"));
-                let downtime = crashes.downtime.sample(key.derive_named("downtime"));
+
                 let at = if trigger.is_some() {
                     moment.start
                 } else {

@@ -27,10 +27,10 @@ impl Generator<'_> {
             FaultKind::Suspension,
             &devices.suspension_count,
         ) {
-            let moment = self.moments.draw_moment(key);
             let duration = devices
                 .suspension_duration
                 .sample(key.derive_named("duration"));
+            let moment = self.moments.draw_period(duration, key);
             self.add_step(
                 moment.time,
                 Action::Suspend {
@@ -46,8 +46,8 @@ impl Generator<'_> {
     pub(super) fn add_disk_replacements(&mut self) {
         let (devices, downtimes) = (&self.scenario.devices, &self.scenario.crashes.downtime);
         for key in self.draw_fault_keys("wipes", FaultKind::Wipe, &devices.wipe_count) {
-            let moment = self.moments.draw_moment(key);
             let downtime = downtimes.sample(key.derive_named("downtime"));
+            let moment = self.moments.draw_period(downtime, key);
             self.add_step(
                 moment.time,
                 Action::Wipe {
@@ -59,9 +59,9 @@ impl Generator<'_> {
                 .record_return(moment.time + downtime, moment.client);
         }
         for key in self.draw_fault_keys("restores", FaultKind::Restore, &devices.restore_count) {
-            let moment = self.moments.draw_moment(key);
             let backup_age = devices.backup_age.sample(key.derive_named("backup_age"));
             let downtime = downtimes.sample(key.derive_named("downtime"));
+            let moment = self.moments.draw_period(backup_age + downtime, key);
             self.add_step(
                 moment.time,
                 Action::Restore {

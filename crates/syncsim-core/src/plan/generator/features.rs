@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::choose_value;
 use crate::contract::{Contract, EditKind, FaultKind, TransportMode};
+use crate::distribution::Distribution;
+use crate::plan::MAX_MESSAGE_DELAY;
 use crate::random::{Probability, RandomKey};
 use crate::scenario::Scenario;
+use crate::time::VirtualDuration;
 
 pub(super) struct FeatureSelection<'a> {
     pub contract: &'a Contract,
@@ -68,6 +71,22 @@ impl<'a> FeatureSelection<'a> {
         self.swarm.map_or(1, |swarm| {
             let key = swarm.key.derive_named(name).derive_named("factor");
             1 << key.draw_below(u64::from(max.ilog2()) + 1)
+        })
+    }
+
+    /// Under swarm variation, makes `latency` up to 8 times lower or higher. Which of a round trip,
+    /// a sync and an engine's timers takes longest decides which races can happen.
+    pub fn vary_latency(
+        &self,
+        name: &str,
+        latency: &Distribution<VirtualDuration>,
+    ) -> Distribution<VirtualDuration> {
+        if !self.is_swarm() {
+            return latency.clone();
+        }
+        let eighths = self.draw_factor(name, 64);
+        latency.map_parameters(|value| {
+            VirtualDuration((value.0 * eighths).div_ceil(8)).min(MAX_MESSAGE_DELAY)
         })
     }
 

@@ -20,7 +20,7 @@ const REACTION_DELAY: Distribution<VirtualDuration> =
 pub(super) struct Moment {
     /// When the client's activity begins. A fault that waits for an effect is armed at this time.
     pub start: VirtualTime,
-    /// A time within that activity.
+    /// When a fault that does not wait begins.
     pub time: VirtualTime,
     pub client: ClientId,
     pub is_aimed: bool,
@@ -125,6 +125,25 @@ impl<'a> Moments<'a> {
             client,
             is_aimed: true,
         }
+    }
+
+    /// Like [`Moments::draw_moment`] for a fault that lasts `duration`. Half of the aimed ones begin
+    /// within the activity, a quarter cover its start, and a quarter end just before it, so that it
+    /// meets a client that is still reconnecting or catching up.
+    pub fn draw_period(&mut self, duration: VirtualDuration, key: RandomKey) -> Moment {
+        let moment = self.draw_moment(key);
+        let key = key.derive_named("period");
+        let lead_time = match key.draw_below(4) {
+            0 if moment.is_aimed => key.derive(0).draw_below(duration.0) + 1,
+            1 if moment.is_aimed => (duration + (moment.time - moment.start)).0,
+            _ => return moment,
+        };
+        let time = moment
+            .start
+            .0
+            .checked_sub(lead_time)
+            .map_or(moment.time, VirtualTime);
+        Moment { time, ..moment }
     }
 
     /// Returns the author of `edit`, or a peer that receives it.

@@ -17,7 +17,7 @@ impl Generator<'_> {
         let get_rate =
             |rate: &Distribution<Probability>| Some(rate.clone()).filter(|rate| !rate.is_zero());
         let conditions = NetworkOverride {
-            latency: Some(network.latency.clone()),
+            latency: Some(self.features.vary_latency("latency", &network.latency)),
             loss_probability: get_rate(&network.loss_probability),
             duplicate_probability: get_rate(&network.duplicate_probability),
             reorder_probability: get_rate(&network.reorder_probability),
@@ -116,10 +116,10 @@ impl Generator<'_> {
             ("one_way_loss", &network.one_way_loss_count, true),
         ] {
             for key in self.draw_fault_keys(name, FaultKind::MessageLoss, count) {
-                let moment = self.moments.draw_moment(key);
                 let duration = network
                     .loss_burst_duration
                     .sample(key.derive_named("duration"));
+                let moment = self.moments.draw_period(duration, key);
                 let percent = if is_one_way {
                     100
                 } else {

@@ -9,7 +9,7 @@ use crate::distribution::{Distribution, Sampler, WeightedIndex};
 use crate::id::{ClientId, ItemId, NotebookId, StepId};
 use crate::plan::{Action, EditIntent, MAX_EDIT_BYTES, PlanError, Step};
 use crate::random::{Probability, RandomKey};
-use crate::scenario::{MAX_EDIT_COUNT, Scenario, Workload};
+use crate::scenario::{MAX_EDIT_COUNT, MAX_ENTRY_COUNT, Scenario, Workload};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// Only this many of a notebook's oldest items are drawn by popularity.
@@ -64,7 +64,38 @@ pub(super) fn generate_edits(
         at: edit.at,
         action: Action::Edit(chooser.choose_intent(ItemId(id), edit, key.derive(id.into()))),
     };
-    Ok((1..).zip(&schedule).map(create_step).collect())
+    let mut steps: Vec<_> = (1..).zip(&schedule).map(create_step).collect();
+    if features.is_selected("large_inserts") {
+        enlarge_insertions(workload, &mut steps, key.derive_named("large_inserts"));
+    }
+    Ok(steps)
+}
+
+/// Gives a few edits a size at which engines split messages, pages and storage blocks.
+fn enlarge_insertions(workload: &Workload, steps: &mut [Step], key: RandomKey) {
+    for index in 0..workload.large_insert_count.sample(key).min(MAX_ENTRY_COUNT) {
+        let key = key.derive(index.into());
+        let start = key.draw_below(steps.len() as u64) as usize;
+        let insertion = steps[start..]
+            .iter_mut()
+            .find_map(|step| match &mut step.action {
+                Action::Edit(edit) if is_sized_insertion(&edit.kind) => Some(edit),
+                _ => None,
+            });
+        if let Some(edit) = insertion {
+            edit.size_bytes = workload
+                .large_insert_bytes
+                .sample(key.derive(0))
+                .clamp(1, MAX_EDIT_BYTES);
+        }
+    }
+}
+
+fn is_sized_insertion(kind: &EditKind) -> bool {
+    matches!(
+        kind,
+        EditKind::InsertText | EditKind::InsertRow | EditKind::UpdateRow | EditKind::Custom(_)
+    )
 }
 
 fn schedule_edits(
