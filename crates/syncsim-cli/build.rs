@@ -1,5 +1,5 @@
-//! Embeds the files that `syncsim init` writes: each language's template and its SDK. The SDKs are
-//! on no registry, so an installed `syncsim` must carry their sources.
+//! Embeds the files that `syncsim init` writes: each language's template, and the Rust SDK. The
+//! SDK is on no registry, so an installed `syncsim` must carry its sources.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -30,13 +30,6 @@ fn main() {
         "",
         &root.join("sdk/typescript/template"),
     );
-    for name in ["package.json", "src", "bundler"] {
-        add_files(
-            &mut typescript_files,
-            &format!("{SDK_DIRECTORY}/{name}"),
-            &root.join("sdk/typescript").join(name),
-        );
-    }
     write_file_list(
         &output_directory.join("typescript_project.rs"),
         typescript_files,
@@ -61,7 +54,7 @@ fn add_files(files: &mut FileList, destination: &str, source: &Path) {
     for entry in source.read_dir().expect("the source is readable") {
         let name = entry.expect("the source is readable").file_name();
         let name = name.to_str().expect("source file names are UTF-8");
-        if !["node_modules", "target", "syncsim-output"].contains(&name) {
+        if !["node_modules", "target", "syncsim-output", ".syncsim"].contains(&name) {
             add_files(files, &format!("{destination}/{name}"), &source.join(name));
         }
     }

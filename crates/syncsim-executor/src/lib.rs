@@ -15,4 +15,4 @@ pub use syncsim_core::runner::session::PlanSource;
 pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
-pub use self::project::{BuildTarget, build_project};
+pub use self::project::{BuildTarget, build_project, write_typescript_sdk};

@@ -87,7 +87,7 @@ pub struct InitArguments {
     /// The language of the engine
     #[arg(long, value_enum, default_value = "rust")]
     pub language: Language,
-    /// Write only the SDK, to vendor/syncsim of an existing project
+    /// Write only the SDK, into an existing project
     #[arg(long)]
     pub update_sdk: bool,
 }

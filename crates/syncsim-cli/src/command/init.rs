@@ -1,6 +1,8 @@
 //! `syncsim init`. The build script embeds each language's template and SDK.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use syncsim_executor::write_typescript_sdk;
 
 use crate::arguments::{InitArguments, Language};
 use crate::error::{CliError, CliResult, ExitStatus};
@@ -43,18 +45,22 @@ pub fn run_init(arguments: &InitArguments) -> CliResult<ExitStatus> {
         ),
     };
     if *update_sdk {
-        return update_project_sdk(directory, files, manifest_name);
+        return update_project_sdk(directory, *language, manifest_name);
     }
     check_directory_is_empty(directory)?;
     let name = derive_package_name(
         &std::path::absolute(directory).map_err(CliError::from_io("resolve", directory))?,
     );
-    for (path, content) in files {
+    for (path, content) in files
+        .iter()
+        .filter(|(path, _)| !path.starts_with(SDK_PATH_PREFIX))
+    {
         write_project_file(
             &directory.join(path),
             &content.replace(NAME_PLACEHOLDER, &name),
         )?;
     }
+    write_sdk(directory, *language)?;
     print_line(format_args!(
         "Created {name}, a working sync engine with a scenario and a test. Next:\n\n  cd {}\n{install_line}  \
          syncsim check --engine . --scenario scenario.toml\n  syncsim run --engine . --scenario scenario.toml\n  {test_command}",
@@ -65,7 +71,7 @@ pub fn run_init(arguments: &InitArguments) -> CliResult<ExitStatus> {
 
 fn update_project_sdk(
     directory: &Path,
-    files: &[(&str, &str)],
+    language: Language,
     manifest_name: &str,
 ) -> CliResult<ExitStatus> {
     if !directory.join(manifest_name).exists() {
@@ -75,19 +81,27 @@ fn update_project_sdk(
         );
         return Err(CliError::InvalidInput(message));
     }
-    for (path, content) in files
-        .iter()
-        .filter(|(path, _)| path.starts_with(SDK_PATH_PREFIX))
-    {
-        write_project_file(&directory.join(path), content)?;
-    }
-    let sdk_path = directory.join(SDK_PATH_PREFIX).join("syncsim");
+    let sdk_path = write_sdk(directory, language)?;
     print_line(format_args!(
         "Wrote the SDK of syncsim {} to {}",
         env!("CARGO_PKG_VERSION"),
         sdk_path.display()
     ))?;
     Ok(ExitStatus::Success)
+}
+
+/// Returns the directory of the SDK.
+fn write_sdk(directory: &Path, language: Language) -> CliResult<PathBuf> {
+    if let Language::Typescript = language {
+        return write_typescript_sdk(directory).map_err(CliError::from_io("write to", directory));
+    }
+    for (path, content) in RUST_FILES
+        .iter()
+        .filter(|(path, _)| path.starts_with(SDK_PATH_PREFIX))
+    {
+        write_project_file(&directory.join(path), content)?;
+    }
+    Ok(directory.join(SDK_PATH_PREFIX).join("syncsim"))
 }
 
 fn write_project_file(path: &Path, content: &str) -> CliResult<()> {

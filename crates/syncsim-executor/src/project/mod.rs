@@ -1,9 +1,12 @@
 //! Turns a project directory into a build.
 
 mod cargo;
+mod command;
+mod typescript;
 
 use std::path::Path;
 
+pub use self::typescript::write_typescript_sdk;
 use crate::{Build, ExecutorError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,17 +17,32 @@ pub enum BuildTarget {
 
 /// Compiles the project in `directory`. The compiler's messages go to this process's stderr.
 ///
-/// With `is_debug` the runner is unoptimized and has full debug information.
+/// Its manifest is the first of `syncsim.toml`, `Cargo.toml` and `package.json` that exists. With
+/// `is_debug` the runner of a Cargo project is unoptimized and has full debug information.
 pub fn build_project(
     directory: &Path,
     target: BuildTarget,
     is_debug: bool,
 ) -> Result<Build, ExecutorError> {
-    if directory.join("Cargo.toml").is_file() {
+    let has_file = |name: &str| directory.join(name).is_file();
+    let build_child_project = if has_file(command::MANIFEST_NAME) {
+        command::build_command_project
+    } else if has_file("Cargo.toml") {
         return cargo::build_cargo_project(directory, target, is_debug);
+    } else if has_file("package.json") {
+        typescript::build_typescript_project
+    } else {
+        return Err(ExecutorError::InvalidInput(format!(
+            "{} is not a project directory: it has no Cargo.toml, package.json or {}",
+            directory.display(),
+            command::MANIFEST_NAME
+        )));
+    };
+    if target == BuildTarget::Wasm {
+        return Err(ExecutorError::InvalidInput(format!(
+            "{} runs as a child process; only a Cargo project has the target wasm",
+            directory.display()
+        )));
     }
-    Err(ExecutorError::InvalidInput(format!(
-        "{} is not a project directory: it has no Cargo.toml",
-        directory.display()
-    )))
+    build_child_project(directory)
 }

@@ -1,0 +1,103 @@
+/**
+ * The published automerge-repo with its own WebSocket client and server adapters, unmodified. Each
+ * notebook is one document. README.md lists the defects that this finds.
+ */
+
+import * as Automerge from "@automerge/automerge";
+import {
+  type BinaryDocumentId,
+  type DocHandle,
+  type DocumentId,
+  type PeerId,
+  interpretAsDocumentId,
+  Repo,
+} from "@automerge/automerge-repo";
+import {
+  WebSocketClientAdapter,
+  WebSocketServerAdapter,
+} from "@automerge/automerge-repo-network-websocket";
+import {
+  type BackendNode,
+  type ClientNode,
+  defineEngine,
+  excludeFaults,
+  type FaultKind,
+  type NotebookClient,
+} from "syncsim";
+import { WebSocketServer } from "ws";
+
+import { applyEdit, type Notebook, readNote } from "./notes.js";
+import { createStorageAdapter } from "./storage.js";
+
+type OptionName = "interval_millis" | "announce" | "excluded_faults";
+/** The adapter is typed against the CommonJS declarations of `ws`, which differ from the ESM ones. */
+type ServerParameter = ConstructorParameters<typeof WebSocketServerAdapter>[0];
+
+function getDocumentId(notebook: number): DocumentId {
+  const idBytes = new Uint8Array(new Uint32Array([1, 2, 3, notebook]).buffer);
+  return interpretAsDocumentId(idBytes as BinaryDocumentId);
+}
+
+/** Opens the stored document, or creates it with a first change that is equal on all devices. */
+async function openNotebook(repo: Repo, notebook: number): Promise<DocHandle<Notebook>> {
+  const docId = getDocumentId(notebook);
+  if (await repo.storageSubsystem?.loadDocData(docId)) return repo.find(docId);
+  const firstVersion = Automerge.emptyChange(Automerge.init({ actor: "00" }), { time: 0 });
+  return repo.import(Automerge.save(firstVersion), { docId });
+}
+
+async function startClient(node: ClientNode<OptionName>): Promise<NotebookClient> {
+  const repo = new Repo({
+    peerId: `${node.id}-${crypto.randomUUID()}` as PeerId,
+    storage: createStorageAdapter(node.storage),
+    network: [new WebSocketClientAdapter("wss://backend", Number(node.options.interval_millis))],
+  });
+  const handles = new Map<number, DocHandle<Notebook>>();
+  for (const notebook of node.notebooks) handles.set(notebook, await openNotebook(repo, notebook));
+  const getHandle = (notebook: number) => handles.get(notebook) as DocHandle<Notebook>;
+  return {
+    async applyEdit(notebook, edit) {
+      const handle = getHandle(notebook);
+      handle.change((doc) => applyEdit(doc, edit));
+      await repo.flush([handle.documentId]);
+      node.acknowledgeEdit(edit.id, "local");
+    },
+    listItems: (notebook) => Object.keys(getHandle(notebook).doc()).map(Number),
+    readItem: (notebook, id) => readNote(getHandle(notebook).doc(), id),
+  };
+}
+
+function startBackend(node: BackendNode<OptionName>): void {
+  const members = new Map([...node.members].map(([id, clients]) => [getDocumentId(id), clients]));
+  const isMember = (peerId: PeerId, documentId?: DocumentId) =>
+    documentId !== undefined && members.get(documentId)?.includes(parseInt(peerId)) === true;
+  const server = new WebSocketServer({ port: 443 }) as unknown as ServerParameter;
+  new Repo({
+    storage: createStorageAdapter(node.storage),
+    network: [new WebSocketServerAdapter(server, Number(node.options.interval_millis))],
+    sharePolicy: (peerId, documentId) =>
+      Promise.resolve(node.options.announce === "members" && isMember(peerId, documentId)),
+  });
+}
+
+export default defineEngine({
+  name: "automerge-repo",
+  model: "notebook",
+  options: {
+    /** The client's retry interval and the server's keep-alive interval. This is their default. */
+    interval_millis: "5000",
+    /** With `none`, as in automerge-repo-sync-server, the backend only answers requests. */
+    announce: "members",
+    /** A comma-separated list of faults to leave out, to look past a known failure. */
+    excluded_faults: "",
+  },
+  contract: (options) => ({
+    // The protocol does not say when the server has stored a change.
+    acknowledgementLevels: ["local"],
+    survivedFaults: excludeFaults(
+      ...(options.excluded_faults.split(",").filter(Boolean) as FaultKind[]),
+    ),
+  }),
+  startClient,
+  startBackend,
+});

@@ -1,0 +1,68 @@
+"""A child process that misbehaves at its first edit, as the option `misbehavior` selects."""
+
+import json
+import os
+import signal
+import sys
+import time
+
+
+def misbehave(misbehavior: str, request_id: int) -> None:
+    match misbehavior:
+        case "exit_success":
+            sys.exit(0)
+        case "exception":
+            raise RuntimeError("the reason on stderr")
+        case "segfault":
+            os.kill(os.getpid(), signal.SIGSEGV)
+        case "killed":
+            os.kill(os.getpid(), signal.SIGKILL)
+        case "log_text":
+            print("applying an edit")
+        case "log_json":
+            print(json.dumps({"level": "info"}))
+        case "binary":
+            sys.stdout.buffer.write(b"\xff\xfe\x00\n")
+        case "respond_twice":
+            print(json.dumps({"id": request_id}))
+        case "unknown_effect":
+            print(json.dumps({"id": request_id, "effects": [{"type": "teleport"}]}))
+        case "even_connection":
+            effect = {"type": "connect", "connection": 2, "peer": "backend"}
+            print(json.dumps({"id": request_id, "effects": [effect]}))
+        case "endless_line":
+            while True:
+                sys.stdout.write("x" * 65536)
+        case "sleep":
+            time.sleep(3600)
+        case "close_stdout":
+            os.close(1)
+            time.sleep(3600)
+        case "spin":
+            while True:
+                pass
+        case "allocate":
+            blocks = [b"x" * (1 << 20) for _ in range(512)]
+            time.sleep(len(blocks))
+
+
+def main() -> None:
+    misbehavior = ""
+    while line := sys.stdin.readline():
+        request = json.loads(line)
+        result: object = None
+        if request["type"] == "configure":
+            misbehavior = request["options"]["misbehavior"]
+            version = 2 if misbehavior == "future_version" else 1
+            result = {"protocol_version": version, "name": "misbehaving", "model": "notebook"}
+        elif request["type"] == "list_items":
+            result = "no list" if misbehavior == "invalid_result" else []
+        elif request["type"] == "read_notebook":
+            result = {}
+        elif request["type"] == "apply_edit":
+            misbehave(misbehavior, request["id"])
+        print(json.dumps({"id": request["id"], "result": result}), flush=True)
+
+
+if __name__ == "__main__":
+    main()

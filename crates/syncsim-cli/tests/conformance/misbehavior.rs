@@ -1,0 +1,139 @@
+//! A child process that breaks the stdio protocol gets a clear result, and never a pass.
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
+use syncsim_executor::{BuildTarget, ExecutorError, PlanSource, build_project};
+
+use crate::project::{
+    Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, start_executor,
+};
+
+static CHILD: Project = Project::new("conformance/misbehaving", BuildTarget::Native);
+
+fn expect_failed_attempt(misbehavior: &str, limits: ExecutionLimits) -> FailedAttempt {
+    let mut executor = CHILD
+        .start_executor(&[("misbehavior", misbehavior)])
+        .unwrap();
+    let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
+    let Ok(Attempt::Failed(attempt)) = executor.execute(source, limits) else {
+        panic!("{misbehavior} was not a failed attempt");
+    };
+    assert_contains(&attempt.message, "client");
+    attempt
+}
+
+#[test]
+fn exit_or_garbage_is_a_repeatable_engine_error() {
+    let scenario = create_minimal_scenario();
+    for (misbehavior, expected_kind, expected_text) in [
+        ("exit_success", "exited with status 0", ""),
+        ("exception", "exited with status 1", "the reason on stderr"),
+        ("segfault", "died of signal 11", ""),
+        ("endless_line", "wrote a line of more than", ""),
+        ("log_text", "protocol violation", "`applying an edit`"),
+        ("log_json", "protocol violation", "unknown field `level`"),
+        ("binary", "protocol violation", "write logs to stderr"),
+        ("respond_twice", "protocol violation", "expected id"),
+        (
+            "unknown_effect",
+            "protocol violation",
+            "unknown variant `teleport`",
+        ),
+        (
+            "even_connection",
+            "protocol violation",
+            "odd connection number",
+        ),
+        (
+            "invalid_result",
+            "protocol violation",
+            "invalid result `\"no list\"`",
+        ),
+    ] {
+        let mut executor = CHILD
+            .start_executor(&[("misbehavior", misbehavior)])
+            .unwrap();
+        let (_, violation) = find_failure(&mut executor, &scenario, 1);
+        assert_eq!(violation.oracle, Oracle::EngineError, "{misbehavior}");
+        assert_contains(&violation.kind, expected_kind);
+        assert_contains(
+            &(violation.message + &violation.details.concat()),
+            expected_text,
+        );
+        let [first, second] = [(); 2].map(|()| execute_seed(&mut executor, &scenario, 0));
+        assert_eq!(first.trace_hash, second.trace_hash, "{misbehavior}");
+    }
+}
+
+#[test]
+fn external_kill_is_a_failed_attempt() {
+    let attempt = expect_failed_attempt("killed", ExecutionLimits::default());
+    assert_contains(&attempt.message, "died of signal 9");
+}
+
+#[test]
+fn endless_loop_is_a_cpu_timeout() {
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 2_000,
+        ..ExecutionLimits::default()
+    };
+    assert_eq!(
+        expect_failed_attempt("spin", limits).cause,
+        AttemptFailureCause::CpuTimeout
+    );
+}
+
+#[test]
+fn sleeping_child_is_a_failed_attempt() {
+    let attempt = expect_failed_attempt("sleep", ExecutionLimits::default());
+    assert_contains(&attempt.message, "was blocked");
+}
+
+#[test]
+fn closed_stdout_is_a_failed_attempt() {
+    let attempt = expect_failed_attempt("close_stdout", ExecutionLimits::default());
+    assert_contains(&attempt.message, "was blocked");
+}
+
+#[test]
+fn memory_limit_applies_to_the_child() {
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 256 << 20,
+        ..ExecutionLimits::default()
+    };
+    assert_contains(
+        &expect_failed_attempt("allocate", limits).message,
+        "bytes of memory",
+    );
+}
+
+#[test]
+fn other_protocol_version_is_refused() {
+    let Err(ExecutorError::InvalidInput(message)) =
+        CHILD.start_executor(&[("misbehavior", "future_version")])
+    else {
+        panic!("version 2 was not refused as invalid input");
+    };
+    assert_contains(&message, "version 2");
+}
+
+#[test]
+fn host_that_cannot_run_the_command_is_incompatible() {
+    let directory = tempfile::tempdir().unwrap();
+    for (command, expected) in [
+        ("['no-such-interpreter']", "no-such-interpreter"),
+        (
+            "['sh', '-c', 'echo needs version 9 >&2; exit 78']",
+            "needs version 9",
+        ),
+    ] {
+        let manifest = format!("version = 1\ncommand = {command}");
+        std::fs::write(directory.path().join("syncsim.toml"), manifest).unwrap();
+        let build = build_project(directory.path(), BuildTarget::Native, false).unwrap();
+        let Err(ExecutorError::IncompatibleHost(message)) = start_executor(&build, &[]) else {
+            panic!("{command} was not refused as incompatible");
+        };
+        assert_contains(&message, expected);
+    }
+}

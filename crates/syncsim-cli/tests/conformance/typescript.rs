@@ -1,0 +1,185 @@
+//! The TypeScript SDK, its project template and the example of its manual.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
+use syncsim_executor::{Build, BuildTarget, ExecutorError, build_project};
+
+use crate::project::{
+    Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, read_scenario,
+    resolve_path, start_executor,
+};
+
+static SDK_TEST: Project = Project::new("sdk/typescript/test", BuildTarget::Native);
+
+fn execute_misuse(misuse: &str) -> Outcome {
+    let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
+    execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome
+}
+
+/// Returns the source location of the entry `misuse` in misuses.ts.
+fn find_location(misuse: &str) -> String {
+    let source = fs::read_to_string(resolve_path("sdk/typescript/test/src/misuses.ts")).unwrap();
+    let index = (source.lines()).position(|line| line.starts_with(&format!("  {misuse}:")));
+    format!("src/misuses.ts:{}", index.unwrap() + 1)
+}
+
+fn create_project(directory: &Path) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_syncsim"));
+    let output = command
+        .args(["init", "--language=typescript"])
+        .arg(directory)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// Type-checks the project with the SDK's own compiler and Node types, then builds it.
+fn check_and_build(directory: &Path) -> Build {
+    let packages = resolve_path("sdk/typescript/node_modules");
+    std::os::unix::fs::symlink(&packages, directory.join("node_modules")).unwrap();
+    let output = Command::new(packages.join(".bin/tsc"))
+        .current_dir(directory)
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stdout)
+    );
+    build_project(directory, BuildTarget::Native, false).unwrap()
+}
+
+/// The engine passes the template's scenario, and loses an edit with `defect_option`.
+fn assert_durability_depends_on(build: &Build, defect_option: (&str, &str)) {
+    let scenario = read_scenario("sdk/typescript/template/scenario.toml");
+    let mut defective = start_executor(build, &[defect_option]).unwrap();
+    let (seed, violation) = find_failure(&mut defective, &scenario, 30);
+    assert_eq!(
+        violation.oracle,
+        Oracle::Durability,
+        "{}",
+        violation.message
+    );
+    assert!(violation.witness.edit.is_some());
+    let mut correct = start_executor(build, &[]).unwrap();
+    assert!(!correct.get_description().checks_convergence_only);
+    for seed in seed.0..seed.0 + 3 {
+        let result = execute_seed(&mut correct, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        assert!(result.coverage.checked_edit_count > 0);
+    }
+}
+
+#[test]
+fn every_test_of_the_simulated_globals_passes_with_a_repeatable_hash() {
+    let mut executor = SDK_TEST.start_executor(&[]).unwrap();
+    assert!(executor.get_description().checks_convergence_only);
+    let scenario = create_minimal_scenario();
+    let result = execute_seed(&mut executor, &scenario, 0);
+    assert_eq!(result.outcome, Outcome::Pass);
+    let counts = &result.coverage.sometimes_counts;
+    assert!(
+        counts.len() >= 20 && counts.values().all(|&count| count == 1),
+        "{counts:?}"
+    );
+    assert_eq!(execute_seed(&mut executor, &scenario, 0), result);
+}
+
+#[test]
+fn unsupported_api_is_a_harness_error_with_its_source_line() {
+    for (misuse, expected) in [
+        ("read_file", "`readFileSync` of node:fs"),
+        ("caught_read_file", "use `node.files`"),
+        ("socket", "`connect` of node:net"),
+        ("key_pair", "`generateKeyPairSync` of node:crypto"),
+        ("ecdsa", "randomized algorithm ECDSA"),
+        ("indexed_db", "`indexedDB` cannot be simulated"),
+    ] {
+        let Outcome::HarnessError(error) = execute_misuse(misuse) else {
+            panic!("{misuse} was not a harness error");
+        };
+        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        assert_contains(&error.message, expected);
+        assert_contains(&error.message, &find_location(misuse));
+    }
+}
+
+#[test]
+fn uncaught_error_is_an_engine_error_whose_kind_is_its_source_line() {
+    for (misuse, error_name) in [
+        ("exception_in_timer", "SyntaxError"),
+        ("unhandled_rejection", "RangeError"),
+        ("exit", "Error"),
+    ] {
+        let Outcome::Fail(violation) = execute_misuse(misuse) else {
+            panic!("{misuse} did not fail");
+        };
+        assert_eq!(violation.oracle, Oracle::EngineError);
+        assert_eq!(
+            violation.kind,
+            format!("{error_name} at {}", find_location(misuse))
+        );
+    }
+}
+
+#[test]
+fn state_that_could_hide_a_divergence_is_never_a_pass() {
+    for (misuse, expected) in [
+        ("slow_read", "waits for a timer"),
+        ("map_in_state", "it has a Map at the key"),
+        ("constant_state", "VacuousExecution"),
+    ] {
+        assert_contains(&format!("{:?}", execute_misuse(misuse)), expected);
+    }
+}
+
+#[test]
+fn template_passes_and_its_build_is_reproducible() {
+    let parents = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let directories = parents.each_ref().map(|parent| parent.path().join("notes"));
+    directories
+        .iter()
+        .for_each(|directory| create_project(directory));
+    let build = check_and_build(&directories[0]);
+    let other_build = build_project(&directories[1], BuildTarget::Native, false).unwrap();
+    assert_eq!(build.get_digest(), other_build.get_digest());
+    assert_durability_depends_on(&build, ("bug", "ack_before_sync"));
+}
+
+#[test]
+fn example_of_the_manual_passes() {
+    let manual = fs::read_to_string(resolve_path("docs/typescript.md")).unwrap();
+    let examples: Vec<_> = manual.split("```ts\n").skip(1).collect();
+    assert_eq!(examples.len(), 1, "this test covers one example");
+    let directory = tempfile::tempdir().unwrap();
+    create_project(directory.path());
+    let (source, _) = examples[0].split_once("```").unwrap();
+    fs::write(directory.path().join("src/engine.ts"), source).unwrap();
+    assert_durability_depends_on(&check_and_build(directory.path()), ("sync", "off"));
+}
+
+#[test]
+fn invalid_project_is_invalid_input() {
+    let directory = tempfile::tempdir().unwrap();
+    create_project(directory.path());
+    for (source, expected) in [
+        ("import 'absent-package';", "failed"),
+        ("export default {};", "export default defineEngine"),
+        (
+            "throw new Error('early');\nexport default {};",
+            "src/engine.ts:1: early",
+        ),
+    ] {
+        fs::write(directory.path().join("src/engine.ts"), source).unwrap();
+        let build = build_project(directory.path(), BuildTarget::Native, false);
+        let Err(ExecutorError::InvalidInput(message)) =
+            build.and_then(|build| start_executor(&build, &[]))
+        else {
+            panic!("{source} was not refused as invalid input");
+        };
+        assert_contains(&message, expected);
+    }
+}

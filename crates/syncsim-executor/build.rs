@@ -1,0 +1,7 @@
+//! `include_dir!` does not tell Cargo which files it embeds.
+
+fn main() {
+    for directory in ["src", "bundler"] {
+        println!("cargo::rerun-if-changed=../../sdk/typescript/{directory}");
+    }
+}

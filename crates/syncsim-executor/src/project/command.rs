@@ -1,0 +1,142 @@
+//! Packages an engine that speaks the stdio protocol, as its `syncsim.toml` describes it.
+
+use std::collections::BTreeMap;
+use std::path::{Component, Path};
+use std::process::{Command, Stdio};
+
+use serde::Deserialize;
+
+use crate::ExecutorError::{self, InvalidInput};
+use crate::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
+
+pub const MANIFEST_NAME: &str = "syncsim.toml";
+const MANIFEST_VERSION: u32 = 1;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    version: u32,
+    command: Vec<String>,
+    #[serde(default)]
+    files: Vec<String>,
+    #[serde(default)]
+    build_command: Vec<String>,
+}
+
+pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
+    let manifest_path = directory.join(MANIFEST_NAME);
+    let manifest = read_manifest(&manifest_path)
+        .map_err(|problem| InvalidInput(format!("{}: {problem}", manifest_path.display())))?;
+    if let Some((program, arguments)) = manifest.build_command.split_first() {
+        run_tool(Command::new(program).args(arguments).current_dir(directory))?;
+    }
+    create_stdio_build(&manifest.command, directory, &manifest.files)
+}
+
+fn read_manifest(path: &Path) -> Result<Manifest, String> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let manifest: Manifest = toml::from_str(&text).map_err(|error| error.to_string())?;
+    let is_outside = |file: &&String| {
+        let mut components = Path::new(file).components();
+        components.any(|component| !matches!(component, Component::Normal(_) | Component::CurDir))
+    };
+    if manifest.version != MANIFEST_VERSION {
+        Err(format!(
+            "version is {}, expected {MANIFEST_VERSION}",
+            manifest.version
+        ))
+    } else if manifest.command.is_empty() {
+        Err("command is empty, expected a program and its arguments".to_owned())
+    } else if let Some(file) = manifest.files.iter().find(is_outside) {
+        Err(format!(
+            "files has {file:?}, expected a relative path without `..`"
+        ))
+    } else {
+        Ok(manifest)
+    }
+}
+
+/// Returns a build that runs `command` among the files and directories `paths` of `directory`.
+pub fn create_stdio_build(
+    command: &[String],
+    directory: &Path,
+    paths: &[String],
+) -> Result<Build, ExecutorError> {
+    let mut files = BTreeMap::new();
+    let mut total_bytes = 0;
+    let roots = paths.iter().map(|path| directory.join(path));
+    for entry in roots.flat_map(|root| walkdir::WalkDir::new(root).follow_links(true)) {
+        let entry = entry.map_err(|error| InvalidInput(error.to_string()))?;
+        let path = entry.path();
+        if !entry.file_type().is_file() {
+            continue;
+        }
+        let report = |cause| InvalidInput(format!("cannot add {}: {cause}", path.display()));
+        total_bytes += path.metadata().map_or(0, |metadata| metadata.len());
+        if total_bytes > MAX_BUILD_BYTES as u64 {
+            return Err(report(format!(
+                "a build has at most {MAX_BUILD_BYTES} bytes"
+            )));
+        }
+        let components = path.strip_prefix(directory).unwrap_or(path).iter();
+        let names: Vec<_> = components.map(|name| name.to_string_lossy()).collect();
+        let bytes = std::fs::read(path).map_err(|error| report(error.to_string()))?;
+        files.insert(names.join("/"), bytes);
+    }
+    Build::new(BuildContent {
+        runner: read_bundled_runner("syncsim-stdio-runner")?,
+        files,
+        metadata: [("command".to_owned(), serde_json::json!(command).to_string())].into(),
+        ..BuildContent::default()
+    })
+}
+
+/// Runs a build tool. All its output goes to stderr, because stdout is for `--json`.
+pub fn run_tool(command: &mut Command) -> Result<(), ExecutorError> {
+    let status = command
+        .stdin(Stdio::null())
+        .stdout(std::io::stderr())
+        .status();
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let line = Vec::from_iter(words.map(|word| word.to_string_lossy())).join(" ");
+    match status {
+        Ok(status) if status.success() => Ok(()),
+        Ok(status) => Err(InvalidInput(format!(
+            "`{line}` failed ({status}); see its output above"
+        ))),
+        Err(error) => Err(InvalidInput(format!("cannot run `{line}`: {error}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_manifests_name_the_value() {
+        let directory = tempfile::tempdir().unwrap();
+        for (text, expected) in [
+            ("version = 2\ncommand = ['a']", "version is 2"),
+            ("version = 1\ncommand = []", "command is empty"),
+            (
+                "version = 1\ncommand = ['a']\nfile = []",
+                "unknown field `file`",
+            ),
+            ("version = 1\ncommand = ['a']\nfiles = ['../a']", "\"../a\""),
+            (
+                "version = 1\ncommand = ['a']\nfiles = ['absent.py']",
+                "absent.py",
+            ),
+            (
+                "version = 1\ncommand = ['a']\nbuild_command = ['false']",
+                "`false` failed",
+            ),
+        ] {
+            std::fs::write(directory.path().join(MANIFEST_NAME), text).unwrap();
+            let Err(InvalidInput(message)) = build_command_project(directory.path()) else {
+                panic!("{text} was accepted");
+            };
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Bundles a TypeScript project with the SDK that this executable embeds.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use include_dir::{Dir, include_dir};
+
+use super::command::{create_stdio_build, run_tool};
+use crate::Build;
+use crate::ExecutorError::{self, Host, InvalidInput};
+
+static SOURCES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/typescript/src");
+static BUNDLER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/typescript/bundler");
+const MANIFEST: &str = include_str!("../../../../sdk/typescript/package.json");
+const LOCK_FILE: &str = include_str!("../../../../sdk/typescript/package-lock.json");
+
+/// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
+const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
+/// A flag is passed only if the pinned Node version has it. journal/typescript-start-up.md has the
+/// measurements.
+const NODE_FLAGS: [&str; 5] = [
+    // `Buffer.allocUnsafe` must not return uninitialized memory.
+    "--zero-fill-buffers",
+    // The runner enforces the memory limit. Node's default depends on the machine's memory.
+    "--max-old-space-size=65536",
+    // Most executions are short, and the optimizing compilers share the engine's one core.
+    "--interrupt-budget=2000000",
+    "--wasm-tiering-budget=1000000000",
+    "--wasm-lazy-validation",
+];
+
+pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError> {
+    let major_version = check_node_version(&read_node_output(&["--version"])?)?;
+    let report = |error| InvalidInput(format!("cannot write to {}: {error}", directory.display()));
+    let (sdk_directory, _lock) = lock_sdk_directory(directory).map_err(report)?;
+    write_sdk_files(&sdk_directory).map_err(report)?;
+    install_sdk_dependencies(&sdk_directory)?;
+    if has_missing_dependency(directory)? {
+        run_tool(Command::new("npm").arg("install").current_dir(directory))?;
+    }
+    let output_directory = tempfile::tempdir()
+        .map_err(|error| Host(format!("cannot create a temporary directory: {error}")))?;
+    let bundler = sdk_directory.join("bundler/bundle.js");
+    run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
+
+    let help = read_node_output(&["--help"])? + &read_node_output(&["--v8-options"])?;
+    let is_known = |flag: &&str| {
+        let name = flag.split('=').next();
+        help.split_whitespace().any(|word| Some(word) == name)
+    };
+    let mut command = vec!["node".to_owned()];
+    command.extend(NODE_FLAGS.into_iter().filter(is_known).map(String::from));
+    command.extend(["host.cjs".to_owned(), major_version.to_string()]);
+    create_stdio_build(&command, output_directory.path(), &[String::new()])
+}
+
+/// Writes the SDK into the project in `directory`, where its tsconfig.json expects the types.
+/// Returns the directory of the SDK.
+pub fn write_typescript_sdk(directory: &Path) -> io::Result<PathBuf> {
+    let (sdk_directory, _lock) = lock_sdk_directory(directory)?;
+    write_sdk_files(&sdk_directory)?;
+    Ok(sdk_directory)
+}
+
+/// The lock serializes concurrent builds of one project.
+fn lock_sdk_directory(directory: &Path) -> io::Result<(PathBuf, File)> {
+    let generated_directory = directory.join(".syncsim");
+    fs::create_dir_all(&generated_directory)?;
+    let lock = File::create(generated_directory.join("lock"))?;
+    lock.lock()?;
+    fs::write(generated_directory.join(".gitignore"), "*\n")?;
+    Ok((generated_directory.join("sdk"), lock))
+}
+
+fn write_sdk_files(sdk_directory: &Path) -> io::Result<()> {
+    for (name, files) in [("src", &SOURCES), ("bundler", &BUNDLER)] {
+        fs::create_dir_all(sdk_directory.join(name))?;
+        files.extract(sdk_directory.join(name))?;
+    }
+    fs::write(sdk_directory.join("package.json"), MANIFEST)?;
+    fs::write(sdk_directory.join("package-lock.json"), LOCK_FILE)
+}
+
+/// Installs esbuild, unless an installation from the same lock file has completed.
+fn install_sdk_dependencies(sdk_directory: &Path) -> Result<(), ExecutorError> {
+    let stamp_path = sdk_directory.join("node_modules/.syncsim-lock");
+    if fs::read_to_string(&stamp_path).is_ok_and(|stamp| stamp == LOCK_FILE) {
+        return Ok(());
+    }
+    let arguments = [
+        "ci",
+        "--omit=dev",
+        "--ignore-scripts",
+        "--no-audit",
+        "--no-fund",
+    ];
+    run_tool(
+        Command::new("npm")
+            .args(arguments)
+            .current_dir(sdk_directory),
+    )?;
+    fs::write(&stamp_path, LOCK_FILE)
+        .map_err(|error| Host(format!("cannot write {}: {error}", stamp_path.display())))
+}
+
+/// Looks where Node does, because a member of a workspace has its packages in a parent directory.
+fn has_missing_dependency(directory: &Path) -> Result<bool, ExecutorError> {
+    let path = directory.join("package.json");
+    let text = fs::read_to_string(&path).map_err(|error| error.to_string());
+    let manifest: serde_json::Value = text
+        .and_then(|text| serde_json::from_str(&text).map_err(|error| error.to_string()))
+        .map_err(|problem| InvalidInput(format!("cannot read {}: {problem}", path.display())))?;
+    let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.into());
+    let is_installed = |name: &String| {
+        (directory.ancestors()).any(|ancestor| ancestor.join("node_modules").join(name).exists())
+    };
+    let dependencies = manifest["dependencies"].as_object();
+    Ok(dependencies.is_some_and(|packages| !packages.keys().all(is_installed)))
+}
+
+fn read_node_output(arguments: &[&str]) -> Result<String, ExecutorError> {
+    let output = Command::new("node")
+        .args(arguments)
+        .output()
+        .map_err(|error| {
+            InvalidInput(format!(
+                "a TypeScript project needs `node` on the PATH: {error}"
+            ))
+        })?;
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+/// Returns the major version of `text`, such as `v20.18.1`.
+fn check_node_version(text: &str) -> Result<u32, ExecutorError> {
+    let mut numbers = text
+        .trim_start_matches('v')
+        .split('.')
+        .map(str::parse::<u32>);
+    let [(old_major, old_minor), newer] = MIN_NODE_VERSIONS;
+    match (numbers.next(), numbers.next()) {
+        (Some(Ok(major)), Some(Ok(minor)))
+            if (major == old_major && minor >= old_minor) || (major, minor) >= newer =>
+        {
+            Ok(major)
+        }
+        _ => Err(InvalidInput(format!(
+            "`node` is version {:?}; the SDK needs {old_major}.{old_minor} or a later {old_major}.x, \
+             or {}.{} or later",
+            text.trim(),
+            newer.0,
+            newer.1
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_node_versions_with_uncontextified_globals_are_accepted() {
+        let versions = [
+            "v18.20.0",
+            "v20.17.9",
+            "v20.18.0",
+            "v21.7.0",
+            "v22.7.0",
+            "v24.0.0\n",
+            "",
+        ];
+        let expected = [None, None, Some(20), None, None, Some(24), None];
+        assert_eq!(versions.map(|text| check_node_version(text).ok()), expected);
+    }
+}

@@ -1,0 +1,154 @@
+//! The `Engine` that forwards to the child.
+
+use serde_json::{Map, Value, json};
+use syncsim_core::contract::{Contract, EditKind};
+use syncsim_core::engine::{
+    BackendConfig, ClientConfig, Context, Engine, EngineError, EngineOptions, EngineResult,
+};
+use syncsim_core::model::Model;
+use syncsim_core::plan::Plan;
+
+use crate::node::ChildNode;
+use crate::protocol::{ModelName, Request};
+use crate::session::SharedSession;
+
+/// Creates the model of an execution.
+pub type ModelFactory<M> = Box<dyn Fn(&Plan, &Contract) -> M>;
+
+pub struct ChildEngine<M> {
+    pub session: SharedSession,
+    pub contract: Contract,
+    pub checks_convergence_only: bool,
+    pub model_factory: ModelFactory<M>,
+}
+
+impl<M: Model> Engine for ChildEngine<M> {
+    type Model = M;
+    type Client = ChildNode;
+    type Backend = ChildNode;
+
+    fn configure(_options: &EngineOptions) -> EngineResult<Self> {
+        Err(EngineError::new(
+            "a child-process engine is created by `syncsim_stdio::run_task`",
+        ))
+    }
+
+    fn get_contract(&self) -> Contract {
+        self.contract.clone()
+    }
+
+    fn start_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<ChildNode> {
+        let notebooks = &config.notebooks;
+        ChildNode::start(&self.session, context, |data| Request::StartClient {
+            notebooks,
+            data,
+        })
+    }
+
+    fn start_backend(
+        &self,
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+    ) -> EngineResult<ChildNode> {
+        let members = &config.members;
+        ChildNode::start(&self.session, context, |data| Request::StartBackend {
+            members,
+            data,
+        })
+    }
+
+    fn checks_convergence_only(&self) -> bool {
+        self.checks_convergence_only
+    }
+
+    fn create_model(&self, plan: &Plan, contract: &Contract) -> M {
+        (self.model_factory)(plan, contract)
+    }
+}
+
+/// Parses the contract of a `configure` result, in which `edit_kinds` is a list of names whose
+/// default and meaning depend on `model`.
+pub fn parse_contract(
+    model: ModelName,
+    mut fields: Map<String, Value>,
+) -> Result<Contract, String> {
+    let model_kinds: &[EditKind] = match model {
+        ModelName::Notebook => &EditKind::NOTEBOOK_KINDS,
+        ModelName::Rows => &EditKind::ROW_KINDS,
+        ModelName::Custom => &[],
+    };
+    let declared_names = fields.remove("edit_kinds").unwrap_or(json!(model_kinds));
+    let names: Vec<String> = serde_json::from_value(declared_names)
+        .map_err(|error| format!("invalid edit_kinds: {error}"))?;
+    if names.is_empty() {
+        return Err("edit_kinds must name at least one kind of edit".to_owned());
+    }
+    let parse_kind = |name: String| match model {
+        ModelName::Custom => Ok(EditKind::Custom(name)),
+        _ => (model_kinds
+            .iter()
+            .find(|kind| kind.to_string() == name)
+            .cloned())
+        .ok_or_else(|| {
+            format!(
+                "unknown edit kind {name:?}, expected one of {}",
+                json!(model_kinds)
+            )
+        }),
+    };
+    Ok(Contract {
+        edit_kinds: names
+            .into_iter()
+            .map(parse_kind)
+            .collect::<Result<_, _>>()?,
+        ..serde_json::from_value(Value::Object(fields)).map_err(|error| error.to_string())?
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(model: ModelName, fields: Value) -> Result<Contract, String> {
+        parse_contract(model, serde_json::from_value(fields).unwrap())
+    }
+
+    #[test]
+    fn edit_kinds_default_to_those_of_the_model() {
+        assert_eq!(
+            parse(ModelName::Notebook, json!({})),
+            Ok(Contract::default())
+        );
+        let contract = parse(ModelName::Rows, json!({})).unwrap();
+        assert_eq!(contract.edit_kinds, EditKind::ROW_KINDS.into());
+    }
+
+    #[test]
+    fn invalid_contracts_name_the_value() {
+        for (model, fields, expected) in [
+            (ModelName::Custom, json!({}), "at least one"),
+            (
+                ModelName::Rows,
+                json!({"edit_kinds": ["set_title"]}),
+                "\"set_title\"",
+            ),
+            (
+                ModelName::Notebook,
+                json!({"max_convergence": "1m"}),
+                "max_convergence",
+            ),
+            (
+                ModelName::Notebook,
+                json!({"transport_timeout": "soon"}),
+                "soon",
+            ),
+        ] {
+            let message = parse(model, fields).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! One running node of the child. The child numbers its own timers, connections and syncs, so that
+//! no effect needs an answer; this module translates between its numbers and the simulator's.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::de::{DeserializeOwned, IgnoredAny};
+use syncsim_core::engine::{
+    Client, ConnectionId, Context, EngineResult, Event, Node, SyncId, SyncScope, TimerId,
+};
+use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
+use syncsim_core::model::{Model, NotebookState};
+
+use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
+use crate::session::{SharedSession, create_protocol_error, parse_result};
+
+pub struct ChildNode {
+    session: SharedSession,
+    timers: BTreeMap<u64, TimerId>,
+    syncs: BTreeMap<SyncId, u64>,
+    connections: BTreeMap<u64, ConnectionId>,
+    connection_numbers: BTreeMap<ConnectionId, u64>,
+    /// Accepted connections get even numbers, and the child gives its own odd ones.
+    last_accepted_number: u64,
+}
+
+impl ChildNode {
+    /// Starts a node with the request that `create_request` makes from the node's storage.
+    pub(crate) fn start<'a>(
+        session: &SharedSession,
+        context: &mut Context<'_>,
+        create_request: impl FnOnce(StoredData) -> Request<'a>,
+    ) -> EngineResult<Self> {
+        let mut node = Self {
+            session: session.clone(),
+            timers: BTreeMap::new(),
+            syncs: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            connection_numbers: BTreeMap::new(),
+            last_accepted_number: 0,
+        };
+        let request = create_request(read_stored_data(context));
+        node.run_handler::<IgnoredAny>(context, &request)?;
+        Ok(node)
+    }
+
+    fn run_handler<T: DeserializeOwned>(
+        &mut self,
+        context: &mut Context<'_>,
+        request: &Request<'_>,
+    ) -> EngineResult<T> {
+        let frame = Frame {
+            node: NodeName(context.get_node_id()),
+            monotonic_micros: context.get_monotonic_time().as_micros(),
+            wall_clock_micros: context.get_wall_clock().as_micros(),
+            is_online: context.is_online(),
+            random: context.generate_random_u64() >> 11,
+        };
+        let mut response = (self.session.borrow_mut()).send_request(request, Some(frame))?;
+        loop {
+            for effect in std::mem::take(&mut response.effects) {
+                self.apply_effect(context, effect)?;
+            }
+            let Some(name) = &response.fault_point else {
+                return parse_result(response);
+            };
+            let inject = context.should_inject_fault(name);
+            response = (self.session.borrow_mut()).send_message(&FaultDecision { inject })?;
+        }
+    }
+
+    fn apply_effect(&mut self, context: &mut Context<'_>, effect: Effect) -> EngineResult<()> {
+        match effect {
+            Effect::SetTimer {
+                timer,
+                name,
+                delay_micros,
+            } => {
+                self.cancel_timer(context, timer);
+                let name = self.session.borrow_mut().intern_timer_name(name);
+                let id = context.set_timer(name, timer, Duration::from_micros(delay_micros));
+                self.timers.insert(timer, id);
+            }
+            Effect::CancelTimer { timer } => self.cancel_timer(context, timer),
+            Effect::Connect { connection, peer } => self.connect(context, connection, peer.0)?,
+            Effect::Send {
+                connection,
+                payload,
+            } => {
+                if let Some(&id) = self.connections.get(&connection) {
+                    context.send(id, &payload.0);
+                }
+            }
+            Effect::Close { connection } => {
+                if let Some(id) = self.remove_connection(connection) {
+                    context.close(id);
+                }
+            }
+            Effect::WriteBatch { entries } => write_batch(context, &entries),
+            Effect::WriteFile { name, offset, data } => {
+                let file = context.open_file(&name);
+                context.write_file(file, offset, &data.0);
+            }
+            Effect::SetFileLength { name, length } => {
+                let file = context.open_file(&name);
+                context.set_file_length(file, length);
+            }
+            Effect::RenameFile { from, to } => context.rename_file(&from, &to),
+            Effect::DeleteFile { name } => context.delete_file(&name),
+            Effect::StartSync { sync, scope } => {
+                self.syncs.insert(context.start_sync(scope.into()), sync);
+            }
+            Effect::SyncBlocking { scope } => context.sync_blocking(scope.into()),
+            Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
+            Effect::RejectEdit { edit } => context.reject_edit(edit),
+            Effect::RecordEdit { edit, data } => {
+                self.session.borrow_mut().edit_data.insert(edit, data);
+            }
+            Effect::AssertAlways { name, condition } => context.assert_always(&name, condition),
+            Effect::AssertSometimes { name, condition } => {
+                context.assert_sometimes(&name, condition);
+            }
+            Effect::Log { message } => context.log(format_args!("{message}")),
+        }
+        Ok(())
+    }
+
+    fn cancel_timer(&mut self, context: &mut Context<'_>, number: u64) {
+        if let Some(timer) = self.timers.remove(&number) {
+            context.cancel_timer(timer);
+        }
+    }
+
+    fn connect(
+        &mut self,
+        context: &mut Context<'_>,
+        number: u64,
+        peer: NodeId,
+    ) -> EngineResult<()> {
+        if number.is_multiple_of(2) || self.connections.contains_key(&number) {
+            return Err(create_protocol_error(format!(
+                "`connect` needs an odd connection number that is not in use, but got {number}"
+            )));
+        }
+        self.insert_connection(number, context.connect(peer));
+        Ok(())
+    }
+
+    fn insert_connection(&mut self, number: u64, connection: ConnectionId) {
+        self.connections.insert(number, connection);
+        self.connection_numbers.insert(connection, number);
+    }
+
+    fn remove_connection(&mut self, number: u64) -> Option<ConnectionId> {
+        let connection = self.connections.remove(&number)?;
+        self.connection_numbers.remove(&connection);
+        Some(connection)
+    }
+
+    /// Returns `None` for an event of a connection that the child has closed.
+    fn convert_event<'a>(&mut self, event: Event<'a>) -> Option<Request<'a>> {
+        Some(match event {
+            Event::ConnectionOpened { connection, peer } => {
+                if !self.connection_numbers.contains_key(&connection) {
+                    self.last_accepted_number += 2;
+                    self.insert_connection(self.last_accepted_number, connection);
+                }
+                Request::ConnectionOpened {
+                    connection: self.connection_numbers[&connection],
+                    peer: NodeName(peer),
+                }
+            }
+            Event::ConnectionClosed { connection, reason } => {
+                let connection = *self.connection_numbers.get(&connection)?;
+                self.remove_connection(connection);
+                Request::ConnectionClosed { connection, reason }
+            }
+            Event::Message {
+                connection,
+                peer,
+                payload,
+            } => Request::Message {
+                connection: *self.connection_numbers.get(&connection)?,
+                peer: NodeName(peer),
+                payload: Bytes(payload.into()),
+            },
+            Event::Timer { token, .. } => {
+                self.timers.remove(&token);
+                Request::Timer { timer: token }
+            }
+            Event::SyncCompleted { sync } => Request::SyncCompleted {
+                sync: self.syncs.remove(&sync)?,
+            },
+            Event::ConnectivityChanged { .. } => Request::ConnectivityChanged,
+        })
+    }
+}
+
+impl Node for ChildNode {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        if let Some(request) = self.convert_event(event) {
+            self.run_handler::<IgnoredAny>(context, &request)?;
+        }
+        Ok(())
+    }
+}
+
+impl<M: Model> Client<M> for ChildNode {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &M::Edit,
+    ) -> EngineResult<()> {
+        // The edits of every model serialize as `{kind: arguments}`.
+        let tagged: BTreeMap<String, _> = serde_json::from_value(serde_json::to_value(edit)?)?;
+        for (kind, arguments) in tagged {
+            let request = Request::ApplyEdit {
+                notebook,
+                edit: id,
+                kind,
+                arguments,
+            };
+            self.run_handler::<IgnoredAny>(context, &request)?;
+        }
+        Ok(())
+    }
+
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        self.run_handler(context, &Request::ListItems { notebook })
+    }
+
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<M::Item>> {
+        self.run_handler(context, &Request::ReadItem { notebook, item })
+    }
+
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<NotebookState<M>> {
+        let items: BTreeMap<ItemId, Option<M::Item>> =
+            self.run_handler(context, &Request::ReadNotebook { notebook })?;
+        let visible = items.into_iter().filter_map(|(id, item)| Some((id, item?)));
+        Ok(visible.collect())
+    }
+}
+
+impl From<Scope> for SyncScope {
+    fn from(scope: Scope) -> Self {
+        match scope {
+            Scope::All => Self::All,
+            Scope::Values => Self::KeyValueStore,
+        }
+    }
+}
+
+fn write_batch(context: &mut Context<'_>, entries: &[(String, Option<Bytes<'_>>)]) {
+    let batch: Vec<_> = (entries.iter())
+        .map(|(key, value)| (key.as_bytes(), value.as_ref().map(|value| &*value.0)))
+        .collect();
+    context.write_batch(&batch);
+}
+
+fn read_stored_data(context: &Context<'_>) -> StoredData {
+    let copy_bytes = |bytes: &[u8]| Bytes(bytes.to_vec().into());
+    let values = (context.scan_prefix(b""))
+        .map(|(key, value)| (String::from_utf8_lossy(key).into(), copy_bytes(value)));
+    let files = context.list_files().into_iter().filter_map(|name| {
+        let content = copy_bytes(context.read_file(context.find_file(&name)?));
+        Some((name, content))
+    });
+    StoredData {
+        values: values.collect(),
+        files: files.collect(),
+    }
+}

@@ -1,0 +1,257 @@
+//! The child process: its pipes, and what happens when it exits, blocks or grows too large.
+
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::usage::read_usage;
+
+/// The longest line that the child may write.
+pub const MAX_LINE_BYTES: usize = 256 << 20;
+/// How long the child may sleep without using CPU time while the runner waits for it.
+pub const BLOCKED_TIMEOUT_SECONDS: u32 = 10;
+const POLLS_PER_SECOND: u32 = 10;
+const STDERR_TAIL_BYTES: usize = 4096;
+/// The child's memory is also checked whenever it takes longer than one poll.
+const LINES_PER_MEMORY_CHECK: u32 = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProcessError {
+    #[error("exited with status {0}")]
+    Exited(i32),
+    #[error("died of signal {0}")]
+    Signaled(i32),
+    #[error("wrote a line of more than {MAX_LINE_BYTES} bytes to stdout")]
+    LineTooLong,
+    #[error(
+        "was blocked for {BLOCKED_TIMEOUT_SECONDS} s without answering; it must not sleep or wait \
+         for real I/O, and must flush stdout after each line"
+    )]
+    Blocked,
+    #[error("uses {used_bytes} bytes of memory, more than the limit of {limit_bytes}")]
+    MemoryLimit { used_bytes: u64, limit_bytes: u64 },
+    #[error("cannot be reached: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+pub struct ChildProcess {
+    child: Child,
+    stdin: ChildStdin,
+    stdout: ChildStdout,
+    /// `None` after its end of file.
+    stderr: Option<ChildStderr>,
+    stderr_tail: Vec<u8>,
+    /// The bytes of stdout from the start of the last line that was returned.
+    output: Vec<u8>,
+    returned_length: usize,
+    read_buffer: Box<[u8]>,
+    line_count: u32,
+    memory_limit_bytes: u64,
+}
+
+impl ChildProcess {
+    pub fn spawn(command: &mut Command, memory_limit_bytes: u64) -> std::io::Result<Self> {
+        pin_to_current_core();
+        command.stdin(Stdio::piped());
+        command.stdout(Stdio::piped());
+        command.stderr(Stdio::piped());
+        let mut child = syncsim::runner::spawn_child_process(command)?;
+        let (Some(stdin), Some(stdout)) = (child.stdin.take(), child.stdout.take()) else {
+            return Err(ErrorKind::BrokenPipe.into());
+        };
+        // A child that does not read must not block the runner where it cannot time out.
+        rustix::io::ioctl_fionbio(&stdin, true)?;
+        Ok(Self {
+            stderr: child.stderr.take(),
+            child,
+            stdin,
+            stdout,
+            stderr_tail: Vec::new(),
+            output: Vec::new(),
+            returned_length: 0,
+            read_buffer: vec![0; 1 << 16].into(),
+            line_count: 0,
+            memory_limit_bytes,
+        })
+    }
+
+    /// Writes `input` and returns the next line of stdout, without its newline.
+    pub fn exchange_line(&mut self, mut input: &[u8]) -> Result<&[u8], ProcessError> {
+        self.output.drain(..self.returned_length);
+        self.line_count += 1;
+        if self.line_count.is_multiple_of(LINES_PER_MEMORY_CHECK) {
+            self.check_usage(&mut IdleDetector::default())?;
+        }
+        let mut idle_detector = IdleDetector::default();
+        let mut scanned_length = 0;
+        loop {
+            self.write_input(&mut input)?;
+            let unscanned = &self.output[scanned_length..];
+            if let Some(index) = unscanned.iter().position(|&byte| byte == b'\n') {
+                self.returned_length = scanned_length + index + 1;
+                return Ok(&self.output[..scanned_length + index]);
+            }
+            scanned_length = self.output.len();
+            if scanned_length > MAX_LINE_BYTES {
+                return Err(ProcessError::LineTooLong);
+            }
+            match self.wait_for_pipes(!input.is_empty())? {
+                Readiness::Stdout => self.read_stdout()?,
+                Readiness::Stderr => self.read_stderr(),
+                Readiness::Stdin => {}
+                Readiness::Timeout => self.check_usage(&mut idle_detector)?,
+            }
+        }
+    }
+
+    /// Returns the last lines that the child wrote to stderr.
+    pub fn get_stderr_tail(&self) -> String {
+        String::from_utf8_lossy(&self.stderr_tail).trim().to_owned()
+    }
+
+    fn write_input(&mut self, input: &mut &[u8]) -> Result<(), ProcessError> {
+        if input.is_empty() {
+            return Ok(());
+        }
+        match self.stdin.write(input) {
+            Ok(byte_count) => *input = &input[byte_count..],
+            // Whether the child exits before or after this write is a race. Its stdout tells why.
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => *input = &[],
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    fn wait_for_pipes(&self, has_input: bool) -> Result<Readiness, ProcessError> {
+        let stdout = PollFd::new(&self.stdout, PollFlags::IN);
+        let mut descriptors = [stdout.clone(), stdout.clone(), stdout];
+        if let Some(stderr) = &self.stderr {
+            descriptors[1] = PollFd::new(stderr, PollFlags::IN);
+        }
+        if has_input {
+            descriptors[2] = PollFd::new(&self.stdin, PollFlags::OUT);
+        }
+        wait_for_descriptors(&mut descriptors)?;
+        Ok(match descriptors.map(|entry| !entry.revents().is_empty()) {
+            [true, _, _] => Readiness::Stdout,
+            [_, true, _] => Readiness::Stderr,
+            [_, _, true] => Readiness::Stdin,
+            _ => Readiness::Timeout,
+        })
+    }
+
+    fn read_stdout(&mut self) -> Result<(), ProcessError> {
+        match self.stdout.read(&mut self.read_buffer)? {
+            0 => Err(self.wait_for_exit().unwrap_or_else(|error| error)),
+            byte_count => {
+                self.output.extend(&self.read_buffer[..byte_count]);
+                Ok(())
+            }
+        }
+    }
+
+    fn read_stderr(&mut self) {
+        match (self.stderr.as_mut()).map(|stderr| stderr.read(&mut self.read_buffer)) {
+            Some(Ok(byte_count @ 1..)) => {
+                self.stderr_tail.extend(&self.read_buffer[..byte_count]);
+                let excess = self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES);
+                self.stderr_tail.drain(..excess);
+            }
+            _ => self.stderr = None,
+        }
+    }
+
+    /// Returns how the child ended, after it has closed stdout.
+    fn wait_for_exit(&mut self) -> Result<ProcessError, ProcessError> {
+        let mut idle_detector = IdleDetector::default();
+        while self.stderr.is_some() {
+            let mut descriptors: Vec<_> = (self.stderr.iter())
+                .map(|stderr| PollFd::new(stderr, PollFlags::IN))
+                .collect();
+            match wait_for_descriptors(&mut descriptors)? {
+                0 if self.child.try_wait()?.is_some() => break,
+                0 => self.check_usage(&mut idle_detector)?,
+                _ => self.read_stderr(),
+            }
+        }
+        loop {
+            if let Some(status) = self.child.try_wait()? {
+                return Ok(match (status.code(), status.signal()) {
+                    (Some(code), _) => ProcessError::Exited(code),
+                    (None, signal) => ProcessError::Signaled(signal.unwrap_or(0)),
+                });
+            }
+            wait_for_descriptors(&mut [])?;
+            self.check_usage(&mut idle_detector)?;
+        }
+    }
+
+    fn check_usage(&self, idle_detector: &mut IdleDetector) -> Result<(), ProcessError> {
+        let Some(usage) = read_usage(self.child.id()) else {
+            return Ok(());
+        };
+        if usage.resident_bytes > self.memory_limit_bytes {
+            return Err(ProcessError::MemoryLimit {
+                used_bytes: usage.resident_bytes,
+                limit_bytes: self.memory_limit_bytes,
+            });
+        }
+        if !usage.is_sleeping || usage.cpu_ticks != idle_detector.cpu_ticks {
+            idle_detector.cpu_ticks = usage.cpu_ticks;
+            idle_detector.poll_count = 0;
+        }
+        idle_detector.poll_count += 1;
+        if idle_detector.poll_count > BLOCKED_TIMEOUT_SECONDS * POLLS_PER_SECOND {
+            return Err(ProcessError::Blocked);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ChildProcess {
+    /// Reaping the child adds its CPU time and peak memory to the runner's.
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+enum Readiness {
+    Stdout,
+    Stderr,
+    Stdin,
+    Timeout,
+}
+
+/// Counts polls rather than time, so that a paused or overloaded machine is not a blocked child.
+#[derive(Default)]
+struct IdleDetector {
+    cpu_ticks: u64,
+    poll_count: u32,
+}
+
+/// Waits for one poll period at most, and returns the number of ready descriptors.
+fn wait_for_descriptors(descriptors: &mut [PollFd<'_>]) -> std::io::Result<usize> {
+    let timeout = Timespec {
+        tv_sec: 0,
+        tv_nsec: (1_000_000_000 / POLLS_PER_SECOND).into(),
+    };
+    Ok(rustix::io::retry_on_intr(|| {
+        poll(descriptors, Some(&timeout))
+    })?)
+}
+
+/// The runner and its child never run at the same time, and a wake-up on the same core costs a
+/// fraction of one across cores. The child inherits the mask. Failure costs only speed.
+fn pin_to_current_core() {
+    #[cfg(target_os = "linux")]
+    {
+        let mut cores = rustix::thread::CpuSet::new();
+        cores.set(rustix::thread::sched_getcpu());
+        let _ = rustix::thread::sched_setaffinity(None, &cores);
+    }
+}

@@ -1,0 +1,310 @@
+//! The messages of the stdio protocol. docs/stdio-protocol.md is their specification.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+use syncsim_core::contract::AcknowledgementLevel;
+use syncsim_core::engine::{CloseReason, EngineOptions};
+use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+/// The exit status with which a child says, before `configure`, that the host cannot run it.
+pub const INCOMPATIBLE_HOST_STATUS: i32 = 78;
+
+/// Bytes, which are base64 in JSON.
+#[derive(Debug)]
+pub struct Bytes<'a>(pub Cow<'a, [u8]>);
+
+impl Serialize for Bytes<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Bytes<'static> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match STANDARD.decode(String::deserialize(deserializer)?) {
+            Ok(bytes) => Ok(Self(bytes.into())),
+            Err(error) => Err(D::Error::custom(format!("invalid base64: {error}"))),
+        }
+    }
+}
+
+/// A node, which is `"backend"` or the client's ID in JSON.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeName(pub NodeId);
+
+impl Serialize for NodeName {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            NodeId::Backend => serializer.serialize_str("backend"),
+            NodeId::Client(client) => client.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for NodeName {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let value = Value::deserialize(deserializer)?;
+        if value == "backend" {
+            return Ok(Self(NodeId::Backend));
+        }
+        let client = ClientId::deserialize(&value).map_err(|_| {
+            D::Error::custom(format!(
+                "invalid node {value}, expected \"backend\" or a client ID"
+            ))
+        })?;
+        Ok(Self(client.into()))
+    }
+}
+
+#[derive(Serialize)]
+pub struct Envelope<'a> {
+    pub id: u64,
+    #[serde(flatten)]
+    pub request: &'a Request<'a>,
+    #[serde(flatten)]
+    pub frame: Option<Frame>,
+}
+
+/// The fields of every request that is addressed to a node.
+#[derive(Clone, Copy, Serialize)]
+pub struct Frame {
+    pub node: NodeName,
+    pub monotonic_micros: u128,
+    pub wall_clock_micros: u128,
+    pub is_online: bool,
+    /// 53 bits, which a JSON number holds in every language.
+    pub random: u64,
+}
+
+#[derive(Serialize)]
+pub struct StoredData {
+    pub values: BTreeMap<String, Bytes<'static>>,
+    pub files: BTreeMap<String, Bytes<'static>>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Request<'a> {
+    Configure {
+        protocol_version: u32,
+        options: &'a EngineOptions,
+    },
+    StartClient {
+        notebooks: &'a [NotebookId],
+        #[serde(flatten)]
+        data: StoredData,
+    },
+    StartBackend {
+        members: &'a BTreeMap<NotebookId, Vec<ClientId>>,
+        #[serde(flatten)]
+        data: StoredData,
+    },
+    ConnectionOpened {
+        connection: u64,
+        peer: NodeName,
+    },
+    ConnectionClosed {
+        connection: u64,
+        reason: CloseReason,
+    },
+    Message {
+        connection: u64,
+        peer: NodeName,
+        payload: Bytes<'a>,
+    },
+    Timer {
+        timer: u64,
+    },
+    SyncCompleted {
+        sync: u64,
+    },
+    ConnectivityChanged,
+    ApplyEdit {
+        notebook: NotebookId,
+        edit: EditId,
+        kind: String,
+        arguments: Value,
+    },
+    ListItems {
+        notebook: NotebookId,
+    },
+    ReadItem {
+        notebook: NotebookId,
+        item: ItemId,
+    },
+    ReadNotebook {
+        notebook: NotebookId,
+    },
+    Check {
+        oracle: Check,
+        notebook: NotebookId,
+        state: Value,
+        edits: Vec<EditSummary<'a>>,
+    },
+}
+
+/// An oracle that the child implements for its custom model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    Durability,
+    Model,
+}
+
+#[derive(Serialize)]
+pub struct EditSummary<'a> {
+    pub id: EditId,
+    pub kind: &'a str,
+    pub client: ClientId,
+    pub requirement: &'static str,
+    pub acknowledgement: Option<AcknowledgementLevel>,
+    pub data: Option<Value>,
+}
+
+/// The answer to a response that has a `fault_point`.
+#[derive(Serialize)]
+pub struct FaultDecision {
+    pub inject: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Response {
+    pub id: u64,
+    #[serde(default)]
+    pub effects: Vec<Effect>,
+    pub result: Option<Box<RawValue>>,
+    pub error: Option<Failure>,
+    pub fault_point: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Failure {
+    pub kind: String,
+    pub message: String,
+    #[serde(default)]
+    pub details: Vec<String>,
+    #[serde(default)]
+    pub is_unsupported: bool,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    #[default]
+    All,
+    Values,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Effect {
+    SetTimer {
+        timer: u64,
+        name: String,
+        delay_micros: u64,
+    },
+    CancelTimer {
+        timer: u64,
+    },
+    Connect {
+        connection: u64,
+        peer: NodeName,
+    },
+    Send {
+        connection: u64,
+        payload: Bytes<'static>,
+    },
+    Close {
+        connection: u64,
+    },
+    WriteBatch {
+        entries: Vec<(String, Option<Bytes<'static>>)>,
+    },
+    WriteFile {
+        name: String,
+        offset: u64,
+        data: Bytes<'static>,
+    },
+    SetFileLength {
+        name: String,
+        length: u64,
+    },
+    RenameFile {
+        from: String,
+        to: String,
+    },
+    DeleteFile {
+        name: String,
+    },
+    StartSync {
+        sync: u64,
+        #[serde(default)]
+        scope: Scope,
+    },
+    SyncBlocking {
+        #[serde(default)]
+        scope: Scope,
+    },
+    AcknowledgeEdit {
+        edit: EditId,
+        level: AcknowledgementLevel,
+    },
+    RejectEdit {
+        edit: EditId,
+    },
+    RecordEdit {
+        edit: EditId,
+        data: Value,
+    },
+    AssertAlways {
+        name: String,
+        condition: bool,
+    },
+    AssertSometimes {
+        name: String,
+        condition: bool,
+    },
+    Log {
+        message: String,
+    },
+}
+
+/// The result of `configure`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Configuration {
+    pub protocol_version: u32,
+    pub name: String,
+    pub model: ModelName,
+    #[serde(default)]
+    pub contract: Map<String, Value>,
+    #[serde(default)]
+    pub checks: Vec<Check>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ModelName {
+    Notebook,
+    Rows,
+    Custom,
+}
+
+/// The result of `check`, if the check failed.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Finding {
+    pub kind: String,
+    pub message: String,
+    pub edit: Option<EditId>,
+}

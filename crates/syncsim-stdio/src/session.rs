@@ -1,0 +1,175 @@
+//! Requests and responses with the child, and the result that each misbehavior gives.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use syncsim::runner::{abandon_execution, report_containment_trap};
+use syncsim_core::engine::{EngineError, EngineResult};
+use syncsim_core::id::EditId;
+
+use crate::process::{ChildProcess, ProcessError};
+use crate::protocol::{Envelope, Failure, Frame, Request, Response};
+
+/// The most characters of a malformed line that an error message quotes.
+const MAX_QUOTED_CHARS: usize = 200;
+/// Timer names are counted in the campaign's coverage and are never freed.
+const MAX_TIMER_NAME_COUNT: usize = 256;
+
+/// All nodes of an execution and its model share one child.
+pub type SharedSession = Rc<RefCell<Session>>;
+
+pub struct Session {
+    process: ChildProcess,
+    request_id: u64,
+    line: Vec<u8>,
+    timer_names: BTreeSet<&'static str>,
+    /// The data of the `record_edit` effects.
+    pub edit_data: BTreeMap<EditId, Value>,
+    /// Set once the child has exited by itself.
+    pub exit_status: Option<i32>,
+}
+
+impl Session {
+    pub fn new(process: ChildProcess) -> Self {
+        Self {
+            process,
+            request_id: 0,
+            line: Vec::new(),
+            timer_names: BTreeSet::new(),
+            edit_data: BTreeMap::new(),
+            exit_status: None,
+        }
+    }
+
+    pub fn send_request(
+        &mut self,
+        request: &Request<'_>,
+        frame: Option<Frame>,
+    ) -> EngineResult<Response> {
+        self.request_id += 1;
+        let id = self.request_id;
+        self.send_message(&Envelope { id, request, frame })
+    }
+
+    /// Sends a request that is addressed to no node, and returns its result.
+    pub fn send_query<T: DeserializeOwned>(&mut self, request: &Request<'_>) -> EngineResult<T> {
+        let response = self.send_request(request, None)?;
+        if !response.effects.is_empty() || response.fault_point.is_some() {
+            return Err(create_protocol_error(
+                "a response to `configure` or `check` has effects, but there is no node",
+            ));
+        }
+        parse_result(response)
+    }
+
+    /// Sends `message` and returns the next response to the current request.
+    pub fn send_message(&mut self, message: &impl Serialize) -> EngineResult<Response> {
+        self.line.clear();
+        serde_json::to_writer(&mut self.line, message)?;
+        self.line.push(b'\n');
+        let line = match self.process.exchange_line(&self.line) {
+            Ok(line) => line,
+            Err(error) => return Err(self.convert_process_error(error)),
+        };
+        let problem = match serde_json::from_slice::<Response>(line) {
+            Ok(response) if response.id == self.request_id => return Ok(response),
+            Ok(response) => format!("expected id {}, but got {}", self.request_id, response.id),
+            Err(error) => error.to_string(),
+        };
+        Err(create_protocol_error(format!(
+            "the line {} on stdout is not the response to the request ({problem}); write logs to \
+             stderr or as `log` effects",
+            quote_text(&String::from_utf8_lossy(line)),
+        )))
+    }
+
+    pub fn intern_timer_name(&mut self, name: String) -> &'static str {
+        if let Some(interned) = self.timer_names.get(name.as_str()) {
+            return interned;
+        }
+        if self.timer_names.len() == MAX_TIMER_NAME_COUNT {
+            return "other";
+        }
+        let interned = name.leak();
+        self.timer_names.insert(interned);
+        interned
+    }
+
+    /// What depends on the host, such as an external kill, is a failed attempt and never a result.
+    fn convert_process_error(&mut self, error: ProcessError) -> EngineError {
+        if let ProcessError::Exited(status) = error {
+            self.exit_status = Some(status);
+        }
+        let kind = format!("the child process {error}");
+        let stderr_tail = self.process.get_stderr_tail();
+        let message = match stderr_tail.as_str() {
+            "" => kind.clone(),
+            _ => format!("{kind}; its stderr ends with:\n{stderr_tail}"),
+        };
+        let is_result = match error {
+            ProcessError::Exited(_) | ProcessError::LineTooLong => true,
+            ProcessError::Signaled(signal) => {
+                is_crash_signal(signal) && !stderr_tail.contains("out of memory")
+            }
+            ProcessError::Blocked | ProcessError::MemoryLimit { .. } | ProcessError::Io(_) => false,
+        };
+        if !is_result {
+            abandon_execution(&message);
+        }
+        EngineError::with_kind(kind, message)
+    }
+}
+
+fn is_crash_signal(signal: i32) -> bool {
+    use rustix::process::Signal;
+    let crash_signals = [
+        Signal::ABORT,
+        Signal::BUS,
+        Signal::FPE,
+        Signal::ILL,
+        Signal::SEGV,
+        Signal::TRAP,
+    ];
+    crash_signals.iter().any(|crash| crash.as_raw() == signal)
+}
+
+pub fn create_protocol_error(problem: impl AsRef<str>) -> EngineError {
+    let message = format!(
+        "the child process violated the stdio protocol: {}",
+        problem.as_ref()
+    );
+    EngineError::with_kind("protocol violation", message)
+}
+
+/// Returns the `result` of a final response, or its `error`.
+pub fn parse_result<T: DeserializeOwned>(response: Response) -> EngineResult<T> {
+    if let Some(failure) = response.error {
+        return Err(convert_failure(failure));
+    }
+    let text = response.result.as_ref().map_or("null", |raw| raw.get());
+    serde_json::from_str(text).map_err(|error| {
+        create_protocol_error(format!("invalid result {}: {error}", quote_text(text)))
+    })
+}
+
+fn convert_failure(failure: Failure) -> EngineError {
+    let mut message = failure.message;
+    for line in failure.details {
+        message = message + "\n" + &line;
+    }
+    if failure.is_unsupported {
+        report_containment_trap(&format!("raised {message}"));
+    }
+    EngineError::with_kind(failure.kind, message)
+}
+
+fn quote_text(text: &str) -> String {
+    match text.char_indices().nth(MAX_QUOTED_CHARS) {
+        Some((index, _)) => format!("`{}...`", &text[..index]),
+        None => format!("`{text}`"),
+    }
+}

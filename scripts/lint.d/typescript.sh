@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Formats, type-checks and lints every TypeScript project with the SDK's tools and settings.
+set -euo pipefail
+
+sdk=sdk/typescript
+projects=("$sdk" "$sdk/test" "$sdk/template" conformance/typescript adapters/yjs adapters/automerge-repo)
+scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo
+PATH="$PWD/$sdk/node_modules/.bin:$PATH"
+
+# The template is checked against the SDK at the path where a build would write it.
+mkdir -p "$sdk/template/.syncsim/sdk"
+trap 'rm -r "$sdk/template/.syncsim"' EXIT
+cp -r "$sdk/src" "$sdk/template/.syncsim/sdk"
+
+sources=("${projects[@]/%//src}" "$sdk/bundler")
+prettier --config "$sdk/.prettierrc.json" --check "${sources[@]}"
+for project in "${projects[@]}"; do
+    tsc --project "$project"
+done
+eslint --config "$sdk/eslint.config.js" --max-warnings 0 "${sources[@]}"
+
+if git grep -l '"resolved":' -- '*package-lock.json'; then
+    echo "these lock files name a registry; write them with --omit-lockfile-registry-resolved" >&2
+    exit 1
+fi

@@ -1,0 +1,98 @@
+/** The definition of an engine: its contract and how its nodes start. */
+
+import type { Contract } from "./contract.js";
+import type {
+  CustomEdit,
+  EditRecord,
+  ItemId,
+  Note,
+  NotebookId,
+  NoteEdit,
+  NoteEditKind,
+  Row,
+  RowEdit,
+  Violation,
+} from "./models.js";
+import type { BackendNode, ClientNode, EngineOptions } from "./node.js";
+
+type Awaitable<Value> = Value | Promise<Value>;
+
+/**
+ * A running client of a built-in model. A read returns what the user would see now. It may be
+ * async, but it must not wait for a timer, a sync or the network.
+ */
+export interface Client<Edit, Item> {
+  /** Applies a user's edit. Acknowledge it, now or later, with `ClientNode.acknowledgeEdit`. */
+  applyEdit(notebook: NotebookId, edit: Edit): Awaitable<void>;
+  /** Returns the IDs of the visible notes or rows, in any order. */
+  listItems(notebook: NotebookId): Awaitable<Iterable<ItemId>>;
+  /** Returns `undefined` for an item that is unknown or deleted. */
+  readItem(notebook: NotebookId, item: ItemId): Awaitable<Item | undefined>;
+}
+
+export type NotebookClient = Client<NoteEdit, Note>;
+export type RowClient = Client<RowEdit, Row>;
+
+/** A running client of the `custom` model. */
+export interface CustomClient<EditKind extends string = string, State = unknown> {
+  applyEdit(notebook: NotebookId, edit: CustomEdit<EditKind>): Awaitable<void>;
+  /** Returns a JSON value. Clients are compared by it; the order of object keys is ignored. */
+  readState(notebook: NotebookId): Awaitable<State>;
+}
+
+interface EngineBase<OptionName extends string, EditKind extends string, RunningClient> {
+  /** The name in reports. */
+  name: string;
+  /** The names and default values of the engine options. Any other option is an error. */
+  options?: EngineOptions<OptionName>;
+  contract?: Contract<EditKind> | ((options: EngineOptions<OptionName>) => Contract<EditKind>);
+  /**
+   * Starts a client from its storage: at first, and after every crash. Until the promise resolves,
+   * the client's state is empty and its edits are queued.
+   */
+  startClient(node: ClientNode<NoInfer<OptionName>>): Awaitable<RunningClient>;
+  /** Starts the backend from its storage. */
+  startBackend(node: BackendNode<NoInfer<OptionName>>): Awaitable<void>;
+}
+
+export interface NotebookEngine<OptionName extends string = string> extends EngineBase<
+  OptionName,
+  NoteEditKind,
+  NotebookClient
+> {
+  model: "notebook";
+}
+
+export interface RowEngine<OptionName extends string = string> extends EngineBase<
+  OptionName,
+  RowEdit["kind"],
+  RowClient
+> {
+  model: "rows";
+}
+
+/** Judges the state that all clients of a notebook agreed on. `edits` are in the order made. */
+export type Check<State, Data> = (state: State, edits: EditRecord<Data>[]) => Violation | undefined;
+
+/** An engine with its own edits. Without a check, every output says "convergence only". */
+export interface CustomEngine<
+  OptionName extends string = string,
+  State = unknown,
+  Data = unknown,
+> extends EngineBase<OptionName, string, CustomClient<string, State>> {
+  model: "custom";
+  /** The `durability` oracle: is every required edit present or superseded? */
+  checkDurability?: Check<State, Data>;
+  /** The `model` oracle: can the edits explain the state? */
+  checkState?: Check<State, Data>;
+}
+
+export type Engine<OptionName extends string = string, State = unknown, Data = unknown> =
+  NotebookEngine<OptionName> | RowEngine<OptionName> | CustomEngine<OptionName, State, Data>;
+
+/** Type-checks the definition. The result must be the default export of the entry module. */
+export function defineEngine<OptionName extends string = never, State = unknown, Data = unknown>(
+  engine: Engine<OptionName, State, Data>,
+): Engine<OptionName, State, Data> {
+  return engine;
+}

@@ -1,0 +1,21 @@
+/** Conversions between the binary types that engines pass and the protocol's base64. */
+
+import { types } from "node:util";
+
+/** Returns a string's UTF-8 encoding, or a view of the same memory for any binary type. */
+export function toBuffer(data: unknown): Buffer {
+  if (typeof data === "string") return Buffer.from(data);
+  if (ArrayBuffer.isView(data)) return Buffer.from(data.buffer, data.byteOffset, data.byteLength);
+  if (types.isAnyArrayBuffer(data)) return Buffer.from(data);
+  const type = Object.prototype.toString.call(data);
+  throw new TypeError(`expected a string, an ArrayBuffer or a typed array, but got ${type}`);
+}
+
+export function encodeBase64(data: unknown): string {
+  return toBuffer(data).toString("base64");
+}
+
+/** Returns a plain `Uint8Array` that is the only view of its `ArrayBuffer`. */
+export function copyBytes(bytes: Uint8Array): Uint8Array<ArrayBuffer> {
+  return new Uint8Array(bytes);
+}

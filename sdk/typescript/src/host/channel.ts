@@ -1,0 +1,34 @@
+/** Blocking JSON lines on stdin and stdout. */
+
+import { readSync, writeSync } from "node:fs";
+
+import type { Response } from "./protocol.js";
+
+const STDIN = 0;
+const STDOUT = 1;
+const NEWLINE = 0x0a;
+
+let buffer = Buffer.alloc(1 << 16);
+
+/**
+ * Returns the next message, and exits when the runner has closed stdin. The runner sends one line
+ * and then waits, so a line always ends where a read ends.
+ */
+export function readMessage(): unknown {
+  let length = 0;
+  do {
+    if (length === buffer.length) buffer = Buffer.concat([buffer], buffer.length * 2);
+    const byteCount = readSync(STDIN, buffer, length, buffer.length - length, null);
+    if (byteCount === 0) process.exit(0);
+    length += byteCount;
+  } while (buffer[length - 1] !== NEWLINE);
+  return JSON.parse(buffer.toString("utf8", 0, length));
+}
+
+export function writeResponse(response: Response): void {
+  const line = JSON.stringify(response) + "\n";
+  let offset = writeSync(STDOUT, line);
+  if (offset === Buffer.byteLength(line)) return;
+  const bytes = Buffer.from(line);
+  while (offset < bytes.length) offset += writeSync(STDOUT, bytes, offset);
+}

@@ -1,0 +1,93 @@
+/** Passes the protocol's edits and reads to the object that `startClient` returned. */
+
+import type { Client, CustomClient, Engine } from "../engine.js";
+import type { NotebookId } from "../models.js";
+import type { EditRequest, ReadRequest } from "./protocol.js";
+import type { Realm } from "./realm.js";
+
+type AnyClient = Client<unknown, unknown> & CustomClient;
+
+/** The custom model has one item in a notebook, which is its whole state. */
+const STATE_ITEM = 0;
+
+/** Returns the edit as `NoteEdit`, `RowEdit` or `CustomEdit` declares it. */
+function convertEdit(request: EditRequest): object {
+  const edit: Record<string, unknown> = { id: request.edit, kind: request.kind };
+  for (const [name, value] of Object.entries(request.arguments)) {
+    const camelCaseName = name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+    edit[camelCaseName] = (value as { utf16?: number } | null)?.utf16 ?? value;
+  }
+  return edit;
+}
+
+/** Copies `value`. What JSON would silently turn into `{}` or `null` could hide a divergence. */
+export function copyAsJson(source: string, value: unknown): unknown {
+  const text = JSON.stringify(value ?? null, (key, child: unknown) => {
+    const type = Object.prototype.toString.call(child).slice("[object ".length, -1);
+    const isLossy =
+      typeof child === "number"
+        ? !Number.isFinite(child)
+        : ["Map", "Set", "ArrayBuffer", "Promise", "Function", "AsyncFunction"].includes(type);
+    if (!isLossy) return child;
+    const description = typeof child === "number" ? String(child) : `a ${type}`;
+    throw new TypeError(`${source} must be JSON, but it has ${description} at the key "${key}"`);
+  });
+  return JSON.parse(text);
+}
+
+export class ClientDriver {
+  readonly #realm: Realm;
+  #client: AnyClient | undefined;
+  #isCustom = false;
+  readonly #queuedEdits: EditRequest[] = [];
+
+  constructor(realm: Realm) {
+    this.#realm = realm;
+  }
+
+  /** Called when `startClient` has resolved, which may be in a later handler. */
+  attachClient(model: Engine["model"], client: unknown): void {
+    this.#isCustom = model === "custom";
+    for (const method of [
+      "applyEdit",
+      ...(this.#isCustom ? ["readState"] : ["listItems", "readItem"]),
+    ]) {
+      if (typeof Reflect.get(Object(client) as object, method) !== "function") {
+        throw new TypeError(`startClient must return an object with the method \`${method}\``);
+      }
+    }
+    this.#client = client as AnyClient;
+    for (const request of this.#queuedEdits.splice(0)) this.applyEdit(request);
+  }
+
+  applyEdit(request: EditRequest): void {
+    const client = this.#client;
+    if (!client) return void this.#queuedEdits.push(request);
+    const edit = this.#realm.importJson(convertEdit(request));
+    // An engine cannot suppress this failure with an `unhandledrejection` listener.
+    (async () => client.applyEdit(request.notebook, edit))().catch((error: unknown) =>
+      this.#realm.runtime.fail(error),
+    );
+  }
+
+  async read(request: ReadRequest): Promise<unknown> {
+    const { notebook } = request;
+    if (request.type === "read_item") return this.#readItem(notebook, request.item);
+    const ids = await this.#listItems(notebook);
+    if (request.type === "list_items") return ids;
+    const items = await Promise.all(ids.map((id) => this.#readItem(notebook, id)));
+    return Object.fromEntries(ids.map((id, index) => [id, items[index]]));
+  }
+
+  async #listItems(notebook: NotebookId): Promise<number[]> {
+    if (!this.#client) return [];
+    return this.#isCustom ? [STATE_ITEM] : [...(await this.#client.listItems(notebook))];
+  }
+
+  async #readItem(notebook: NotebookId, id: number): Promise<unknown> {
+    if (!this.#client) return null;
+    return this.#isCustom
+      ? copyAsJson("the result of readState", await this.#client.readState(notebook))
+      : copyAsJson("the result of readItem", await this.#client.readItem(notebook, id));
+  }
+}

@@ -1,0 +1,75 @@
+/** Answers the requests that concern no node, from an instance of the engine that never starts. */
+
+import type { Contract } from "../contract.js";
+import type { Engine } from "../engine.js";
+import type { EngineOptions } from "../node.js";
+import {
+  type CheckRequest,
+  type ConfigureRequest,
+  PROTOCOL_VERSION,
+  type Response,
+} from "./protocol.js";
+import { Realm } from "./realm.js";
+import type { Configuration } from "./running-node.js";
+import { Runtime } from "./runtime.js";
+
+function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
+  const defaults = engine.options ?? {};
+  const unknownName = Object.keys(given).find((name) => !Object.hasOwn(defaults, name));
+  if (unknownName !== undefined) {
+    const names = Object.keys(defaults).join(", ") || "none";
+    throw new Error(
+      `unknown engine option "${unknownName}"; the options of ${engine.name} are: ${names}`,
+    );
+  }
+  return { ...defaults, ...given };
+}
+
+function convertContract(contract: Contract): object {
+  const toSnakeCase = (name: string) =>
+    name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+  return Object.fromEntries(
+    Object.entries(contract).map(([name, value]) => [toSnakeCase(name), value]),
+  );
+}
+
+export class Definition {
+  configuration: Configuration = { options: {}, isOrdered: true };
+  readonly #runtime = new Runtime();
+  readonly #realm = new Realm(this.#runtime, { values: {}, files: {} }, true);
+  #engine: Engine | undefined;
+
+  async handleRequest(id: number, request: ConfigureRequest | CheckRequest): Promise<Response> {
+    const response = await this.#runtime.runQuery(id, "module-level code or a check", () =>
+      request.type === "configure" ? this.#configure(request) : this.#check(request),
+    );
+    // Module-level code may have set timers or logged, but there is no node to apply that to.
+    return { ...response, effects: [] };
+  }
+
+  async #configure(request: ConfigureRequest): Promise<object> {
+    const engine = (this.#engine = await this.#realm.loadEngine());
+    const options = resolveOptions(engine, request.options);
+    const declared =
+      typeof engine.contract === "function" ? engine.contract(options) : engine.contract;
+    const contract: Contract = { ...declared, transportMode: declared?.transportMode ?? "ordered" };
+    this.configuration = { options, isOrdered: contract.transportMode === "ordered" };
+    const custom = engine.model === "custom" ? engine : undefined;
+    return {
+      protocol_version: PROTOCOL_VERSION,
+      name: engine.name,
+      model: engine.model,
+      contract: convertContract(contract),
+      checks: [custom?.checkDurability && "durability", custom?.checkState && "model"].filter(
+        Boolean,
+      ),
+    };
+  }
+
+  #check(request: CheckRequest): unknown {
+    if (this.#engine?.model !== "custom") throw new Error("only a custom model has checks");
+    const { checkDurability, checkState } = this.#engine;
+    const { state, edits } = this.#realm.importJson(request);
+    return (request.oracle === "durability" ? checkDurability : checkState)?.(state, edits) ?? null;
+  }
+}

@@ -1,0 +1,48 @@
+/** The child process of a TypeScript build. It hosts all nodes of one execution. */
+
+import type { NodeId } from "../node.js";
+import { readMessage, writeResponse } from "./channel.js";
+import { Definition } from "./definition.js";
+import { INCOMPATIBLE_HOST_STATUS, type Request, type Response } from "./protocol.js";
+import { RunningNode } from "./running-node.js";
+import { getActiveRuntime } from "./runtime.js";
+import { prepareSharedGlobals } from "./web/shared.js";
+
+async function serveRequests(): Promise<never> {
+  const definition = new Definition();
+  const nodes = new Map<NodeId, RunningNode>();
+  function handleRequest(request: Request): Promise<Response> {
+    if (request.type === "configure" || request.type === "check") {
+      return definition.handleRequest(request.id, request);
+    }
+    if (request.type === "start_client" || request.type === "start_backend") {
+      nodes.set(request.node, new RunningNode(request, definition.configuration));
+    }
+    const node = nodes.get(request.node);
+    if (!node)
+      throw new Error(`request ${request.id} is for ${request.node}, which has not started`);
+    return node.handleRequest(request.id, request);
+  }
+  for (;;) writeResponse(await handleRequest(readMessage() as Request));
+}
+
+/** Another version of V8 may order or format values differently, which would change trace hashes. */
+function checkNodeVersion(expectedMajorVersion: string | undefined): void {
+  if (process.versions.node.split(".")[0] === expectedMajorVersion) return;
+  console.error(
+    `the build needs Node ${String(expectedMajorVersion)}, but \`node\` is ${process.version}`,
+  );
+  process.exit(INCOMPATIBLE_HOST_STATUS);
+}
+
+checkNodeVersion(process.argv[2]);
+Error.stackTraceLimit = 30;
+prepareSharedGlobals();
+process.on("uncaughtException", (error) => getActiveRuntime().reportUncaught("error", error));
+process.on("unhandledRejection", (error) =>
+  getActiveRuntime().reportUncaught("unhandledrejection", error),
+);
+serveRequests().catch((error: unknown) => {
+  console.error(error);
+  process.exit(1);
+});

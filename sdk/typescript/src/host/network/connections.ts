@@ -1,0 +1,85 @@
+/** The simulator's connections, which WebSocket and HTTP are built on. */
+
+import type { Bytes, CloseReason, Connection, NodeId } from "../../node.js";
+import { copyBytes, encodeBase64 } from "../bytes.js";
+import type { ConnectionEvent } from "../protocol.js";
+import type { Runtime } from "../runtime.js";
+
+class SimulatedConnection implements Connection {
+  onOpen?: () => void;
+  onMessage?: (payload: Uint8Array) => void;
+  onClose?: (reason: CloseReason) => void;
+  isConnecting = true;
+  readonly #id: number;
+  readonly #runtime: Runtime;
+  readonly #table: Map<number, SimulatedConnection>;
+
+  constructor(
+    runtime: Runtime,
+    table: Map<number, SimulatedConnection>,
+    id: number,
+    readonly peer: NodeId,
+  ) {
+    this.#runtime = runtime;
+    this.#table = table.set(id, this);
+    this.#id = id;
+  }
+
+  send(payload: Bytes): void {
+    if (!this.#table.has(this.#id)) return;
+    if (this.isConnecting) throw new Error("`send` was called before the connection opened");
+    this.#runtime.emitEffect({
+      type: "send",
+      connection: this.#id,
+      payload: encodeBase64(payload),
+    });
+  }
+
+  close(): void {
+    if (!this.#table.delete(this.#id)) return;
+    this.#runtime.emitEffect({ type: "close", connection: this.#id });
+  }
+}
+
+export class Connections {
+  readonly #runtime: Runtime;
+  readonly #table = new Map<number, SimulatedConnection>();
+  /** The protocol gives the child the odd IDs. */
+  #nextId = 1;
+
+  /** `acceptConnection` is called for each incoming connection, which is open. */
+  constructor(
+    runtime: Runtime,
+    public acceptConnection: (connection: Connection) => void,
+  ) {
+    this.#runtime = runtime;
+  }
+
+  connect(peer: NodeId): Connection {
+    const id = this.#nextId;
+    this.#nextId += 2;
+    this.#runtime.emitEffect({ type: "connect", connection: id, peer });
+    return new SimulatedConnection(this.#runtime, this.#table, id, peer);
+  }
+
+  handleEvent(event: ConnectionEvent): void {
+    const id = event.connection;
+    const known = this.#table.get(id);
+    switch (event.type) {
+      case "connection_opened": {
+        const opened = known ?? new SimulatedConnection(this.#runtime, this.#table, id, event.peer);
+        opened.isConnecting = false;
+        if (!known) this.acceptConnection(opened);
+        opened.onOpen?.();
+        break;
+      }
+      case "message":
+        known?.onMessage?.(copyBytes(Buffer.from(event.payload, "base64")));
+        break;
+      case "connection_closed":
+        this.#table.delete(id);
+        known?.onClose?.(event.reason);
+        break;
+    }
+  }
+}

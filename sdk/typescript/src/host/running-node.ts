@@ -1,0 +1,119 @@
+/** One start of a client or of the backend. */
+
+import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
+import { ClientDriver, copyAsJson } from "./client-driver.js";
+import { serveHttp } from "./network/http.js";
+import type { Frame, NodeRequest, ReadRequest, Response, StartRequest } from "./protocol.js";
+import { Realm } from "./realm.js";
+import { Runtime } from "./runtime.js";
+import { loadSharedGlobal } from "./web/shared.js";
+
+export interface Configuration {
+  options: EngineOptions;
+  isOrdered: boolean;
+}
+
+export class RunningNode {
+  readonly #runtime = new Runtime();
+  readonly #realm: Realm;
+  readonly #driver: ClientDriver;
+  readonly #options: EngineOptions;
+
+  constructor(request: Frame & StartRequest, { options, isOrdered }: Configuration) {
+    this.#runtime.setFrame(request);
+    this.#realm = new Realm(this.#runtime, request, isOrdered);
+    this.#driver = new ClientDriver(this.#realm);
+    this.#options = this.#realm.importJson(options);
+  }
+
+  handleRequest(id: number, request: NodeRequest): Promise<Response> {
+    const runtime = this.#runtime;
+    const { timers, disk, network } = this.#realm;
+    runtime.setFrame(request);
+    switch (request.type) {
+      case "message":
+      case "connection_opened":
+      case "connection_closed":
+        return runtime.runHandler(id, () => network.connections.handleEvent(request));
+      case "timer":
+        return runtime.runHandler(id, () => timers.fireTimer(request.timer));
+      case "sync_completed":
+        return runtime.runHandler(id, () => disk.completeSync(request.sync));
+      case "connectivity_changed":
+        return runtime.runHandler(id, () => {
+          runtime.globalEvents.dispatchEvent(new Event(request.is_online ? "online" : "offline"));
+        });
+      case "apply_edit":
+        return runtime.runHandler(id, () => this.#driver.applyEdit(request));
+      case "list_items":
+      case "read_item":
+      case "read_notebook":
+        return this.#read(id, request);
+      case "start_client":
+      case "start_backend":
+        return runtime.runHandler(id, () => {
+          this.#start(request).catch((error: unknown) => runtime.fail(error));
+        });
+    }
+  }
+
+  #read(id: number, request: ReadRequest): Promise<Response> {
+    return this.#runtime.runQuery(id, "a read of the client's state", () =>
+      this.#driver.read(request),
+    );
+  }
+
+  async #start(request: Frame & StartRequest): Promise<void> {
+    const engine = await this.#realm.loadEngine();
+    if (request.type === "start_backend") {
+      await engine.startBackend(this.#createBackendNode(request.members));
+    } else {
+      const node = this.#createClientNode(Number(request.node), request.notebooks);
+      this.#driver.attachClient(engine.model, await engine.startClient(node));
+    }
+  }
+
+  #createNode(): SimulatedNode {
+    const runtime = this.#runtime;
+    const { disk, network } = this.#realm;
+    const createAssertion =
+      (type: "assert_always" | "assert_sometimes") => (name: string, condition: unknown) =>
+        runtime.emitEffect({ type, name, condition: Boolean(condition) });
+    return {
+      options: this.#options,
+      storage: disk.storage,
+      files: disk.files,
+      connect: (peer) => network.connections.connect(peer),
+      acceptConnections: (accept) => (network.connections.acceptConnection = accept),
+      assertAlways: createAssertion("assert_always"),
+      assertSometimes: createAssertion("assert_sometimes"),
+      shouldInjectFault: (name) => runtime.shouldInjectFault(name),
+    };
+  }
+
+  #createClientNode(id: number, notebooks: number[]): ClientNode {
+    const runtime = this.#runtime;
+    return {
+      ...this.#createNode(),
+      id,
+      notebooks: this.#realm.importJson(notebooks),
+      acknowledgeEdit: (edit, level) =>
+        runtime.emitEffect({ type: "acknowledge_edit", edit, level }),
+      rejectEdit: (edit) => runtime.emitEffect({ type: "reject_edit", edit }),
+      recordEdit: (edit, data) =>
+        runtime.emitEffect({ type: "record_edit", edit, data: copyAsJson("an edit's data", data) }),
+    };
+  }
+
+  #createBackendNode(members: Record<string, number[]>): BackendNode {
+    const entries = Object.entries(this.#realm.importJson(members));
+    return {
+      ...this.#createNode(),
+      members: new this.#realm.global.Map(entries.map(([id, clients]) => [Number(id), clients])),
+      serveHttp: (handleRequest) => {
+        loadSharedGlobal("Request");
+        serveHttp(this.#realm.network, handleRequest);
+      },
+    };
+  }
+}

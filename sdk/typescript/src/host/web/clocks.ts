@@ -1,0 +1,55 @@
+/** Every clock that JavaScript offers, on the node's virtual time. */
+
+import type { Runtime } from "../runtime.js";
+
+export function getWallClockMillis(runtime: Runtime): number {
+  return Math.floor(runtime.wallClockMicros / 1000);
+}
+
+/** Makes `Date` and `Intl.DateTimeFormat` of `global` read the wall clock of `getRuntime()`. */
+export function replaceWallClock(global: typeof globalThis, getRuntime: () => Runtime): void {
+  const RealDate = global.Date;
+  const getNow = (): number => getWallClockMillis(getRuntime());
+  RealDate.now = getNow;
+  global.Date = RealDate.prototype.constructor = new Proxy(RealDate, {
+    construct: (target, parameters, newTarget): object =>
+      Reflect.construct(target, parameters.length > 0 ? parameters : [getNow()], newTarget) as Date,
+    apply: () => new RealDate(getNow()).toString(),
+  });
+
+  const prototype = global.Intl.DateTimeFormat.prototype;
+  const formatDescriptor = Object.getOwnPropertyDescriptor(prototype, "format");
+  const formatToParts = Reflect.get(prototype, "formatToParts");
+  Object.defineProperty(prototype, "format", {
+    get(this: Intl.DateTimeFormat) {
+      const format = formatDescriptor?.get?.call(this) as Intl.DateTimeFormat["format"];
+      return (date?: Date | number) => format(date ?? getNow());
+    },
+  });
+  prototype.formatToParts = function (date?: Date | number) {
+    return formatToParts.call(this, date ?? getNow());
+  };
+}
+
+/** The monotonic clocks. They count from the start of the node, as those of a process do. */
+export function createMonotonicClocks(runtime: Runtime) {
+  const startMicros = runtime.monotonicMicros;
+  const getElapsedMicros = (): number => runtime.monotonicMicros - startMicros;
+  const ignoreCall = (): void => undefined;
+  function hrtime([seconds, nanos]: [number, number] = [0, 0]): [number, number] {
+    const micros = getElapsedMicros() - seconds * 1e6 - nanos / 1000;
+    return [Math.floor(micros / 1e6), (micros % 1e6) * 1000];
+  }
+  return {
+    performance: {
+      timeOrigin: runtime.wallClockMicros / 1000,
+      now: () => getElapsedMicros() / 1000,
+      mark: ignoreCall,
+      measure: ignoreCall,
+      clearMarks: ignoreCall,
+      clearMeasures: ignoreCall,
+    },
+    hrtime: Object.assign(hrtime, { bigint: () => BigInt(getElapsedMicros()) * 1000n }),
+    uptime: () => getElapsedMicros() / 1e6,
+  };
+}

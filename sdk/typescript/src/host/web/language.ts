@@ -1,0 +1,109 @@
+/** Replaces the built-ins of a context that expose the garbage collector, threads or realms. */
+
+import { toBuffer } from "../bytes.js";
+import type { Runtime } from "../runtime.js";
+
+type Global = typeof globalThis;
+
+/** The classes of which the host creates instances for the engine. */
+const CROSS_REALM_CLASSES = [
+  "Error",
+  "TypeError",
+  "RangeError",
+  "Promise",
+  "Object",
+  "Array",
+] as const;
+const CLONED_CLASSES = ["Object", "Array", "Map", "Set", "Date", "RegExp", "Error"] as const;
+
+/** Never releases its target, as the specification permits. */
+class StrongWeakRef {
+  readonly #target: unknown;
+
+  constructor(target: unknown) {
+    this.#target = target;
+  }
+
+  deref(): unknown {
+    return this.#target;
+  }
+}
+
+/** Never calls its callback, as the specification permits. */
+class InertFinalizationRegistry {
+  register(): void {
+    // No callback is scheduled, so there is nothing to remember.
+  }
+
+  unregister(): boolean {
+    return false;
+  }
+}
+
+/** Makes `instanceof Error` and the like true for the host's instances too. */
+function acceptHostInstances(global: Global): void {
+  const hasInstance = Function.prototype[Symbol.hasInstance];
+  for (const name of CROSS_REALM_CLASSES) {
+    const guestClass = global[name];
+    Object.defineProperty(guestClass, Symbol.hasInstance, {
+      value(this: unknown, value: unknown): boolean {
+        return (
+          hasInstance.call(this, value) ||
+          (this === guestClass && value instanceof globalThis[name])
+        );
+      },
+    });
+  }
+}
+
+/** Gives the host's objects in `value` the prototypes of `global`. */
+function adoptClone(global: Global, value: unknown): void {
+  if (typeof value !== "object" || value === null) return;
+  const name = CLONED_CLASSES.find(
+    (name) => Object.getPrototypeOf(value) === globalThis[name].prototype,
+  );
+  if (!name) return;
+  const children: unknown[] =
+    value instanceof Map || value instanceof Set
+      ? [...value.entries()].flat()
+      : Object.values(value);
+  Object.setPrototypeOf(value, global[name].prototype as object);
+  for (const child of children) adoptClone(global, child);
+}
+
+/** The asynchronous functions compile on a thread pool, so they are replaced by synchronous ones. */
+function createWebAssembly(): object {
+  const compile = (source: unknown): object => new WebAssembly.Module(toBuffer(source));
+  const instantiate = (source: unknown, imports?: object): object => {
+    if (source instanceof WebAssembly.Module) return new WebAssembly.Instance(source, imports);
+    const module = compile(source);
+    return { module, instance: new WebAssembly.Instance(module, imports) };
+  };
+  return Object.create(WebAssembly, {
+    compile: { value: (source: unknown) => Promise.resolve(source).then(compile) },
+    instantiate: {
+      value: (source: unknown, imports?: object) =>
+        Promise.resolve().then(() => instantiate(source, imports)),
+    },
+    compileStreaming: { value: undefined },
+    instantiateStreaming: { value: undefined },
+  }) as object;
+}
+
+export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void {
+  acceptHostInstances(global);
+  global.Error.stackTraceLimit = Error.stackTraceLimit;
+  global.Math.random = () => runtime.random.generateFloat();
+  const rejectWait = (): never => runtime.rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
+  Object.assign(global.Atomics, { wait: rejectWait, waitAsync: rejectWait });
+  Object.assign(global, {
+    WeakRef: StrongWeakRef,
+    FinalizationRegistry: InertFinalizationRegistry,
+    WebAssembly: createWebAssembly(),
+    structuredClone(value: unknown): unknown {
+      const clone = structuredClone(value);
+      adoptClone(global, clone);
+      return clone;
+    },
+  });
+}

@@ -1,0 +1,121 @@
+/**
+ * The classes that every node takes from Node itself. They keep no state of their own, and the few
+ * methods that read a real clock or use a thread are replaced here, once for the process.
+ */
+
+import { getActiveRealm } from "../realm.js";
+import { getActiveRuntime } from "../runtime.js";
+import { replaceWallClock } from "./clocks.js";
+
+/** Binary data has no literal syntax, so sharing its classes makes `instanceof` work throughout. */
+const BINARY_CLASSES = [
+  ...["ArrayBuffer", "SharedArrayBuffer", "DataView", "Buffer", "Float32Array", "Float64Array"],
+  ...["Int8Array", "Int16Array", "Int32Array", "BigInt64Array", "Uint8Array", "Uint8ClampedArray"],
+  ...["Uint16Array", "Uint32Array", "BigUint64Array"],
+];
+const EAGER_GLOBALS = ["TextEncoder", "TextDecoder", "URL", "URLSearchParams", "queueMicrotask"];
+/** Node loads these on first use, which takes up to 20 ms. */
+const LAZY_GLOBALS = [
+  ...["atob", "btoa", "DOMException", "Event", "EventTarget", "CustomEvent", "AbortController"],
+  ...["AbortSignal", "Headers", "Request", "Response", "FormData", "Blob", "File", "CryptoKey"],
+  ...["ReadableStream", "WritableStream", "TransformStream", "TextEncoderStream"],
+  ...["TextDecoderStream", "ByteLengthQueuingStrategy", "CountQueuingStrategy"],
+];
+
+type Methods = Record<string, (this: unknown, ...parameters: unknown[]) => Promise<unknown>>;
+
+function patchAbortSignal(): void {
+  AbortSignal.timeout = (millis) => {
+    const controller = new AbortController();
+    const error = new DOMException("The operation was aborted due to timeout", "TimeoutError");
+    getActiveRealm().timers.functions.setTimeout(() => controller.abort(error), millis);
+    return controller.signal;
+  };
+  // Node's version follows its sources through weak references.
+  AbortSignal.any = (signals) => {
+    const controller = new AbortController();
+    for (const signal of signals) {
+      if (signal.aborted) controller.abort(signal.reason);
+      else signal.addEventListener("abort", () => controller.abort(signal.reason));
+    }
+    return controller.signal;
+  };
+}
+
+/** Makes `json()` return objects of the calling node's realm. */
+function patchJsonMethod(prototype: Request | Response): void {
+  Object.defineProperty(prototype, "json", {
+    async value(this: Request | Response): Promise<unknown> {
+      return getActiveRealm().global.JSON.parse(await this.text());
+    },
+  });
+}
+
+/** `text` is built on `arrayBuffer`, which may complete in a later turn of the event loop. */
+function patchBlob(): void {
+  const prototype = Blob.prototype as unknown as Methods;
+  const readBytes = prototype.arrayBuffer;
+  if (!readBytes) return;
+  prototype.arrayBuffer = function () {
+    return getActiveRuntime().sequenceOperation(readBytes.call(this));
+  };
+}
+
+/** Node's constructor takes the default of `lastModified` from the real clock. */
+function patchFile(): void {
+  globalThis.File = class File extends globalThis.File {
+    constructor(...[parts, name, options]: ConstructorParameters<typeof globalThis.File>) {
+      super(parts, name, { lastModified: Date.now(), ...options });
+    }
+  };
+}
+
+/** A multipart body takes its boundary from `randomInt`. */
+function patchFormData(): void {
+  const randomInt = (minimum: number, maximum: number): number =>
+    minimum + Math.floor(Math.random() * (maximum - minimum));
+  Object.assign(process.getBuiltinModule("node:crypto"), { randomInt });
+}
+
+const pendingPatches = new Map<string, () => void>([
+  ["AbortSignal", patchAbortSignal],
+  ["File", patchFile],
+  ["FormData", patchFormData],
+  ["Request", () => patchJsonMethod(Request.prototype)],
+  ["Response", () => patchJsonMethod(Response.prototype)],
+]);
+
+/** Returns the global `name` of Node, with its nondeterministic methods replaced. */
+export function loadSharedGlobal(name: string): unknown {
+  pendingPatches.get(name)?.();
+  pendingPatches.delete(name);
+  return Reflect.get(globalThis, name);
+}
+
+/** Replaces the clocks and the randomness that the shared classes use. */
+export function prepareSharedGlobals(): void {
+  // A pooled `Buffer` would expose other nodes' data through its `buffer` property.
+  Buffer.poolSize = 0;
+  Math.random = () => getActiveRuntime().random.generateFloat();
+  replaceWallClock(globalThis, getActiveRuntime);
+  patchBlob();
+  Object.defineProperty(Event.prototype, "timeStamp", {
+    get: () => getActiveRuntime().monotonicMicros / 1000,
+  });
+}
+
+/** Defines a writable property whose first value is computed on first use. */
+export function defineLazily(target: object, name: string, createValue: () => unknown): void {
+  const set = (value: unknown): unknown => {
+    Object.defineProperty(target, name, { value, writable: true, configurable: true });
+    return value;
+  };
+  Object.defineProperty(target, name, { get: () => set(createValue()), set, configurable: true });
+}
+
+export function installSharedGlobals(global: object): void {
+  for (const name of [...BINARY_CLASSES, ...EAGER_GLOBALS]) {
+    Reflect.set(global, name, loadSharedGlobal(name));
+  }
+  for (const name of LAZY_GLOBALS) defineLazily(global, name, () => loadSharedGlobal(name));
+}

@@ -1,0 +1,9 @@
+/**
+ * The API for connecting a TypeScript sync engine to syncsim. A project's entry module has
+ * `export default defineEngine({ ... })`. See docs/typescript.md.
+ */
+
+export * from "./contract.js";
+export * from "./engine.js";
+export * from "./models.js";
+export type * from "./node.js";

@@ -1,0 +1,92 @@
+/** The simulated device that a client or the backend runs on. */
+
+import type { AcknowledgementLevel } from "./contract.js";
+import type { ClientId, EditId, NotebookId } from "./models.js";
+
+/** The values of `--engine-option KEY=VALUE`, over the engine's defaults. */
+export type EngineOptions<Name extends string = string> = Readonly<Record<Name, string>>;
+
+export type NodeId = ClientId | "backend";
+
+/** A string is stored or sent as UTF-8. */
+export type Bytes = Uint8Array | string;
+
+/** Reads see earlier writes at once. A write is sure to survive a crash only after a sync. */
+export interface Syncable {
+  /** Resolves, after some virtual time, when all earlier writes are durable. */
+  sync(): Promise<void>;
+  /** Syncs like `fsync`: the node's later effects and events wait until the sync completes. */
+  syncBlocking(): void;
+}
+
+/** A key-value store. A crash keeps a prefix of its batches; each `put` or `delete` is one. */
+export interface KeyValueStore extends Syncable {
+  get(key: string): Uint8Array | undefined;
+  /** Returns the value decoded as UTF-8. */
+  getText(key: string): string | undefined;
+  /** Returns the entries whose keys start with `prefix`, ascending by key. */
+  scanPrefix(prefix: string): [key: string, value: Uint8Array][];
+  put(key: string, value: Bytes): void;
+  delete(key: string): void;
+  /** Atomically puts each value, or deletes the key if the value is `null`. */
+  writeBatch(entries: Iterable<readonly [key: string, value: Bytes | null]>): void;
+}
+
+/** A flat directory. A crash may keep, lose or tear each unsynced write. Writes create the file. */
+export interface FileSystem extends Syncable {
+  /** Returns the names of all files, ascending. */
+  list(): string[];
+  read(name: string): Uint8Array | undefined;
+  write(name: string, offset: number, data: Bytes): void;
+  append(name: string, data: Bytes): void;
+  setLength(name: string, length: number): void;
+  /** Atomically replaces the file `to`. */
+  rename(from: string, to: string): void;
+  delete(name: string): void;
+}
+
+export type CloseReason = "unreachable" | "closed_by_peer" | "reset" | "timed_out";
+
+/** A message connection without WebSocket framing. It works in both transport modes. */
+export interface Connection {
+  readonly peer: NodeId;
+  onOpen?: () => void;
+  onMessage?: (payload: Uint8Array) => void;
+  /** Called when the connection ends or cannot be opened, but not after this end's `close`. */
+  onClose?: (reason: CloseReason) => void;
+  /** Throws before `onOpen`, and does nothing after the connection has closed. */
+  send(payload: Bytes): void;
+  close(): void;
+}
+
+export interface SimulatedNode<OptionName extends string = string> {
+  readonly options: EngineOptions<OptionName>;
+  readonly storage: KeyValueStore;
+  readonly files: FileSystem;
+  connect(peer: NodeId): Connection;
+  /** Receives every incoming connection, in place of `WebSocketServer` and `serveHttp`. */
+  acceptConnections(accept: (connection: Connection) => void): void;
+  /** Fails the `engine_error` oracle if `condition` is false. */
+  assertAlways(name: string, condition: boolean): void;
+  /** Counts in the campaign's coverage how often `condition` held. */
+  assertSometimes(name: string, condition: boolean): void;
+  /** Returns true if the plan injects the contract's fault point `name` at this call. */
+  shouldInjectFault(name: string): boolean;
+}
+
+export interface ClientNode<OptionName extends string = string> extends SimulatedNode<OptionName> {
+  readonly id: ClientId;
+  /** The notebooks that the client must sync, ascending. */
+  readonly notebooks: readonly NotebookId[];
+  acknowledgeEdit(edit: EditId, level: AcknowledgementLevel): void;
+  rejectEdit(edit: EditId): void;
+  /** Keeps the JSON value `data` for the checks of a `custom` model. It survives crashes. */
+  recordEdit(edit: EditId, data: unknown): void;
+}
+
+export interface BackendNode<OptionName extends string = string> extends SimulatedNode<OptionName> {
+  /** The members of each notebook, ascending, including clients that join later. */
+  readonly members: ReadonlyMap<NotebookId, readonly ClientId[]>;
+  /** Answers every `fetch` of the clients. An exception fails the `engine_error` oracle. */
+  serveHttp(handleRequest: (request: Request) => Response | Promise<Response>): void;
+}

@@ -1,0 +1,58 @@
+/**
+ * An engine that tests the SDK from the inside. crates/syncsim-cli/tests/conformance/typescript.rs
+ * executes it.
+ *
+ * Without options, client 0 runs every test of `TESTS` and reports each as a "sometimes" assertion.
+ * With `misuse=NAME`, it runs that entry of `MISUSES`, which must end the execution.
+ */
+
+import { defineEngine } from "syncsim";
+
+import { startBackend } from "./backend.js";
+import { MISUSES } from "./misuses.js";
+import { NETWORK_TESTS } from "./network.js";
+import { PLATFORM_TESTS } from "./platform.js";
+
+const TESTS = { ...PLATFORM_TESTS, ...NETWORK_TESTS };
+
+/** Counts the starts that saw this module. It must be 1 on every node. */
+let startCount = 0;
+
+export default defineEngine({
+  name: "sdk-test",
+  model: "custom",
+  options: { misuse: "" },
+  contract: {
+    editKinds: ["touch"],
+    acknowledgementLevels: ["local"],
+    sometimesAssertions: Object.keys(TESTS),
+    survivedFaults: [],
+    maxConvergenceTime: "2h",
+  },
+  startBackend,
+  startClient(node) {
+    node.assertAlways("module state is not shared", ++startCount === 1);
+    const { misuse } = node.options;
+    async function runTests(): Promise<void> {
+      if (misuse) await MISUSES[misuse]?.();
+      for (const [name, runTest] of Object.entries(misuse ? {} : TESTS)) {
+        await runTest(node);
+        node.assertSometimes(name, true);
+      }
+    }
+    if (node.id === 0) void runTests();
+    let isTouched = false;
+    return {
+      applyEdit(_, edit) {
+        node.acknowledgeEdit(edit.id, "local");
+        isTouched = true;
+        setTimeout(() => (isTouched = false), 1000);
+      },
+      async readState() {
+        if (misuse === "slow_read") await new Promise((resolve) => setTimeout(resolve));
+        if (misuse === "map_in_state") return { cards: new Map() };
+        return misuse === "constant_state" ? { cards: [] } : { isTouched };
+      },
+    };
+  },
+});

@@ -1,0 +1,216 @@
+/** Tests of the simulated timers, clocks, randomness, cryptography and storage. */
+
+import assert from "node:assert/strict";
+import { createHash, randomBytes } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { type ClientNode, resolveParent } from "syncsim";
+
+export type Test = (node: ClientNode) => void | Promise<void>;
+
+const encodeText = (text: string) => new TextEncoder().encode(text);
+const encodeHex = (bytes: ArrayBuffer) => Buffer.from(bytes).toString("hex");
+
+/** Puts `values` into the trace hash, so that two executions must agree on them. */
+function hashValues(node: ClientNode, ...values: unknown[]): void {
+  node.storage.put("hashed", JSON.stringify(values));
+}
+
+export const PLATFORM_TESTS: Record<string, Test> = {
+  async "callbacks run in the order of the event loop"() {
+    const order: string[] = [];
+    setTimeout(() => order.push("20 ms"), 20);
+    setTimeout((label: string) => order.push(label), 0, "0 ms");
+    clearTimeout(Number(setTimeout(() => order.push("canceled"), 5)));
+    setImmediate(() => order.push("immediate"));
+    queueMicrotask(() => order.push("microtask"));
+    const interval = setInterval(() => order.push("interval"), 8).unref();
+    await sleep(22);
+    clearInterval(interval);
+    await sleep(100);
+    assert.deepEqual(order, ["microtask", "immediate", "0 ms", "interval", "interval", "20 ms"]);
+  },
+
+  async "a setImmediate loop lets time advance"() {
+    const end = Date.now() + 3;
+    while (Date.now() < end) await new Promise((resolve) => setImmediate(resolve));
+    assert.equal(Date.now(), end);
+  },
+
+  async "every clock is virtual"(node) {
+    const readClocks = () => [
+      Date.now(),
+      new Date().getTime(),
+      performance.now(),
+      Number(process.hrtime.bigint()) / 1e6,
+    ];
+    const before = readClocks();
+    await sleep(3_600_000);
+    assert.deepEqual(
+      readClocks().map((time, index) => Math.round(time - before[index])),
+      Array(4).fill(3_600_000),
+    );
+    assert.equal(new Date(86_400_000).toISOString(), "1970-01-02T00:00:00.000Z");
+    assert.ok(new Date() instanceof Date && new Date().constructor === Date);
+    const format = new Intl.DateTimeFormat("en", { timeStyle: "full", dateStyle: "full" });
+    assert.equal(format.format(), format.format(Date.now()));
+    hashValues(
+      node,
+      Date(),
+      performance.timeOrigin,
+      new Event("x").timeStamp,
+      new File([], "f").lastModified,
+    );
+  },
+
+  "randomness is seeded and uniform"(node) {
+    const samples = Array.from({ length: 4000 }, () => Math.random());
+    assert.equal(new Set(samples).size, samples.length);
+    assert.ok(
+      Math.abs(samples.reduce((sum, sample) => sum + sample) / samples.length - 0.5) < 0.03,
+    );
+    assert.match(
+      crypto.randomUUID(),
+      /^[\da-f]{8}-[\da-f]{4}-4[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/,
+    );
+    hashValues(
+      node,
+      samples[0],
+      crypto.getRandomValues(new Uint32Array(2)),
+      randomBytes(8),
+      Buffer.allocUnsafe(64),
+    );
+  },
+
+  async "a multipart body has a seeded boundary"(node) {
+    const form = new FormData();
+    form.set("attachment", new File(["content"], "a.txt"));
+    const text = await new Response(form).text();
+    assert.match(text, /filename="a.txt"[^]*content/);
+    hashValues(node, text);
+  },
+
+  async "crypto.subtle completes in call order without time passing"() {
+    const [start, order] = [performance.now(), [] as number[]];
+    const digestBytes = async (size: number) => {
+      await crypto.subtle.digest("SHA-256", new Uint8Array(size));
+      order.push(size);
+    };
+    await Promise.all([4_000_000, 1].map(digestBytes));
+    assert.deepEqual([order, performance.now()], [[4_000_000, 1], start]);
+    const digest = await crypto.subtle.digest("SHA-256", encodeText("abc"));
+    assert.equal(encodeHex(digest), createHash("sha256").update("abc").digest("hex"));
+    await assert.rejects(crypto.subtle.digest("MD0", digest), { name: "NotSupportedError" });
+  },
+
+  async "generated keys are seeded and work"(node) {
+    const { subtle } = crypto;
+    const data = encodeText("data");
+    const secret = await subtle.generateKey({ name: "AES-GCM", length: 256 }, true, [
+      "encrypt",
+      "decrypt",
+    ]);
+    const cipher = { name: "AES-GCM", iv: new Uint8Array(12) };
+    const encrypted = await subtle.encrypt(cipher, secret, data);
+    assert.deepEqual(new Uint8Array(await subtle.decrypt(cipher, secret, encrypted)), data);
+    const pair = await subtle.generateKey("Ed25519", false, ["sign", "verify"]);
+    const signature = await subtle.sign("Ed25519", pair.privateKey, data);
+    assert.ok(await subtle.verify("Ed25519", pair.publicKey, signature, data));
+    const exchange = await subtle.generateKey({ name: "ECDH", namedCurve: "P-256" }, false, [
+      "deriveBits",
+    ]);
+    const shared = await subtle.deriveBits(
+      { name: "ECDH", public: exchange.publicKey },
+      exchange.privateKey,
+      256,
+    );
+    const macKey = await subtle.generateKey({ name: "HMAC", hash: "SHA-256" }, true, ["sign"]);
+    hashValues(
+      node,
+      [encrypted, signature, shared, await subtle.sign("HMAC", macKey, data)].map(encodeHex),
+    );
+  },
+
+  "values from the host belong to the node's realm"() {
+    const clone = structuredClone({ list: [new Map([[1, { date: new Date(5) }]])] });
+    assert.deepEqual(clone, { list: [new Map([[1, { date: new Date(5) }]])] });
+    assert.equal(encodeText("a").constructor, Uint8Array);
+    assert.ok(
+      new DOMException("x") instanceof Error && !(new DOMException("x") instanceof TypeError),
+    );
+    assert.ok(!(new Error("x") instanceof class extends Error {}));
+  },
+
+  async "WebAssembly instantiates without time passing"() {
+    const start = performance.now();
+    const { instance } = await WebAssembly.instantiate(
+      new Uint8Array([0, 97, 115, 109, 1, 0, 0, 0]),
+    );
+    assert.deepEqual([instance instanceof WebAssembly.Instance, performance.now()], [true, start]);
+  },
+
+  async "the key-value store copies values and syncs in virtual time"({ storage }) {
+    const value = new Uint8Array([1]);
+    storage.writeBatch([
+      ["k/b", value],
+      ["k/a", "ä"],
+      ["k/c", "x"],
+      ["k/c", null],
+    ]);
+    value[0] = 2;
+    storage.get("k/b")?.fill(3);
+    assert.deepEqual(
+      [...storage.scanPrefix("k/")].map(([key, bytes]) => [key, ...bytes]),
+      [
+        ["k/a", 0xc3, 0xa4],
+        ["k/b", 1],
+      ],
+    );
+    assert.throws(() => storage.put("k/d", undefined as never), TypeError);
+    const start = performance.now();
+    await storage.sync();
+    assert.ok(performance.now() > start);
+  },
+
+  "files are written at offsets"({ files }) {
+    files.append("draft", "abc");
+    files.write("draft", 5, "f");
+    files.rename("draft", "final");
+    assert.deepEqual([[...files.list()], files.read("final")], [["final"], encodeText("abc\0\0f")]);
+    files.setLength("final", 2);
+    assert.deepEqual(files.read("final"), encodeText("ab"));
+    files.delete("final");
+    assert.equal(files.read("final"), undefined);
+  },
+
+  "localStorage has methods and properties"() {
+    localStorage.setItem("first", "1");
+    localStorage.second = 2;
+    assert.deepEqual(Object.entries(localStorage), [
+      ["first", "1"],
+      ["second", "2"],
+    ]);
+    localStorage.removeItem("first");
+    assert.deepEqual([localStorage.length, localStorage.getItem("first")], [1, null]);
+  },
+
+  async "a listener can accept an unhandled rejection"() {
+    const reason = new Promise((resolve) => {
+      const acceptRejection = (event: PromiseRejectionEvent): void => {
+        event.preventDefault();
+        resolve(event.reason);
+      };
+      addEventListener("unhandledrejection", acceptRejection, { once: true });
+    });
+    void Promise.reject(new Error("ignored"));
+    assert.match(String(await reason), /ignored/);
+  },
+
+  "resolveParent breaks a cycle at its lowest note"() {
+    const parents = [1, 2, 3, 1];
+    assert.deepEqual(
+      [0, 1, 2, 3].map((note) => resolveParent(note, (id) => parents[id])),
+      [1, null, 3, 1],
+    );
+  },
+};
