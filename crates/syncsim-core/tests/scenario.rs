@@ -122,3 +122,37 @@ fn oversized_file_is_refused() {
     let error = Scenario::parse(&" ".repeat(MAX_SCENARIO_BYTES + 1)).unwrap_err();
     assert!(error.message.contains("the limit is 1048576"), "{error}");
 }
+
+#[test]
+fn reference_page_names_every_key_and_its_example_parses() {
+    fn assert_documented(value: &serde_json::Value, page: &str) {
+        for (key, child) in value.as_object().into_iter().flatten() {
+            let forms = [
+                format!("{key}`"),
+                format!("{key}]"),
+                format!("{key} ="),
+                format!("`{key}."),
+            ];
+            assert!(
+                forms.iter().any(|form| page.contains(form)),
+                "{key} is not documented"
+            );
+            assert_documented(child, page);
+        }
+        for child in value.as_array().into_iter().flatten() {
+            assert_documented(child, page);
+        }
+    }
+    let page = include_str!("../../../docs/scenarios.md");
+    assert_documented(
+        &serde_json::to_value(Scenario::parse(FULL_SCALE).unwrap()).unwrap(),
+        page,
+    );
+    let example = page
+        .split("```")
+        .nth(1)
+        .unwrap()
+        .strip_prefix("toml")
+        .unwrap();
+    Scenario::parse(example).unwrap();
+}
