@@ -99,6 +99,10 @@ fn register_labeled_gauge(
 }
 
 impl Node {
+    pub fn count_snapshot_downloads(&self) -> u64 {
+        self.metrics.snapshot_downloads.get()
+    }
+
     /// Returns the node's metrics in the OpenMetrics text format.
     pub async fn render_metrics(&self) -> Result<String, StoreError> {
         let mut registry = Registry::with_prefix("syncsim_store");

@@ -4,6 +4,7 @@ pub(crate) mod compaction;
 pub(crate) mod log;
 pub(crate) mod log_writer;
 pub(crate) mod network;
+mod runtime;
 pub(crate) mod state_machine;
 
 use std::collections::BTreeSet;
@@ -11,13 +12,13 @@ use std::fmt;
 
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
-use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy, TokioRuntime, alias};
+use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
 use crate::state::command::Reply;
 
 /// Draws election timeouts from a seed, so that a simulation can repeat them.
-pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
+pub(crate) type Runtime = DeterministicRng<runtime::OrderedRuntime>;
 
 openraft::declare_raft_types!(
     pub(crate) TypeConfig:

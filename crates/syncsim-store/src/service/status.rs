@@ -2,12 +2,14 @@
 
 use openraft::rt::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
+use syncsim_farm_protocol::id::{Digest, LogId};
 use syncsim_farm_protocol::message::{
     FarmError, FarmStatus, NodeRole, NodeStatus, ReplicaStatus, Response,
 };
 
 use super::leadership::get_leading_vote;
 use super::{RequestContext, convert_log_id};
+use crate::error::StoreError;
 use crate::node::Node;
 
 impl Node {
@@ -30,6 +32,13 @@ impl Node {
             };
         }
         status
+    }
+
+    /// Returns the last applied entry and a digest of the state after it, which all nodes must
+    /// agree on. It reads the whole state.
+    pub async fn compute_state_digest(&self) -> Result<(Option<LogId>, Digest), StoreError> {
+        let (applied, digest) = self.state.compute_digest().await?;
+        Ok((applied.map(convert_log_id), digest))
     }
 
     /// Returns the replication lag of each node, as far as this node knows it.

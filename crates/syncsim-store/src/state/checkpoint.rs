@@ -94,7 +94,7 @@ impl Checkpoint {
     }
 
     /// Writes the checkpoint that follows this one.
-    fn write_changes(&self, changes: &Changes) -> Result<Self, StoreError> {
+    pub(super) fn write_changes(&self, changes: &Changes) -> Result<Self, StoreError> {
         let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(ROWS)?;
         let mut size = self.size;

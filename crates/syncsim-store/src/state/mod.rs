@@ -17,11 +17,13 @@ mod seed;
 pub(crate) mod staging;
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use openraft::{EntryPayload, StoredMembership};
 use prometheus_client::metrics::counter::Counter;
 use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::id::Digest;
 use syncsim_farm_protocol::message::BuildManifest;
 
 use self::checkpoint::Checkpoint;
@@ -198,6 +200,20 @@ impl State {
             Ok(())
         };
         self.read(subscribe).await.map(drop)
+    }
+
+    /// Returns a digest of all replicated rows. It reads the whole state.
+    pub async fn compute_digest(&self) -> Result<(Option<LogId>, Digest), StoreError> {
+        self.read(|rows| {
+            let mut hasher = blake3::Hasher::new();
+            // The rows before `TOTALS` describe this node's file.
+            rows.scan(&[], key::TOTALS, |row| {
+                hasher.update(row.key).update(row.value);
+                Ok(ControlFlow::Continue(()))
+            })?;
+            Ok(Digest(hasher.finalize().into()))
+        })
+        .await
     }
 
     pub async fn list_build_digests(

@@ -136,7 +136,7 @@ impl Rows {
             |row| {
                 let seed = Seed(key::read_last_number(row.key));
                 let is_first_row = total_bytes == 0;
-                total_bytes += row.get_value_bytes();
+                total_bytes += row.value.len();
                 let is_full = page.entries.len() >= max_count as usize
                     || total_bytes > MAX_FAILURE_PAGE_BYTES;
                 if is_full && !is_first_row {

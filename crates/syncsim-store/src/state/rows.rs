@@ -38,16 +38,12 @@ pub(crate) struct Rows {
 /// A row that a scan visits.
 pub(crate) struct Row<'a> {
     pub key: &'a [u8],
-    value: &'a [u8],
+    pub value: &'a [u8],
 }
 
 impl Row<'_> {
     pub fn decode<T: DeserializeOwned>(&self) -> Result<T, StoreError> {
         decode_value(self.key, self.value)
-    }
-
-    pub fn get_value_bytes(&self) -> usize {
-        self.value.len()
     }
 }
 
@@ -189,5 +185,56 @@ impl Rows {
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(values)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use redb::backends::InMemoryBackend;
+
+    use super::*;
+    use crate::state::key;
+
+    /// Each layer puts or removes some keys: the checkpoint, the flushing and the dirty changes.
+    type Layer = Vec<([u8; 2], Option<u8>)>;
+
+    fn create_rows(layers: &[Layer]) -> Rows {
+        let database = redb::Database::builder().create_with_backend(InMemoryBackend::new());
+        let mut rows = Rows::new(Checkpoint::load(Arc::new(database.unwrap())).unwrap());
+        rows.put(key::APPLIED.to_vec(), &SnapshotMeta::default());
+        for layer in layers {
+            rows.checkpoint = match rows.flushing.is_empty() {
+                true => rows.checkpoint.write_changes(&rows.dirty).unwrap(),
+                false => rows.checkpoint.write_changes(&rows.flushing).unwrap(),
+            };
+            rows.flushing = Arc::new(std::mem::take(&mut rows.dirty));
+            for &(key, change) in layer {
+                match change {
+                    Some(value) => rows.put(key.to_vec(), &value),
+                    None => rows.remove(key.to_vec()),
+                }
+            }
+        }
+        rows
+    }
+
+    proptest! {
+        #[test]
+        fn layers_read_like_one_map(
+            layers in prop::collection::vec(
+                prop::collection::vec(([100..103u8, 0..6u8], any::<Option<u8>>()), 0..12),
+                1..5,
+            ),
+        ) {
+            let rows = create_rows(&layers);
+            let model: BTreeMap<_, _> = layers.into_iter().flatten().collect();
+            for (key, value) in &model {
+                prop_assert_eq!(rows.get::<u8>(key).unwrap(), *value);
+            }
+            let in_prefix = model.iter().filter(|(key, _)| key[0] == 101);
+            let expected: Vec<u8> = in_prefix.filter_map(|(_, value)| *value).collect();
+            prop_assert_eq!(rows.list::<u8>(&[101]).unwrap(), expected);
+        }
     }
 }

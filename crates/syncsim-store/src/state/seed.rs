@@ -188,7 +188,9 @@ impl SeedState {
             TaskKind::Execute => self.slot.verdict.is_none(),
             TaskKind::Shrink => detail.shrink == ShrinkState::Pending,
         };
-        let is_resend = |known: &AttemptRecord| known.execution_id == attempt.execution_id;
+        let is_resend = |known: &AttemptRecord| {
+            (known.task, known.execution_id) == (attempt.task, attempt.execution_id)
+        };
         if !is_pending || detail.attempts.iter().any(is_resend) {
             return false;
         }
@@ -201,16 +203,23 @@ impl SeedState {
 
     /// Returns whether the result is kept. A mismatch is kept even after the task has ended.
     pub fn add_shrink(&mut self, result: &ShrinkResult) -> bool {
-        let is_kept = match result {
-            ShrinkResult::Shrunk { .. } => self.detail.shrink == ShrinkState::Pending,
-            ShrinkResult::Nondeterminism { .. } => {
-                matches!(self.slot.verdict, Some(Verdict::Fail(_)))
-            }
+        let Some(Verdict::Fail(oracle)) = self.slot.verdict else {
+            return false;
         };
-        if is_kept {
-            self.detail.shrink = ShrinkState::Ended(result.clone());
-        }
-        is_kept
+        self.detail.shrink = ShrinkState::Ended(match result {
+            ShrinkResult::Shrunk { group, .. } if group.oracle != oracle => {
+                let message = format!(
+                    "the seed failed the oracle {oracle}, but failed {} when it was shrunk",
+                    group.oracle
+                );
+                ShrinkResult::Nondeterminism { message }
+            }
+            ShrinkResult::Shrunk { .. } if self.detail.shrink != ShrinkState::Pending => {
+                return false;
+            }
+            result => result.clone(),
+        });
+        true
     }
 
     /// Returns this campaign's results as if they were all equal, up to the two that can matter.

@@ -1,0 +1,165 @@
+//! Seeded simulation of the farm: the real store nodes, scheduler, worker loop and client run on
+//! one thread under virtual time, with a simulated disk, network and engine.
+//!
+//! One seed decides the workload and every fault, so a violation repeats.
+
+mod client;
+mod cluster;
+mod disk;
+mod engine;
+mod fault_injector;
+mod final_check;
+mod history;
+mod network;
+mod process;
+mod random;
+mod worker;
+mod world;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, Once};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::Team;
+use crate::fault_injector::FaultInjector;
+use crate::world::World;
+
+/// After the last fault, all campaigns must end and all nodes agree within this virtual time.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A safeguard to remove, to show that the simulation notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Defect {
+    /// A node starts Raft from whatever its disk holds.
+    SkipRecovery,
+    /// An fsync returns without making anything durable.
+    SkipFsync,
+    /// A resent result counts again.
+    SkipDuplicateCheck,
+}
+
+impl Defect {
+    fn to_store_defect(self) -> Option<syncsim_store::Defect> {
+        match self {
+            Self::SkipRecovery => Some(syncsim_store::Defect::SkipRecovery),
+            Self::SkipDuplicateCheck => Some(syncsim_store::Defect::SkipDuplicateCheck),
+            Self::SkipFsync => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunReport {
+    /// The first broken guarantee.
+    pub violation: Option<String>,
+    /// A hash of every reply and its virtual time.
+    pub history_hash: u64,
+    /// How often each fault was injected and each notable path was taken.
+    pub event_counts: BTreeMap<String, u64>,
+}
+
+thread_local! {
+    /// The first panic of a task. tokio catches it, so the panic hook records it.
+    static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+fn install_panic_hook() {
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| {
+        let default_hook = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |info| {
+            FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(info.to_string()));
+            default_hook(info);
+        }));
+    });
+}
+
+/// Runs one seed. Even seeds have 3 store nodes, and odd seeds 5.
+pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
+    install_panic_hook();
+    FIRST_PANIC.take();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_time().start_paused(true).build();
+    let mut report = runtime
+        .expect("a runtime without I/O starts")
+        .block_on(async {
+            let world = World::new(seed, 3 + 2 * (seed % 2), defect);
+            tokio::select! {
+                biased;
+                result = run_farm(&world) => {
+                    if let Err(error) = result {
+                        world.history.report_violation(error.to_string());
+                    }
+                }
+                () = wait_for_violation(&world) => {}
+            }
+            world.network.lock_state().servers.clear();
+            world.history.get_report()
+        });
+    report.violation = report.violation.or(FIRST_PANIC.take());
+    report
+}
+
+/// Runs `seeds` on `job_count` threads, until `handle_report` returns `false`.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    job_count: usize,
+    defect: Option<Defect>,
+    handle_report: impl FnMut(u64, RunReport) -> bool + Send,
+) {
+    let (next_seed, handle_report) = (AtomicU64::new(seeds.start), Mutex::new(handle_report));
+    let take_seed = || {
+        let advance = |seed| (seed < seeds.end).then(|| seed + 1);
+        next_seed
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, advance)
+            .ok()
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..job_count {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let report = run_seed(seed, defect);
+                    if !handle_report.lock().unwrap()(seed, report) {
+                        next_seed.store(seeds.end, Ordering::Relaxed);
+                    }
+                }
+            });
+        }
+    });
+}
+
+async fn wait_for_violation(world: &World) {
+    while !world.history.has_violation() {
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn run_farm(world: &World) -> Result<(), Box<dyn std::error::Error>> {
+    let mut farm = FaultInjector::start_farm(world);
+    let mut teams = ["first", "second"].map(|name| Team::new(world, name));
+    let duration = world.random.draw_millis(5000..=25_000);
+    let end = Instant::now() + duration;
+    let workloads = try_join_all(teams.iter_mut().map(|team| team.run_workload(end)));
+    let workloads = timeout(duration + COMPLETION_TIMEOUT, workloads);
+    let (result, ()) = tokio::join!(workloads, farm.inject_faults(duration));
+    result.map_err(|_| farm.describe_timeout("the farm does not answer"))??;
+    for team in &teams {
+        let check = final_check::check_team(world, team, &farm.machines);
+        let result = timeout(COMPLETION_TIMEOUT, check).await;
+        result.map_err(|_| {
+            farm.describe_timeout("a campaign does not end, or a node lacks its build")
+        })??;
+    }
+    let result = timeout(
+        COMPLETION_TIMEOUT,
+        final_check::check_replicas(&farm.machines),
+    )
+    .await;
+    result.map_err(|_| farm.describe_timeout("a node does not catch up"))?
+}

@@ -1,0 +1,178 @@
+//! Requests and responses between simulated processes, with delay, loss, duplication and partitions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use syncsim_farm_protocol::client::{Transport, TransportError};
+use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm_protocol::identity::Identity;
+use syncsim_farm_protocol::message::{Reply, Request};
+use syncsim_store::{Node, PeerChannel, PeerTransport};
+use tokio::time::sleep;
+
+use crate::history::History;
+use crate::process::{Host, Process};
+use crate::random::Random;
+
+/// When a real connection's keep-alive reports a silent peer.
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(7);
+
+#[derive(Clone)]
+pub struct Server {
+    pub store_id: StoreId,
+    pub process: Process,
+    pub node: Arc<Node>,
+}
+
+#[derive(Default)]
+pub struct NetworkState {
+    /// Pairs of a sender and a receiver.
+    pub blocked_links: BTreeSet<(Host, Host)>,
+    /// The share of messages that is lost, and the share that is delayed or duplicated.
+    pub loss_percent: u64,
+    /// Two hosts have the same store ID while a replaced node still runs.
+    pub servers: BTreeMap<Host, Server>,
+}
+
+#[derive(Clone)]
+pub struct Network {
+    state: Arc<Mutex<NetworkState>>,
+    random: Random,
+}
+
+impl Network {
+    pub fn new(random: Random) -> Self {
+        let state = Arc::default();
+        Self { state, random }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, NetworkState> {
+        self.state.lock().unwrap()
+    }
+
+    /// Returns the newest host with this ID that `sender` can reach, or else the newest.
+    fn find_server(&self, sender: Host, store_id: StoreId) -> Option<Server> {
+        let state = self.lock_state();
+        let servers = state.servers.iter();
+        (servers.filter(|(_, server)| server.store_id == store_id))
+            .max_by_key(|&(&host, _)| (!state.blocked_links.contains(&(sender, host)), host))
+            .map(|(_, server)| server.clone())
+    }
+
+    fn draw_fault(&self) -> bool {
+        let loss_percent = self.lock_state().loss_percent;
+        loss_percent > 0 && self.random.draw_bool(loss_percent)
+    }
+
+    /// Returns whether a message arrives. One that has left arrives even if its sender has ended.
+    async fn deliver_message(&self, sender: &Process, receiver: &Process) -> bool {
+        sender.wait_while_paused().await;
+        let link = (sender.get_host(), receiver.get_host());
+        let is_blocked = self.lock_state().blocked_links.contains(&link);
+        if !sender.is_running() || is_blocked || self.draw_fault() {
+            return false;
+        }
+        let max_latency_millis = if self.draw_fault() { 4000 } else { 4 };
+        sleep(self.random.draw_millis(1..=max_latency_millis)).await;
+        receiver.wait_while_paused().await;
+        receiver.is_running()
+    }
+
+    async fn call_server<R, F>(
+        &self,
+        sender: &Process,
+        store_id: StoreId,
+        handle_request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
+    ) -> Result<R, String>
+    where
+        R: Send + 'static,
+        F: Future<Output = R> + Send,
+    {
+        let Some(server) = self.find_server(sender.get_host(), store_id) else {
+            sleep(self.random.draw_millis(1..=4)).await;
+            return Err("connection refused".into());
+        };
+        let start_exchange = || {
+            let (network, sender) = (self.clone(), sender.clone());
+            let (Server { process, node, .. }, handle) = (server.clone(), handle_request.clone());
+            tokio::spawn(async move {
+                network
+                    .deliver_message(&sender, &process)
+                    .await
+                    .then_some(())?;
+                let response = process.run_task(handle(node)).await?;
+                network
+                    .deliver_message(&process, &sender)
+                    .await
+                    .then_some(response)
+            })
+        };
+        if self.draw_fault() {
+            drop(start_exchange());
+        }
+        let exchange = start_exchange();
+        if let Ok(Some(response)) = exchange.await {
+            return Ok(response);
+        }
+        if self.random.draw_bool(50) {
+            sleep(KEEP_ALIVE_TIMEOUT).await;
+        }
+        sleep(self.random.draw_millis(1..=50)).await;
+        Err("connection reset".into())
+    }
+}
+
+/// A store node's connections to its peers.
+pub struct PeerEndpoint {
+    pub network: Network,
+    pub process: Process,
+    pub store_id: StoreId,
+}
+
+impl PeerTransport for PeerEndpoint {
+    fn send_request(
+        &self,
+        target: StoreId,
+        _: PeerChannel,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<Bytes, String>> {
+        let sender = self.store_id;
+        let handle =
+            move |node: Arc<Node>| async move { node.handle_peer_request(sender, &request).await };
+        self.network
+            .call_server(&self.process, target, handle)
+            .boxed()
+    }
+}
+
+/// A client's or worker's connections to the store. It records what is sent and received.
+pub struct ClientEndpoint {
+    pub network: Network,
+    pub process: Process,
+    pub identity: Identity,
+    pub history: History,
+}
+
+impl Transport for ClientEndpoint {
+    fn send_request<'a>(
+        &'a self,
+        store: StoreId,
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, TransportError>> {
+        let (identity, sent) = (self.identity.clone(), request.clone());
+        let handle =
+            move |node: Arc<Node>| async move { node.handle_request(identity, sent).await };
+        let call = async move {
+            let start = self.history.record_request(request);
+            let reply = self.network.call_server(&self.process, store, handle).await;
+            let reply = reply.map_err(TransportError)?;
+            self.history.record_reply(start, request, &reply);
+            Ok(reply)
+        };
+        call.boxed()
+    }
+}

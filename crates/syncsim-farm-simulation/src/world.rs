@@ -1,0 +1,59 @@
+//! What all parts of one run share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use syncsim_farm_protocol::client::FarmClient;
+use syncsim_farm_protocol::identity::Identity;
+use tokio::time::Instant;
+
+use crate::Defect;
+use crate::cluster::CLUSTER_ID;
+use crate::history::History;
+use crate::network::{ClientEndpoint, Network};
+use crate::process::{Host, Process};
+use crate::random::Random;
+
+#[derive(Clone)]
+pub struct World {
+    pub store_count: u64,
+    pub defect: Option<Defect>,
+    pub start: Instant,
+    pub random: Random,
+    pub network: Network,
+    pub history: History,
+    host_count: Arc<AtomicU64>,
+}
+
+impl World {
+    pub fn new(seed: u64, store_count: u64, defect: Option<Defect>) -> Self {
+        let random = Random::new(seed);
+        Self {
+            store_count,
+            defect,
+            start: Instant::now(),
+            network: Network::new(random.clone()),
+            random,
+            history: History::new(),
+            host_count: Arc::default(),
+        }
+    }
+
+    pub fn allocate_host(&self) -> Host {
+        self.host_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn list_hosts(&self) -> Vec<Host> {
+        (0..self.host_count.load(Ordering::Relaxed)).collect()
+    }
+
+    pub fn create_client(&self, process: Process, identity: Identity) -> FarmClient {
+        let endpoint = ClientEndpoint {
+            network: self.network.clone(),
+            process,
+            identity,
+            history: self.history.clone(),
+        };
+        FarmClient::new(Arc::new(endpoint), CLUSTER_ID, self.store_count)
+    }
+}

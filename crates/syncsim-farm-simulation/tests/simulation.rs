@@ -1,0 +1,66 @@
+//! The farm keeps its guarantees under faults, and the simulation notices when it does not.
+
+use std::collections::BTreeSet;
+
+use syncsim_farm_simulation::{Defect, run_seed, run_seeds};
+
+const JOB_COUNT: usize = 2;
+
+#[test]
+fn no_seed_has_a_violation() {
+    let (mut violations, mut events) = (Vec::new(), BTreeSet::new());
+    run_seeds(0..100, JOB_COUNT, None, |seed, report| {
+        violations.extend(report.violation.map(|violation| (seed, violation)));
+        let counts = report.event_counts.into_iter();
+        events.extend(counts.filter(|&(_, count)| count > 0).map(|(name, _)| name));
+        true
+    });
+    assert_eq!(violations, []);
+    for event in [
+        "EmptyDisk",
+        "OldDisk",
+        "PowerLossOfAll",
+        "corruption_stop",
+        "deleted_campaign",
+        "full_disk_stop",
+        "revision",
+        "snapshot_download",
+        "superseded_stop",
+    ] {
+        assert!(events.contains(event), "no seed had the event {event}");
+    }
+}
+
+#[test]
+fn a_seed_repeats_its_history() {
+    for seed in 0..4 {
+        assert_eq!(run_seed(seed, None), run_seed(seed, None), "seed {seed}");
+    }
+}
+
+fn assert_defect_is_found(defect: Defect, symptoms: &[&str]) {
+    let mut is_found = false;
+    run_seeds(0..300, JOB_COUNT, Some(defect), |_, report| {
+        let violation = report.violation.unwrap_or_default();
+        is_found |= symptoms.iter().any(|symptom| violation.contains(symptom));
+        !is_found
+    });
+    assert!(is_found, "no seed shows any of {symptoms:?}");
+}
+
+const DATA_LOSS_SYMPTOMS: &[&str] = &["lost confirmed data", "results are lost"];
+
+#[test]
+fn skipping_recovery_loses_confirmed_data() {
+    assert_defect_is_found(Defect::SkipRecovery, DATA_LOSS_SYMPTOMS);
+}
+
+#[test]
+fn skipping_fsync_loses_confirmed_data() {
+    assert_defect_is_found(Defect::SkipFsync, DATA_LOSS_SYMPTOMS);
+}
+
+#[test]
+fn skipping_the_duplicate_check_counts_results_twice() {
+    assert_defect_is_found(Defect::SkipDuplicateCheck, &["counted twice"]);
+}

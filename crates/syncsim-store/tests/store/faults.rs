@@ -1,0 +1,126 @@
+//! Lost leaders and empty, damaged or foreign data directories. The seeded simulation covers
+//! combinations of faults.
+
+use std::fs;
+
+use syncsim_core::id::TraceHash;
+use syncsim_farm_protocol::limits::BUILD_CHUNK_BYTES;
+use syncsim_farm_protocol::message::{CampaignState, Request};
+use syncsim_store::{StoreError, initialize_store};
+
+use crate::farm::{TestFarm, create_pass, create_spec, wait_until};
+
+fn create_build_content() -> Vec<u8> {
+    let mut content = vec![0; 2 * BUILD_CHUNK_BYTES + 1];
+    fastrand::Rng::with_seed(1).fill(&mut content);
+    content
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn data_survives_the_loss_of_each_disk_in_turn() {
+    let mut farm = TestFarm::start(3);
+    let content = create_build_content();
+    let build = farm.client.upload_build(&content).await.unwrap();
+    let submission = farm
+        .client
+        .submit_campaign("key", &create_spec(build, 0, 300))
+        .await;
+    let campaign = submission.unwrap().overview.id;
+    for id in 1..=3 {
+        farm.stop_node(id).await;
+        farm.save_passes(campaign, (id - 1) * 100..id * 100).await;
+        fs::remove_dir_all(farm.get_data_directory(id)).unwrap();
+        farm.start_node(id);
+        farm.wait_for_recovery(id).await;
+    }
+    for id in 1..=3 {
+        farm.stop_node(id).await;
+    }
+    (1..=3).for_each(|id| farm.start_node(id));
+    let overview = farm.client.get_campaign(campaign).await.unwrap().overview;
+    assert_eq!(
+        (overview.state, overview.counts.result_count),
+        (CampaignState::Complete, 600)
+    );
+    assert!(farm.client.download_build(build).await.unwrap() == content);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_build_is_copied_from_a_peer() {
+    let farm = TestFarm::start(3);
+    let build = farm
+        .client
+        .upload_build(&create_build_content())
+        .await
+        .unwrap();
+    let get_path = |id| farm.get_data_directory(id).join(format!("build-{build}"));
+    wait_until(async || (1..=3).all(|id| get_path(id).exists())).await;
+    let original = fs::read(get_path(2)).unwrap();
+    let mut damaged = original.clone();
+    damaged[100] ^= 1;
+    fs::write(get_path(2), damaged).unwrap();
+    let request = Request::GetBuildChunk { build, index: 0 };
+    wait_until(async || farm.client.call_store(2, &request).await.is_ok()).await;
+    assert!(fs::read(get_path(2)).unwrap() == original);
+}
+
+#[tokio::test]
+async fn a_corrupt_state_file_stops_the_node() {
+    let mut farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 1).await;
+    farm.save_passes(campaign, 0..1).await;
+    let path = farm.get_data_directory(1).join("state.redb");
+    let trace_hash: TraceHash = create_pass(0, 1).trace_hash;
+    let pattern = postcard::to_stdvec(&trace_hash).unwrap();
+    let find_pattern = |content: &[u8]| -> Vec<usize> {
+        (0..content.len())
+            .filter(|&offset| content[offset..].starts_with(&pattern))
+            .collect()
+    };
+    wait_until(async || !find_pattern(&fs::read(&path).unwrap()).is_empty()).await;
+    // A later commit keeps redb from taking the damage for an interrupted write.
+    farm.submit_campaign("later campaign", 1, 1).await;
+    wait_until(async || {
+        fs::read(&path)
+            .unwrap()
+            .windows(14)
+            .any(|it| it == b"later campaign")
+    })
+    .await;
+    farm.stop_node(1).await;
+    let mut content = fs::read(&path).unwrap();
+    find_pattern(&content)
+        .into_iter()
+        .for_each(|offset| content[offset] ^= 1);
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, content).unwrap();
+    farm.start_node(1);
+    let error = farm.wait_for_error(1).await;
+    assert!(matches!(error, StoreError::Corrupt(_)), "{error}");
+}
+
+#[tokio::test]
+async fn a_foreign_or_newer_data_directory_is_refused() {
+    let mut farm = TestFarm::create(3);
+    farm.configs[0].data_directory = farm.get_data_directory(2);
+    farm.start_node(1);
+    let error = farm.wait_for_error(1).await.to_string();
+    assert!(error.contains("belongs to node 2 of 3"), "{error}");
+
+    let path = farm.get_data_directory(3).join("store.json");
+    fs::write(path, r#"{"format_version": 1000}"#).unwrap();
+    farm.start_node(3);
+    let error = farm.wait_for_error(3).await.to_string();
+    assert!(error.contains("format version 1000"), "{error}");
+}
+
+#[tokio::test]
+async fn a_used_data_directory_cannot_be_initialized() {
+    let mut farm = TestFarm::start(1);
+    farm.wait_for_recovery(1).await;
+    farm.stop_node(1).await;
+    let config = farm.configs[0].clone();
+    let result = tokio::task::spawn_blocking(move || initialize_store(&config)).await;
+    let error = result.unwrap().unwrap_err().to_string();
+    assert!(error.contains("already in use"), "{error}");
+}

@@ -1,0 +1,7 @@
+//! Store nodes with real files, sockets and TLS, driven through the farm protocol.
+
+mod admission;
+mod authorization;
+mod farm;
+mod faults;
+mod verdicts;
