@@ -5,7 +5,7 @@ mod fixture;
 use proptest::prelude::*;
 use syncsim_core::contract::EditKind;
 use syncsim_core::id::{MessageKey, NodeId};
-use syncsim_core::result::Witness;
+use syncsim_core::result::{Oracle, Violation};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::junit::write_junit_report;
@@ -21,7 +21,10 @@ fn render_junit(summary: &Summary) -> String {
 }
 
 fn render_diagram(records: &[TraceRecord<'_>]) -> String {
-    let mut timeline = Timeline::new(&create_plan(EditKind::CreateNote), &Witness::default());
+    let mut timeline = Timeline::new(
+        &create_plan(EditKind::CreateNote),
+        &Violation::new(Oracle::Model, "kind", "message"),
+    );
     records
         .iter()
         .for_each(|record| timeline.add_record(record));

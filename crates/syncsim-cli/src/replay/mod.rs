@@ -30,7 +30,7 @@ pub fn draw_failure(
     limits: ExecutionLimits,
     explainer: &mut StepExplainer,
 ) -> CliResult<Diagram> {
-    let mut timeline = Timeline::new(&shrunk.plan, &shrunk.violation.witness);
+    let mut timeline = Timeline::new(&shrunk.plan, &shrunk.violation);
     let attempt = engine.use_executor(|executor| {
         executor.trace(PlanSource::Plan(&shrunk.plan), limits, &mut |record| {
             timeline.add_record(&record);

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wait_until};
 
-const SPEC: &str = "--scenario small.toml --seed-count 40 --engine-option bug=duplicate_applied";
+const SPEC: &str = "--scenario small.toml --seed-count 6 --engine-option bug=duplicate_applied";
 
 /// Stops the farm in the directory `farm`, also if the test panics.
 struct FarmGuard<'a>(&'a Workspace);

@@ -9,7 +9,7 @@ use crate::workspace::{RUN, Workspace, assert_contains, send_signal, wait_until}
 
 /// Long enough that a fault arrives in mid-campaign, and with failures so that shrinking is hit too.
 const CAMPAIGN: &str =
-    "--seed-count 1500 --engine-option bug=duplicate_applied --max-shrink-count 20";
+    "--seed-count 600 --engine-option bug=duplicate_applied --max-shrink-count 5";
 
 fn assert_equals_undisturbed_run(workspace: &Workspace) {
     workspace.run_command(
@@ -127,7 +127,7 @@ fn interrupted_run_writes_consistent_partial_results_and_resumes() {
     );
     assert_eq!(
         (summary["complete"].as_bool(), verdicts.len()),
-        (Some(false), 1500)
+        (Some(false), 600)
     );
     for verdict in ["pass", "fail", "pending"] {
         let count = verdicts

@@ -9,7 +9,7 @@ fn another_campaign_is_refused_unless_it_overwrites() {
     workspace.run_command(FAILING_RUN, 1);
     let summary = workspace.read_text("out/summary.json");
     for (command, difference) in [
-        (FAILING_RUN.replace("40", "41"), "seed count is 40, not 41"),
+        (FAILING_RUN.replace("6", "7"), "seed count is 6, not 7"),
         (
             FAILING_RUN.replace("duplicate_applied", "ack_before_sync"),
             "its build is",

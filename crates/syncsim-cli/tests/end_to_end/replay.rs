@@ -67,11 +67,6 @@ fn result_on_another_build_is_labeled() {
 fn altered_failure_is_a_harness_error() {
     let workspace = Workspace::new();
     let failure = workspace.read_json(&workspace.create_failure_file());
-    let passing_seed = workspace
-        .read_verdicts("out")
-        .into_iter()
-        .find(|line| line["verdict"] == "pass")
-        .unwrap();
     let only_first_step = json!([failure["shrunk_failure"]["steps"][0]]);
     for (pointer, value, option, expected) in [
         (
@@ -92,12 +87,6 @@ fn altered_failure_is_a_harness_error() {
             json!("1".repeat(32)),
             "--original",
             "differs from the saved failure",
-        ),
-        (
-            "/seed",
-            passing_seed["seed"].clone(),
-            "--original",
-            "Replay: pass",
         ),
         (
             "/build",

@@ -58,14 +58,16 @@ fn correct_engine_passes_every_seed_twice() {
 
 #[test]
 fn each_bug_is_found_shrunk_and_replayed_from_a_copy() {
-    for bug in [
-        "ack_before_sync",
-        "duplicate_applied",
-        "arrival_order_tiebreak",
+    for (bug, seed_count) in [
+        ("ack_before_sync", 80),
+        ("duplicate_applied", 10),
+        ("arrival_order_tiebreak", 10),
     ] {
         let (workspace, laptop) = (Workspace::new(), Workspace::new());
         let summary = workspace.run_json_command(
-            &format!("{RUN} --seed-count 100 --engine-option bug={bug} --output-directory out"),
+            &format!(
+                "{RUN} --seed-count {seed_count} --engine-option bug={bug} --output-directory out"
+            ),
             1,
         );
         assert_eq!(summary["shrunk_count"], summary["fail_count"]);

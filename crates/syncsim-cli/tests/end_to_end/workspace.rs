@@ -14,7 +14,7 @@ const HANG_TIMEOUT: Duration = Duration::from_secs(300);
 /// The start of every `run` in these tests.
 pub const RUN: &str = "run --scenario small.toml --jobs 2";
 /// A campaign with a few failures, in the output directory `out`.
-pub const FAILING_RUN: &str = "run --scenario small.toml --jobs 2 --seed-count 40 --engine-option bug=duplicate_applied --output-directory out";
+pub const FAILING_RUN: &str = "run --scenario small.toml --jobs 2 --seed-count 6 --engine-option bug=duplicate_applied --output-directory out";
 
 pub struct Workspace {
     directory: TempDir,

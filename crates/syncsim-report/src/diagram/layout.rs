@@ -12,12 +12,17 @@ use crate::text::{
 };
 
 const GUTTER_WIDTH: i32 = 120;
-const LANE_WIDTH: i32 = 270;
-const ROW_HEIGHT: i32 = 26;
+const MIN_LANE_WIDTH: i32 = 300;
+/// Few lanes are widened to this total, which a step's description needs.
+const MIN_TOTAL_LANE_WIDTH: i32 = 860;
+const ROW_HEIGHT: i32 = 24;
+/// How far below the center of a row its box ends.
+const NOTE_HALF_HEIGHT: i32 = 10;
 const HEADER_HEIGHT: i32 = 30;
 /// The advance of one character of the diagram's monospace font, rounded up.
 const CHARACTER_WIDTH: i32 = 7;
-const MAX_LABEL_CHARACTER_COUNT: usize = 35;
+const MAX_NOTE_CHARACTER_COUNT: usize = 40;
+const MAX_TOOLTIP_CHARACTER_COUNT: usize = 400;
 /// A longer diagram shows this many rows of its start and `TAIL_ENTRY_COUNT` entries of its end.
 const HEAD_ROW_COUNT: i32 = 200;
 const TAIL_ENTRY_COUNT: usize = 40;
@@ -73,8 +78,11 @@ struct LayoutBuilder<'a> {
     /// The center of the latest row.
     y: i32,
     latest_timestamp: String,
-    /// The lowest row that shows something on each lane.
-    lane_rows: BTreeMap<NodeId, i32>,
+    lane_width: i32,
+    /// The lane and time of the latest row, unless that is a banner.
+    latest_row: Option<(NodeId, VirtualTime)>,
+    /// The messages sent since `latest_row` last changed.
+    latest_messages: Vec<MessageKey>,
     /// Where each message left its lane, and whether it has been delivered.
     sent_messages: BTreeMap<MessageKey, (i32, bool)>,
     outage_starts: BTreeMap<(NodeId, Outage), i32>,
@@ -83,7 +91,8 @@ struct LayoutBuilder<'a> {
 
 impl Label {
     fn new(x: i32, y: i32, class: &'static str, text: &str, max_character_count: usize) -> Self {
-        let tooltip = escape_control_characters(&truncate_text(text, 400)).into_owned();
+        let tooltip = escape_control_characters(&truncate_text(text, MAX_TOOLTIP_CHARACTER_COUNT))
+            .into_owned();
         let text = truncate_text(&tooltip, max_character_count).into_owned();
         let width = text.chars().count() as i32 * CHARACTER_WIDTH + 14;
         Self {
@@ -129,13 +138,16 @@ impl Diagram {
         if timeline.is_truncated() {
             builder.add_banner("omission", "The trace continues; see syncsim trace");
         }
+        builder.add_banner("fault", &timeline.finding);
         builder.into_diagram()
     }
 }
 
 impl<'a> LayoutBuilder<'a> {
     fn new(timeline: &'a Timeline) -> Self {
-        let width = GUTTER_WIDTH + LANE_WIDTH * timeline.lanes.len() as i32;
+        let lane_count = timeline.lanes.len() as i32;
+        let lane_width = MIN_LANE_WIDTH.max(MIN_TOTAL_LANE_WIDTH / lane_count);
+        let width = GUTTER_WIDTH + lane_width * lane_count;
         Self {
             timeline,
             diagram: Diagram {
@@ -144,7 +156,9 @@ impl<'a> LayoutBuilder<'a> {
             },
             y: HEADER_HEIGHT,
             latest_timestamp: String::new(),
-            lane_rows: BTreeMap::new(),
+            lane_width,
+            latest_row: None,
+            latest_messages: Vec::new(),
             sent_messages: BTreeMap::new(),
             outage_starts: BTreeMap::new(),
             idle_period: IdlePeriod::default(),
@@ -158,7 +172,7 @@ impl<'a> LayoutBuilder<'a> {
             .iter()
             .position(|&lane| lane == node)
             .unwrap_or(0);
-        GUTTER_WIDTH + LANE_WIDTH * index as i32 + LANE_WIDTH / 2
+        GUTTER_WIDTH + self.lane_width * index as i32 + self.lane_width / 2
     }
 
     fn add_entry(&mut self, entry: &Entry) {
@@ -175,13 +189,7 @@ impl<'a> LayoutBuilder<'a> {
                 class,
                 text,
                 tooltip,
-            } => {
-                let (x, y) = (self.get_lane_x(entry.node), self.add_row(entry.time));
-                let mut label = Label::new(x, y, class, text, MAX_LABEL_CHARACTER_COUNT);
-                label.tooltip = truncate_text(tooltip, 400).into_owned();
-                self.diagram.notes.push(label);
-                self.lane_rows.insert(entry.node, y);
-            }
+            } => self.add_note(entry, class, text, tooltip),
             EntryKind::Banner { class, text } => {
                 self.flush_idle_period();
                 self.add_banner(class, text);
@@ -199,14 +207,7 @@ impl<'a> LayoutBuilder<'a> {
                 outage,
                 is_active: false,
             } => self.end_outage(entry.node, *outage),
-            EntryKind::Send { message } => {
-                self.flush_idle_period();
-                // Leaving just below the latest row keeps the arrow clear of that row's box.
-                let is_latest_row = self.lane_rows.get(&entry.node) == Some(&self.y);
-                let offset = if is_latest_row { 8 } else { ROW_HEIGHT / 2 };
-                self.sent_messages
-                    .insert(*message, (self.y + offset, false));
-            }
+            EntryKind::Send { message } => self.add_sent_message(entry, *message),
             EntryKind::Delivery {
                 message,
                 from,
@@ -221,12 +222,37 @@ impl<'a> LayoutBuilder<'a> {
                     (false, false) => ("plain", label.clone()),
                 };
                 self.add_arrow(entry, *message, (*from, entry.node), class, &text);
-                self.lane_rows.insert(entry.node, self.y);
             }
             EntryKind::Drop { message, to, label } => {
                 self.add_arrow(entry, *message, (entry.node, *to), "dropped", label);
             }
         }
+    }
+
+    fn add_note(&mut self, entry: &Entry, class: &'static str, text: &str, tooltip: &str) {
+        let (x, y) = (self.get_lane_x(entry.node), self.add_row(entry));
+        let mut label = Label::new(x, y, class, text, MAX_NOTE_CHARACTER_COUNT);
+        label.tooltip = truncate_text(tooltip, MAX_TOOLTIP_CHARACTER_COUNT).into_owned();
+        self.diagram.notes.push(label);
+        // Arrows leave below the last box of their instant, which would otherwise cover them.
+        for message in &self.latest_messages {
+            self.sent_messages
+                .insert(*message, (y + NOTE_HALF_HEIGHT, false));
+        }
+    }
+
+    fn add_sent_message(&mut self, entry: &Entry, message: MessageKey) {
+        self.flush_idle_period();
+        let is_in_latest_row = self.latest_row == Some((entry.node, entry.time));
+        if is_in_latest_row {
+            self.latest_messages.push(message);
+        }
+        let offset = if is_in_latest_row {
+            NOTE_HALF_HEIGHT
+        } else {
+            ROW_HEIGHT / 2
+        };
+        self.sent_messages.insert(message, (self.y + offset, false));
     }
 
     /// Adds a row in which a message arrives, or, for the class `dropped`, ends on its way.
@@ -238,7 +264,8 @@ impl<'a> LayoutBuilder<'a> {
         class: &'static str,
         text: &str,
     ) {
-        let end_y = self.add_row(entry.time) + 6;
+        self.latest_row = None;
+        let end_y = self.add_row(entry);
         let start_y = self
             .sent_messages
             .get(&message)
@@ -246,14 +273,16 @@ impl<'a> LayoutBuilder<'a> {
         let (start_x, lane_x) = (self.get_lane_x(from), self.get_lane_x(to));
         let direction = (lane_x - start_x).signum();
         let is_dropped = class == "dropped";
-        let end_x = lane_x - direction * if is_dropped { LANE_WIDTH / 4 } else { 0 };
-        let mut label = Label::new(0, 0, class, text, MAX_LABEL_CHARACTER_COUNT - 6);
-        let distance = label.width / 2 + 16;
-        label.x = end_x - direction * distance;
-        label.y = end_y
-            - ((end_y - start_y) * distance)
-                .checked_div((end_x - start_x).abs())
-                .unwrap_or(0);
+        let end_x = lane_x - direction * if is_dropped { self.lane_width / 2 } else { 0 };
+        // The label continues the arrow in its own row, where it can cover no other label.
+        let free_width = if direction < 0 {
+            end_x - GUTTER_WIDTH
+        } else {
+            self.diagram.width - end_x
+        };
+        let character_count = (free_width.min(self.lane_width) - 20) / CHARACTER_WIDTH;
+        let mut label = Label::new(0, end_y, class, text, character_count as usize);
+        label.x = end_x + direction * (label.width / 2 + 6);
         self.diagram.arrows.push(Arrow {
             start: (start_x, start_y),
             end: (end_x, end_y),
@@ -262,10 +291,13 @@ impl<'a> LayoutBuilder<'a> {
         });
     }
 
-    fn add_row(&mut self, time: VirtualTime) -> i32 {
+    fn add_row(&mut self, entry: &Entry) -> i32 {
         self.flush_idle_period();
+        if self.latest_row.replace((entry.node, entry.time)) != self.latest_row {
+            self.latest_messages.clear();
+        }
         self.y += ROW_HEIGHT;
-        self.add_timestamp(time);
+        self.add_timestamp(entry.time);
         self.y
     }
 
@@ -281,6 +313,7 @@ impl<'a> LayoutBuilder<'a> {
 
     fn add_banner(&mut self, class: &'static str, text: &str) {
         self.y += ROW_HEIGHT;
+        self.latest_row = None;
         let max_character_count = (self.diagram.width - GUTTER_WIDTH - 20) / CHARACTER_WIDTH;
         let x = (GUTTER_WIDTH + self.diagram.width) / 2;
         self.diagram.banners.push(Label::new(

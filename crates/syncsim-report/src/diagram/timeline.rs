@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::engine::{CloseReason, ConnectionId};
-use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, StepId};
+use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
 use syncsim_core::plan::{Action, Plan};
-use syncsim_core::result::Witness;
+use syncsim_core::result::Violation;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
@@ -82,7 +82,10 @@ pub struct Timeline {
     pub(super) omitted_client_count: usize,
     pub(super) entries: Vec<Entry>,
     pub(super) chains: Vec<Chain>,
+    /// The last line of the diagram.
+    pub(super) finding: String,
     numbered_steps: NumberedSteps,
+    latest_digests: BTreeMap<(NodeId, NotebookId), TraceHash>,
     witness_edit: Option<EditId>,
     current_chains: BTreeMap<NodeId, usize>,
     message_chains: BTreeMap<MessageKey, usize>,
@@ -90,7 +93,8 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(plan: &Plan, witness: &Witness) -> Self {
+    pub fn new(plan: &Plan, violation: &Violation) -> Self {
+        let witness = &violation.witness;
         let mut clients: Vec<ClientId> = plan.clients.iter().map(|client| client.id).collect();
         clients.sort_by_key(|client| !witness.clients.contains(client));
         clients.truncate(MAX_CLIENT_LANE_COUNT);
@@ -103,6 +107,8 @@ impl Timeline {
             entries: Vec::new(),
             chains: vec![Chain::default()],
             numbered_steps: NumberedSteps::new(plan),
+            finding: format!("FAIL {}: {}", violation.oracle, violation.kind),
+            latest_digests: BTreeMap::new(),
             witness_edit: witness.edit,
             current_chains: BTreeMap::new(),
             message_chains: BTreeMap::new(),
@@ -115,6 +121,11 @@ impl Timeline {
             return;
         }
         let node = record.node.unwrap_or(NodeId::Backend);
+        if let TraceEvent::Digest { notebook, digest } = record.event
+            && self.latest_digests.insert((node, notebook), digest) == Some(digest)
+        {
+            return;
+        }
         let chain_index = self.follow_chain(node, &record.event);
         let is_banner = matches!(
             record.event,
@@ -182,6 +193,7 @@ impl Timeline {
                 self.chains[current].idle_timer = None;
                 current
             }
+            TraceEvent::Digest { .. } => return 0,
             event if !list_outage_changes(event).is_empty() => 0,
             TraceEvent::ConnectionClosed {
                 reason: Some(CloseReason::Reset | CloseReason::TimedOut),
@@ -272,11 +284,12 @@ impl Timeline {
                     format!("connection {}", describe_close_reason(*reason)),
                 )
             }
+            TraceEvent::TimerFired { .. } => note("detail", EventText(&record.event).to_string()),
             TraceEvent::SyncCompleted => note("detail", "storage synced".to_owned()),
             TraceEvent::Log { message } => note("detail", format!("log: {message}")),
             TraceEvent::Digest { notebook, digest } => note(
                 "digest",
-                format!("{notebook}: digest {:08x}", digest.0 >> 96),
+                format!("state of {notebook}: {:08x}", digest.0 >> 96),
             ),
             TraceEvent::MessageSent { message, .. } => Some(EntryKind::Send { message: *message }),
             TraceEvent::MessageDelivered {
