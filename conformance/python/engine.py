@@ -60,12 +60,16 @@ class Backend:
         if merged != self.records:
             self.records = merged
             emit_effect("set_file_length", name="new", length=0)
-            emit_effect("write_file", name="new", offset=0, data=encode_text(format_records(merged)))
+            emit_effect(
+                "write_file", name="new", offset=0, data=encode_text(format_records(merged))
+            )
             emit_effect("sync_blocking")
             emit_effect("rename_file", **{"from": "new", "to": "records"})
             emit_effect("sync_blocking")
         visible = {
-            key: title for key, title in merged.items() if request["peer"] in self.members[key.split("/")[0]]
+            key: title
+            for key, title in merged.items()
+            if request["peer"] in self.members[key.split("/")[0]]
         }
         send_records(request, request["connection"], visible)
 
@@ -119,7 +123,11 @@ class Client:
 
     def read_notes(self, notebook: int) -> dict[int, Json]:
         prefix = f"{notebook}/"
-        titles = {int(key[len(prefix) :]): title for key, title in self.records.items() if key.startswith(prefix)}
+        titles = {
+            int(key[len(prefix) :]): title
+            for key, title in self.records.items()
+            if key.startswith(prefix)
+        }
         if self.defect == "extra_note":
             titles[EXTRA_NOTE] = "extra"
         suffix = str(self.reply_count) if self.defect == "unsettled" else ""

@@ -4,7 +4,7 @@ set -euo pipefail
 
 cargo clippy -p syncsim-cli --features conformance --test conformance --locked -- -D warnings
 cargo fmt --manifest-path conformance/rust/Cargo.toml --check
-cargo clippy --manifest-path conformance/rust/Cargo.toml --target-dir target/standalone -- -D warnings
+cargo clippy --locked --manifest-path conformance/rust/Cargo.toml --target-dir target/standalone -- -D warnings
 
 environment=target/python-linters
 if [ ! -x "$environment/bin/mypy" ]; then

@@ -152,7 +152,7 @@ pub fn parse_result<T: DeserializeOwned>(response: Response) -> EngineResult<T> 
     }
     let text = response.result.as_ref().map_or("null", |raw| raw.get());
     serde_json::from_str(text).map_err(|error| {
-        create_protocol_error(format!("invalid result {}: {error}", quote_text(text)))
+        create_protocol_error(format!("invalid result ({error}): {}", quote_text(text)))
     })
 }
 

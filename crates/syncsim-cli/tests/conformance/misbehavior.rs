@@ -48,7 +48,7 @@ fn exit_or_garbage_is_a_repeatable_engine_error() {
         (
             "invalid_result",
             "protocol violation",
-            "invalid result `\"no list\"`",
+            "): `\"no list\"`",
         ),
     ] {
         let mut executor = CHILD
