@@ -9,8 +9,8 @@ use syncsim_core::contract::Contract;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
-use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
-use syncsim_core::runner::session::Session;
+use syncsim_core::runner::protocol::{ContainmentReport, TaskMessage, TaskSettings};
+use syncsim_core::runner::session::{Session, TaskRunner};
 use syncsim_core::runner::{
     Attempt, AttemptFailureCause, ContainmentLevel, EngineDescription, ExecutionLimits,
     FailedAttempt, MechanismStatus,
@@ -20,6 +20,7 @@ use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shri
 use syncsim_core::trace::{FiredFault, TraceRecord};
 
 use crate::native::NativeRunner;
+use crate::wasm::WasmRunner;
 use crate::{Build, ExecutorError, PlanSource};
 
 /// A started runner that executes one plan at a time. It is `Send`; dropping it ends the runner.
@@ -69,6 +70,28 @@ pub(crate) fn create_settings(limits: ExecutionLimits) -> TaskSettings {
     }
 }
 
+fn start_runner(
+    build: &Build,
+    level: Option<ContainmentLevel>,
+    abort_handle: &AbortHandle,
+) -> Result<(Box<dyn TaskRunner>, ContainmentReport), ExecutorError> {
+    if !build.get_runner_file().is_wasm() {
+        let (runner, report) = NativeRunner::start(build, level, abort_handle)?;
+        return Ok((Box::new(runner), report));
+    }
+    let level = level.unwrap_or(ContainmentLevel::Wasm);
+    if level != ContainmentLevel::Wasm {
+        return Err(ExecutorError::InvalidInput(format!(
+            "this build has no containment level `{level}`; it has only `wasm`"
+        )));
+    }
+    let report = ContainmentReport {
+        level,
+        mechanisms: Vec::new(),
+    };
+    Ok((Box::new(WasmRunner::start(build, abort_handle)?), report))
+}
+
 impl Executor {
     /// Starts the runner at `containment_level`, or at the best level that the host has.
     pub fn start(
@@ -77,16 +100,11 @@ impl Executor {
     ) -> Result<Self, ExecutorError> {
         build.get_runner_file().check_compatibility()?;
         let abort_handle = AbortHandle::default();
-        let (runner, report) = NativeRunner::start(build, containment_level, &abort_handle)?;
+        let (runner, report) = start_runner(build, containment_level, &abort_handle)?;
         let platform = build.get_platform().into();
         Ok(Self {
             build: build.clone(),
-            session: Session::start(
-                Box::new(runner),
-                build.get_configuration(),
-                platform,
-                report.level,
-            )?,
+            session: Session::start(runner, build.get_configuration(), platform, report.level)?,
             mechanisms: report.mechanisms,
             abort_handle,
         })

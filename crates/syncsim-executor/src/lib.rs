@@ -8,6 +8,7 @@ mod native;
 mod project;
 mod runner_file;
 mod symbols;
+mod wasm;
 
 pub use syncsim_core::runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_core::runner::session::PlanSource;

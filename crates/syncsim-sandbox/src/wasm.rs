@@ -1,7 +1,7 @@
 //! The wasm runner. The executor creates an instance for each task and calls `main` once.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::arch::wasm32::memory_grow;
+use std::arch::wasm32::{memory_grow, memory_size};
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicBool;
@@ -17,6 +17,7 @@ use crate::heap::Heap;
 use crate::{RunnerDefinition, TaskBytes};
 
 const PAGE_BYTES: usize = 64 << 10;
+const GROWTH_PAGE_COUNT: usize = 32;
 /// The observer's heap is static, so that tracing cannot move the engine's. Untouched pages are free.
 const OBSERVER_HEAP_BYTES: usize = 64 << 20;
 const REQUEST_INPUT: u32 = 0;
@@ -45,7 +46,11 @@ static mut ENGINE_HEAP: Heap = unsafe { Heap::new(grow_memory) };
 static mut OBSERVER_HEAP: Heap = unsafe { Heap::new(take_observer_memory) };
 
 fn grow_memory(byte_count: usize) -> (*mut u8, usize) {
-    let page_count = byte_count.div_ceil(PAGE_BYTES);
+    // The host can use a huge page only once all of it is accessible.
+    let old_count = memory_size::<0>();
+    let new_count =
+        (old_count + byte_count.div_ceil(PAGE_BYTES)).next_multiple_of(GROWTH_PAGE_COUNT);
+    let page_count = new_count - old_count;
     match memory_grow::<0>(page_count) {
         usize::MAX => terminate_task(|| TerminationCause::MemoryLimit),
         first_page => (

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::progress::ProgressSnapshot;
 use super::protocol::encode_value;
-use super::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
+use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
 use crate::id::TraceHash;
 use crate::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
@@ -46,6 +46,16 @@ pub enum TerminationCause {
 }
 
 impl TerminationCause {
+    /// Returns the timeout of a task that has used `cpu_micros`, if it has expired.
+    pub fn check_cpu_timeout(cpu_micros: u64, limits: ExecutionLimits) -> Option<Self> {
+        let timeout_millis = limits.cpu_timeout_millis;
+        (cpu_micros / 1_000 > timeout_millis).then(|| {
+            Self::Timeout(format!(
+                "the execution exceeded its CPU timeout of {timeout_millis} ms"
+            ))
+        })
+    }
+
     pub fn from_panic(panic: &std::panic::PanicHookInfo<'_>) -> Self {
         let location = panic.location();
         Self::Panic {

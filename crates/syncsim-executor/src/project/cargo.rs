@@ -33,10 +33,6 @@ const LINUX_FLAGS: &[&str] = &[
     "-Crelocation-model=static",
     "-Clink-arg=-Wl,--compress-debug-sections=zlib",
 ];
-const WASM_FLAGS: &[&str] = &[
-    "-Clink-arg=-zstack-size=1048576",
-    "-Clink-arg=--stack-first",
-];
 const GETRANDOM_BACKEND: &str =
     r#"--config=target.wasm32-unknown-unknown.rustflags=['--cfg=getrandom_backend="custom"']"#;
 
@@ -84,9 +80,7 @@ pub fn build_cargo_project(
         });
     let mut advice = String::new();
     if target == BuildTarget::Wasm {
-        command
-            .args(["--target", WASM_TARGET, GETRANDOM_BACKEND, "--"])
-            .args(WASM_FLAGS);
+        command.args(["--target", WASM_TARGET, GETRANDOM_BACKEND]);
         advice = format!(
             "; if the target is missing, run `rustup target add {WASM_TARGET}` or set \
              {WASM_TOOLCHAIN_VARIABLE} to the `bin` directory of a toolchain that has it"
@@ -145,13 +139,21 @@ fn create_cargo_command(directory: &Path, target: BuildTarget) -> Result<Command
     if target == BuildTarget::Wasm
         && let Some(toolchain) = std::env::var_os(WASM_TOOLCHAIN_VARIABLE)
     {
-        let toolchain = std::path::absolute(&toolchain).map_err(|error| {
-            InvalidInput(format!(
-                "invalid {WASM_TOOLCHAIN_VARIABLE} {toolchain:?}: {error}"
-            ))
-        })?;
-        command = Command::new(toolchain.join("cargo"));
-        command.env("RUSTC", toolchain.join("rustc"));
+        // The directory may also hold the linker for build scripts.
+        let toolchain = Path::new(&toolchain);
+        let toolchain = (toolchain.join("rustc").exists().then_some(toolchain))
+            .and_then(|toolchain| toolchain.canonicalize().ok())
+            .ok_or_else(|| {
+                InvalidInput(format!(
+                    "{WASM_TOOLCHAIN_VARIABLE}={} has no rustc",
+                    toolchain.display()
+                ))
+            })?;
+        let inherited = std::env::var_os("PATH").unwrap_or_default();
+        command.env(
+            "PATH",
+            [toolchain.as_os_str(), &inherited].join(":".as_ref()),
+        );
     }
     command
         .current_dir(directory)

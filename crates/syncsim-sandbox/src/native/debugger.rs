@@ -9,7 +9,7 @@ use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::protocol::{TaskRequest, decode_value};
 use syncsim_core::runner::termination::TerminationCause;
 
-use super::{crash, server, shared, task};
+use super::{crash, platform, server, shared, task};
 use crate::{RunnerDefinition, TaskBytes};
 
 /// The runner's first argument for this mode. The second is a file with an encoded `TaskRequest`.
@@ -29,6 +29,7 @@ pub fn run_task_file(definition: RunnerDefinition, path: &Path) -> io::Result<()
     };
     std::env::set_current_dir(std::path::absolute(path)?.with_file_name("."))?;
     server::fix_environment(level)?;
+    platform::configure_server()?;
     shared::map_shared_state()?;
     crash::install_crash_handlers()?;
     IS_DEBUGGING.store(true, Relaxed);

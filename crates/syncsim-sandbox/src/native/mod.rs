@@ -18,6 +18,7 @@ use std::process::exit;
 pub use self::allocator::{Allocator, run_on_observer_heap};
 pub use self::crash::terminate_task;
 pub use self::debugger::{DEBUG_ARGUMENT, stop_in_debugger};
+pub use self::platform::advise_huge_pages;
 #[doc(hidden)]
 pub use self::platform::overrides;
 pub use self::process::{AbortHandle, RunnerProcess};

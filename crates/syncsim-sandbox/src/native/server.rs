@@ -29,7 +29,7 @@ pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
     let socket = take_socket()?;
     shared::map_shared_state()?;
     crash::install_crash_handlers()?;
-    platform::configure_server();
+    platform::configure_server()?;
     let mut server = Server {
         definition,
         supervisor: Supervisor::new(socket.as_raw_fd()),

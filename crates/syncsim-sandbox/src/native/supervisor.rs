@@ -6,9 +6,9 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
 
-use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::protocol::TaskSettings;
 use syncsim_core::runner::termination::{Termination, TerminationCause};
+use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 
 use super::crash::describe_signal;
 use super::shared::{get_shared_state, set_output_pipe};
@@ -148,8 +148,8 @@ impl Supervisor {
             } else {
                 task.blocked_millis += interval_millis;
             }
-            if let Some(timeout) = task.check_timeouts(settings.limits.cpu_timeout_millis) {
-                return Ok(Some(TerminationCause::Timeout(timeout)));
+            if let Some(timeout) = task.check_timeouts(settings.limits) {
+                return Ok(Some(timeout));
             }
         }
     }
@@ -176,8 +176,8 @@ impl Supervisor {
 }
 
 impl RunningTask {
-    /// Describes the timeout that has expired, if any.
-    fn check_timeouts(&mut self, cpu_timeout_millis: u64) -> Option<String> {
+    /// Returns the timeout that has expired, if any.
+    fn check_timeouts(&mut self, limits: ExecutionLimits) -> Option<TerminationCause> {
         let child_id = get_shared_state().child_process_id.load(Relaxed);
         let cpu_micros = [self.process_id, child_id]
             .into_iter()
@@ -188,18 +188,13 @@ impl RunningTask {
             self.blocked_millis = 0;
         }
         let blocked_timeout_millis =
-            (cpu_timeout_millis / BLOCKED_TIMEOUT_DIVISOR).max(MIN_BLOCKED_TIMEOUT_MILLIS);
-        if cpu_micros / 1_000 > cpu_timeout_millis {
-            Some(format!(
-                "the execution exceeded its CPU timeout of {cpu_timeout_millis} ms"
-            ))
-        } else if self.blocked_millis > blocked_timeout_millis {
-            Some(format!(
+            (limits.cpu_timeout_millis / BLOCKED_TIMEOUT_DIVISOR).max(MIN_BLOCKED_TIMEOUT_MILLIS);
+        if self.blocked_millis > blocked_timeout_millis {
+            return Some(TerminationCause::Timeout(format!(
                 "the execution was blocked for {blocked_timeout_millis} ms without using the CPU"
-            ))
-        } else {
-            None
+            )));
         }
+        TerminationCause::check_cpu_timeout(cpu_micros, limits)
     }
 }
 

@@ -9,6 +9,7 @@ mod registers;
 
 use std::ffi::{c_int, c_long, c_void};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
@@ -89,10 +90,14 @@ pub fn disable_address_randomization() {
     }
 }
 
-/// Makes the runner, not its worker, the first victim of the out-of-memory killer.
-pub fn configure_server() {
-    // Without `/proc` the default order applies, which is by size.
+pub fn configure_server() -> io::Result<()> {
+    // The out-of-memory killer is to choose a task before its worker. Without `/proc` it does so
+    // by size.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    let null_device = std::fs::File::open("/dev/null")?;
+    // SAFETY: the process has just started, so no Rust value owns a descriptor this high.
+    check_status(unsafe { libc::dup2(null_device.as_raw_fd(), policy::ENTROPY_DESCRIPTOR) })?;
+    Ok(())
 }
 
 /// # Safety

@@ -32,7 +32,10 @@ macro_rules! define_overrides {
             fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int;
             fn nanosleep(duration: *const c_void, rest: *mut c_void) -> c_int;
             fn clock_nanosleep(clock: c_int, flags: c_int, time: *const c_void, rest: *mut c_void) -> c_int;
-            fn pthread_create(thread: *mut c_void, attributes: *const c_void, start: *const c_void, argument: *mut c_void) -> c_int;
+            fn pthread_create(thread: usize, attributes: usize, start: usize, argument: usize) -> c_int;
+            fn posix_spawn(id: usize, path: usize, actions: usize, attributes: usize, arguments: usize, environment: usize) -> c_int;
+            fn posix_spawnp(id: usize, file: usize, actions: usize, attributes: usize, arguments: usize, environment: usize) -> c_int;
+            fn fork() -> c_int;
             fn syscall(number: c_long, first: usize, second: usize, third: usize, fourth: usize, fifth: usize, sixth: usize) -> c_long;
         }
         #[cfg(target_env = "gnu")]
@@ -154,23 +157,27 @@ pub unsafe fn clock_nanosleep(
     }
 }
 
-pub unsafe fn pthread_create(
-    thread: *mut c_void,
-    attributes: *const c_void,
-    start: *const c_void,
-    argument: *mut c_void,
-) -> c_int {
-    type Create =
-        unsafe extern "C" fn(*mut c_void, *const c_void, *const c_void, *mut c_void) -> c_int;
-    if is_contained() {
-        trap_operation("spawned a thread");
-    }
-    // SAFETY: libc's function has this signature and this function's contract.
-    unsafe {
-        let create = std::mem::transmute::<*mut c_void, Create>(find_original(c"pthread_create"));
-        create(thread, attributes, start, argument)
-    }
+/// Defines a function that a contained task may not call. Its arguments are all pointers.
+macro_rules! define_trap {
+    ($name:ident($($parameter:ident),*), $symbol:literal, $operation:literal) => {
+        pub unsafe fn $name($($parameter: usize),*) -> c_int {
+            if is_contained() {
+                trap_operation($operation);
+            }
+            // SAFETY: libc's function has this calling convention and this function's contract.
+            unsafe {
+                type Original = unsafe extern "C" fn($($parameter: usize),*) -> c_int;
+                std::mem::transmute::<*mut c_void, Original>(find_original($symbol))($($parameter),*)
+            }
+        }
+    };
 }
+
+// The filter would trap these too, but libc's `clone` has no unwind tables for a backtrace.
+define_trap!(pthread_create(thread, attributes, start, argument), c"pthread_create", "spawned a thread");
+define_trap!(posix_spawn(id, path, actions, attributes, arguments, environment), c"posix_spawn", "spawned a process");
+define_trap!(posix_spawnp(id, file, actions, attributes, arguments, environment), c"posix_spawnp", "spawned a process");
+define_trap!(fork(), c"fork", "spawned a process");
 
 /// libc's function is variadic, which on both architectures passes integers as fixed arguments.
 pub unsafe fn syscall(

@@ -13,8 +13,8 @@ use super::registers::{Arguments, call_kernel};
 use crate::native::crash::describe_signal;
 use crate::native::{get_progress, terminate_task};
 
-/// What opening `/dev/urandom` returns. No real descriptor is this high.
-pub const ENTROPY_DESCRIPTOR: c_int = 0x3fff_0000;
+/// What opening `/dev/urandom` returns. The server keeps `/dev/null` open under this number.
+pub const ENTROPY_DESCRIPTOR: c_int = 63;
 pub const FUTEX_OPERATION_MASK: c_int = 0x7f;
 /// Above the kernel's highest ID, so that no signal to it can reach a real process.
 const SIMULATED_PROCESS_ID: c_long = 0x3fff_0000;

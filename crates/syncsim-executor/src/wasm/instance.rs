@@ -1,0 +1,235 @@
+//! One wasm instance: its imports, its limits and how it ended.
+
+use std::sync::mpsc::SyncSender;
+
+use rustix::time::{ClockId, clock_gettime};
+use syncsim_core::runner::ExecutionLimits;
+use syncsim_core::runner::progress::Progress;
+use syncsim_core::runner::protocol::decode_value;
+use syncsim_core::runner::termination::{Termination, TerminationCause};
+use wasmtime::{
+    Engine, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder, Trap, WasmBacktrace, format_err,
+};
+
+use super::module::{LinkedModule, MAX_BACKTRACE_LENGTH};
+use crate::{AbortHandle, ExecutorError};
+
+/// The instructions that one handler may execute. A budget for the whole execution would end at a
+/// different event when tracing, which takes fuel too.
+const HANDLER_FUEL: u64 = 10_000_000_000;
+/// The CPU timeout is checked whenever this much fuel has been used.
+const INSPECTION_FUEL: u64 = 50_000_000;
+const CHUNK_BYTES: usize = 64 << 10;
+const IMPORT_MODULE: &str = "syncsim";
+
+pub struct InstanceInput {
+    /// The encoded request and the encoded plan.
+    pub inputs: [Vec<u8>; 2],
+    pub limits: ExecutionLimits,
+    pub sender: SyncSender<Vec<u8>>,
+    pub abort_handle: AbortHandle,
+}
+
+pub struct InstanceState {
+    input: InstanceInput,
+    memory: Option<Memory>,
+    memory_limits: StoreLimits,
+    progress_address: Option<usize>,
+    output: Vec<u8>,
+    uninspected_fuel: u64,
+    /// Set by an import that ends the instance.
+    cause: Option<TerminationCause>,
+}
+
+type Caller<'a> = wasmtime::Caller<'a, InstanceState>;
+
+impl InstanceState {
+    fn terminate(&mut self, cause: TerminationCause) -> wasmtime::Result<()> {
+        self.cause = Some(cause);
+        Err(format_err!("the task was terminated"))
+    }
+
+    fn flush_output(&mut self) -> wasmtime::Result<()> {
+        match self.input.sender.send(std::mem::take(&mut self.output)) {
+            Ok(()) => Ok(()),
+            Err(_) => self.terminate(TerminationCause::Killed("canceled".into())),
+        }
+    }
+}
+
+/// Returns a range of the instance's memory, together with its state.
+fn borrow_memory<'a>(
+    caller: &'a mut Caller<'_>,
+    address: u32,
+    length: u32,
+) -> wasmtime::Result<(&'a mut [u8], &'a mut InstanceState)> {
+    let memory = caller.data().memory.ok_or(Trap::MemoryOutOfBounds)?;
+    let (bytes, state) = memory.data_and_store_mut(caller);
+    let range = address as usize..address as usize + length as usize;
+    Ok((bytes.get_mut(range).ok_or(Trap::MemoryOutOfBounds)?, state))
+}
+
+fn read_input(
+    mut caller: Caller<'_>,
+    index: u32,
+    address: u32,
+    capacity: u32,
+) -> wasmtime::Result<u32> {
+    let (buffer, state) = borrow_memory(&mut caller, address, capacity)?;
+    let input = state
+        .input
+        .inputs
+        .get(index as usize)
+        .ok_or(Trap::TableOutOfBounds)?;
+    if let Some(buffer) = buffer.get_mut(..input.len()) {
+        buffer.copy_from_slice(input);
+    }
+    Ok(input.len() as u32)
+}
+
+fn write_output(mut caller: Caller<'_>, address: u32, length: u32) -> wasmtime::Result<()> {
+    let (bytes, state) = borrow_memory(&mut caller, address, length)?;
+    state.output.extend_from_slice(bytes);
+    if state.output.len() >= CHUNK_BYTES {
+        state.flush_output()?;
+    }
+    Ok(())
+}
+
+fn terminate(mut caller: Caller<'_>, address: u32, length: u32) -> wasmtime::Result<()> {
+    let (bytes, state) = borrow_memory(&mut caller, address, length)?;
+    state.terminate(decode_value(bytes)?)
+}
+
+fn set_progress_address(mut caller: Caller<'_>, address: u32) {
+    caller.data_mut().progress_address = Some(address as usize);
+}
+
+fn enter_handler(mut caller: Caller<'_>) -> wasmtime::Result<()> {
+    let used_fuel = HANDLER_FUEL - caller.get_fuel()?;
+    caller.set_fuel(HANDLER_FUEL)?;
+    let state = caller.data_mut();
+    state.uninspected_fuel += used_fuel;
+    if state.uninspected_fuel < INSPECTION_FUEL {
+        return Ok(());
+    }
+    state.uninspected_fuel = 0;
+    state.input.abort_handle.check_not_aborted()?;
+    match TerminationCause::check_cpu_timeout(read_thread_cpu_micros(), state.input.limits) {
+        Some(cause) => state.terminate(cause),
+        None => Ok(()),
+    }
+}
+
+pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<InstanceState>> {
+    let mut linker = Linker::new(engine);
+    linker
+        .func_wrap(IMPORT_MODULE, "read_input", read_input)?
+        .func_wrap(IMPORT_MODULE, "write_output", write_output)?
+        .func_wrap(IMPORT_MODULE, "terminate", terminate)?
+        .func_wrap(IMPORT_MODULE, "set_progress_address", set_progress_address)?
+        .func_wrap(IMPORT_MODULE, "enter_handler", enter_handler)?;
+    Ok(linker)
+}
+
+fn read_thread_cpu_micros() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}
+
+/// Runs `main` of a new instance. The calling thread must be new, as its CPU time is the task's.
+pub fn run_instance(
+    module: &LinkedModule,
+    input: InstanceInput,
+) -> Result<Termination, ExecutorError> {
+    let state = InstanceState {
+        input,
+        memory: None,
+        memory_limits: StoreLimits::default(),
+        progress_address: None,
+        output: Vec::new(),
+        uninspected_fuel: 0,
+        cause: None,
+    };
+    let mut store = Store::new(module.instantiator.module().engine(), state);
+    let (main, memory) = instantiate(module, &mut store).map_err(|error| {
+        ExecutorError::Host(format!("cannot instantiate the wasm runner: {error:#}"))
+    })?;
+    let initial_bytes = memory.data_size(&store);
+    let error = main.call(&mut store, (0, 0)).err();
+    let cause = store.data_mut().cause.take();
+    // A reader that has gone needs no more output.
+    let _ = store.data_mut().flush_output();
+
+    let backtrace = (error
+        .iter()
+        .filter_map(|error| error.downcast_ref::<WasmBacktrace>()))
+    .flat_map(WasmBacktrace::frames)
+    .filter_map(|frame| (frame.module_offset()? as u64).checked_sub(module.code_offset));
+    let mut backtrace: Vec<u64> = backtrace.collect();
+    let cause = cause.unwrap_or_else(|| describe_error(error.as_ref(), backtrace.len()));
+    if cause == TerminationCause::FuelExhausted {
+        // The instruction at which the fuel ends depends on tracing.
+        backtrace.clear();
+    }
+    let image = (store.data().progress_address)
+        .and_then(|address| memory.data(&store).get(address..)?.first_chunk());
+    Ok(Termination {
+        cause,
+        backtrace,
+        progress: image
+            .map(Progress::from_image)
+            .unwrap_or_default()
+            .take_snapshot(),
+        cpu_micros: read_thread_cpu_micros(),
+        peak_memory_bytes: (memory.data_size(&store) - initial_bytes) as u64,
+    })
+}
+
+type MainFunction = wasmtime::TypedFunc<(i32, i32), i32>;
+
+fn instantiate(
+    module: &LinkedModule,
+    store: &mut Store<InstanceState>,
+) -> wasmtime::Result<(MainFunction, Memory)> {
+    store.set_fuel(HANDLER_FUEL)?;
+    let instance = module.instantiator.instantiate(&mut *store)?;
+    let memory = (instance.get_memory(&mut *store, "memory"))
+        .ok_or_else(|| format_err!("it exports no memory"))?;
+    // The limit applies to the engine's heap, which is all the memory that is added.
+    let initial_bytes = memory.data_size(&*store);
+    let limit_bytes = store
+        .data()
+        .input
+        .limits
+        .memory_limit_bytes
+        .min(u32::MAX.into()) as usize;
+    syncsim_sandbox::advise_huge_pages(
+        memory.data_ptr(&*store).wrapping_add(initial_bytes),
+        limit_bytes.min((1 << 32) - initial_bytes),
+    );
+    let state = store.data_mut();
+    state.memory = Some(memory);
+    state.memory_limits = StoreLimitsBuilder::new()
+        .memory_size(initial_bytes + limit_bytes)
+        .build();
+    store.limiter(|state| &mut state.memory_limits);
+    Ok((instance.get_typed_func(store, "main")?, memory))
+}
+
+fn describe_error(error: Option<&wasmtime::Error>, backtrace_length: usize) -> TerminationCause {
+    let Some(error) = error else {
+        return TerminationCause::Finished;
+    };
+    match error.downcast_ref::<Trap>() {
+        Some(Trap::OutOfFuel) => TerminationCause::FuelExhausted,
+        Some(Trap::StackOverflow) => TerminationCause::StackOverflow,
+        // The module's own stack is at the start of its memory, and overflows out of it.
+        Some(Trap::MemoryOutOfBounds) if backtrace_length >= MAX_BACKTRACE_LENGTH => {
+            TerminationCause::StackOverflow
+        }
+        Some(Trap::UnreachableCodeReached) => TerminationCause::Crash("abort".into()),
+        Some(trap) => TerminationCause::Crash(trap.to_string()),
+        None => TerminationCause::Killed(format!("{error:#}")),
+    }
+}

@@ -1,0 +1,120 @@
+//! Runs a wasm runner under wasmtime, with a new instance for each task.
+
+mod instance;
+mod module;
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+use std::sync::mpsc::sync_channel;
+
+use syncsim_core::runner::ExecutionLimits;
+use syncsim_core::runner::protocol::{
+    PlanRequest, Request, TaskInput, TaskRequest, decode_value, encode_value,
+};
+use syncsim_core::runner::session::{TaskRunner, TaskStream};
+use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
+
+use self::instance::{InstanceInput, run_instance};
+use self::module::{LinkedModule, MAX_NATIVE_STACK_BYTES, load_module};
+use crate::symbols::Symbolizer;
+use crate::{AbortHandle, Build, ExecutorError};
+
+/// The number of output chunks by which an instance may run ahead of their reader.
+const CHANNEL_CAPACITY: usize = 4;
+
+pub struct WasmRunner {
+    module: LinkedModule,
+    abort_handle: AbortHandle,
+    symbolizer: Symbolizer,
+}
+
+impl WasmRunner {
+    pub fn start(build: &Build, abort_handle: &AbortHandle) -> Result<Self, ExecutorError> {
+        Ok(Self {
+            module: load_module(build.get_runner())?,
+            abort_handle: abort_handle.clone(),
+            symbolizer: Symbolizer::new(build),
+        })
+    }
+
+    /// Runs an instance on a thread of its own, whose stack does not depend on the caller's.
+    fn run_request(
+        &self,
+        request: &Request<'_>,
+        plan: Vec<u8>,
+        limits: ExecutionLimits,
+        mut receive_chunk: impl FnMut(&[u8]) -> ControlFlow<()>,
+    ) -> Result<Termination, ExecutorError> {
+        let (sender, receiver) = sync_channel(CHANNEL_CAPACITY);
+        let input = InstanceInput {
+            inputs: [encode_value(request), plan],
+            limits,
+            sender,
+            abort_handle: self.abort_handle.clone(),
+        };
+        let module = &self.module;
+        let termination = std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new()
+                .stack_size(MAX_NATIVE_STACK_BYTES + (1 << 20))
+                .spawn_scoped(scope, || run_instance(module, input))
+                .map_err(|error| ExecutorError::Host(format!("cannot start a thread: {error}")))?;
+            // Dropping the receiver ends the instance at its next output.
+            let _ = receiver
+                .into_iter()
+                .try_for_each(|chunk| receive_chunk(&chunk));
+            thread.join().expect("the instance's thread does not panic")
+        });
+        self.abort_handle.check_not_aborted()?;
+        termination
+    }
+
+    /// Returns the encoded plan and the CPU time that it took, in microseconds.
+    fn run_generator(&self, request: PlanRequest<'_>) -> Result<(Vec<u8>, u64), ExecutorError> {
+        let (seed, mut output) = (request.seed, Vec::new());
+        let request = Request::GeneratePlan(request);
+        let termination = self.run_request(&request, Vec::new(), Default::default(), |chunk| {
+            output.extend_from_slice(chunk);
+            ControlFlow::Continue(())
+        })?;
+        if termination.cause != TerminationCause::Finished {
+            return Err(ExecutorError::InvalidInput(format!(
+                "the wasm runner cannot generate the plan of seed {seed}: {:?}",
+                termination.cause
+            )));
+        }
+        let plan: Result<Vec<u8>, ExecutorError> = decode_value(&output)?;
+        Ok((plan?, termination.cpu_micros))
+    }
+}
+
+impl TaskRunner for WasmRunner {
+    fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
+        Ok(self.run_generator(request)?.0)
+    }
+
+    fn run_task(
+        &mut self,
+        request: TaskRequest<'_>,
+        stream: &mut TaskStream<'_>,
+    ) -> Result<Termination, ExecutorError> {
+        let (plan, generator_micros) = match request.input {
+            TaskInput::Describe => (Vec::new(), 0),
+            TaskInput::Seed(request) => self.run_generator(request)?,
+            TaskInput::Plan(bytes) => (bytes.into_owned(), 0),
+        };
+        // The plan is a separate input, because only it may go on the engine's heap.
+        let limits = request.settings.limits;
+        let request = Request::RunTask(TaskRequest {
+            input: TaskInput::Plan(Cow::default()),
+            ..request
+        });
+        let mut termination =
+            self.run_request(&request, plan, limits, |chunk| stream.push_chunk(chunk))?;
+        termination.cpu_micros += generator_micros;
+        Ok(termination)
+    }
+
+    fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {
+        self.symbolizer.resolve_backtrace(termination)
+    }
+}

@@ -1,0 +1,72 @@
+//! Compiles wasm runners, and caches them in memory and on disk.
+
+use std::collections::VecDeque;
+use std::num::NonZero;
+use std::sync::{LazyLock, Mutex};
+
+use object::{Object, ObjectSection};
+use wasmtime::{Cache, CacheConfig, Config, Engine, InstancePre, Module};
+
+use super::instance::{InstanceState, create_linker};
+use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
+
+/// So large that the module's own 1 MiB stack overflows first, which is the same on every host.
+pub const MAX_NATIVE_STACK_BYTES: usize = 32 << 20;
+pub const MAX_BACKTRACE_LENGTH: usize = 128;
+const MAX_CACHED_MODULE_COUNT: usize = 4;
+
+#[derive(Clone)]
+pub struct LinkedModule {
+    pub instantiator: InstancePre<InstanceState>,
+    /// The offset of the code section, to which the addresses in line tables are relative.
+    pub code_offset: u64,
+}
+
+static ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| {
+    let mut config = Config::new();
+    config
+        .consume_fuel(true)
+        .cranelift_nan_canonicalization(true)
+        .relaxed_simd_deterministic(true)
+        .max_wasm_stack(MAX_NATIVE_STACK_BYTES)
+        .async_stack_size(MAX_NATIVE_STACK_BYTES)
+        .wasm_backtrace_max_frames(NonZero::new(MAX_BACKTRACE_LENGTH))
+        // Without a writable cache directory, every process compiles for itself.
+        .cache(Cache::new(CacheConfig::new()).ok());
+    Engine::new(&config)
+});
+
+static MODULES: Mutex<VecDeque<(blake3::Hash, LinkedModule)>> = Mutex::new(VecDeque::new());
+
+pub fn load_module(runner: &[u8]) -> Result<LinkedModule, ExecutorError> {
+    let digest = blake3::hash(runner);
+    // The lock is held during compilation, so that the executors of one worker compile once.
+    let mut modules = MODULES.lock().expect("no holder panicked");
+    if let Some((_, module)) = modules.iter().find(|(cached, _)| *cached == digest) {
+        return Ok(module.clone());
+    }
+    let module = compile_module(runner)?;
+    modules.push_front((digest, module.clone()));
+    modules.truncate(MAX_CACHED_MODULE_COUNT);
+    Ok(module)
+}
+
+fn compile_module(runner: &[u8]) -> Result<LinkedModule, ExecutorError> {
+    let engine = (ENGINE.as_ref())
+        .map_err(|error| IncompatibleHost(format!("this host cannot run wasm: {error:#}")))?;
+    let module = Module::new(engine, runner)
+        .map_err(|error| InvalidInput(format!("invalid wasm runner: {error:#}")))?;
+    let instantiator = create_linker(engine).and_then(|linker| linker.instantiate_pre(&module));
+    let file = object::File::parse(runner).expect("the build has inspected its runner");
+    let code_range = file
+        .section_by_name("<code>")
+        .and_then(|section| section.file_range());
+    Ok(LinkedModule {
+        instantiator: instantiator.map_err(|error| {
+            InvalidInput(format!(
+                "a wasm runner can import nothing from JavaScript or WASI: {error:#}"
+            ))
+        })?,
+        code_offset: code_range.map_or(0, |(offset, _)| offset),
+    })
+}

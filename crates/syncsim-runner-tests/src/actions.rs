@@ -1,0 +1,115 @@
+//! The ways in which an engine can crash, hang or observe its host.
+#![allow(unsafe_code)]
+
+use std::collections::HashSet;
+use std::hint::black_box;
+use std::io::Read;
+use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+/// Returns what the action observed, which becomes part of the trace.
+pub fn perform_action(action: &str) -> String {
+    match action {
+        "panic" => panic!("requested panic with value {}", black_box(7)),
+        "abort" => std::process::abort(),
+        "exit_0" => std::process::exit(0),
+        "exit_3" => std::process::exit(3),
+        "segfault" => {
+            let address = std::ptr::without_provenance::<u8>(black_box(0xffff_0000));
+            // SAFETY: none; the fault is the purpose.
+            unsafe { address.read_volatile() }.to_string()
+        }
+        "overflow_stack" => recurse_forever(0).to_string(),
+        "deadlock" => {
+            let mutex = Mutex::new(0);
+            format!("{:?} {:?}", mutex.lock(), black_box(&mutex).lock())
+        }
+        "spin" => loop {
+            black_box(());
+        },
+        "sleep" => format!("{:?}", std::thread::sleep(Duration::from_secs(3_600))),
+        "allocate" => loop {
+            black_box(vec![1_u8; 1 << 20].leak());
+        },
+        "print" => {
+            println!("{}", "\u{1}".repeat(100_000));
+            eprintln!("engine output");
+            format!("{:?}", std::io::stdin().read(&mut [0; 8]))
+        }
+        "fail_by_hash_order" => {
+            static FIRST_KEY: LazyLock<Option<u8>> = LazyLock::new(|| HashSet::from([1, 2, 3, 4, 5]).into_iter().next());
+            assert_ne!(*FIRST_KEY, Some(1));
+            String::new()
+        }
+        "read_clocks" => format!("{:?} {:?}", SystemTime::now(), Instant::now()),
+        "read_urandom" => {
+            let mut bytes = [0; 20];
+            let result =
+                std::fs::File::open("/dev/urandom").and_then(|mut file| file.read(&mut bytes));
+            format!("{result:?} {bytes:?}")
+        }
+        "read_environment" => format!(
+            "{:?} {}",
+            Vec::from_iter(std::env::vars_os()),
+            std::process::id()
+        ),
+        "read_addresses" => {
+            let (small, large) = (Box::new(0), vec![0_u8; 1 << 20]);
+            format!(
+                "{small:p} {:p} {:p} {:p}",
+                large.as_ptr(),
+                &large,
+                perform_action as *const ()
+            )
+        }
+        "open_socket" => format!("{:?}", std::net::UdpSocket::bind("127.0.0.1:0")),
+        "stat_file" => format!("{:?}", std::fs::metadata("/")),
+        "spawn_process" => format!("{:?}", std::process::Command::new("/bin/true").status()),
+        _ => perform_libc_action(action),
+    }
+}
+
+fn recurse_forever(depth: u64) -> u64 {
+    let frame = black_box([depth; 8]);
+    if black_box(true) {
+        black_box(recurse_forever(depth + 1));
+    }
+    black_box(frame)[0]
+}
+
+#[cfg(unix)]
+fn perform_libc_action(action: &str) -> String {
+    // SAFETY: every call has valid arguments, and every block is used within its size.
+    unsafe {
+        match action {
+            "block" => libc::pause().to_string(),
+            "kill_self" => libc::raise(libc::SIGKILL).to_string(),
+            "fork" => libc::fork().to_string(),
+            "close_descriptors_and_spin" => {
+                (0..64).for_each(|descriptor| _ = libc::close(descriptor));
+                perform_action("spin")
+            }
+            "allocate_in_c" => loop {
+                black_box(libc::calloc(1 << 10, 1 << 10));
+            },
+            "use_c_heap" => {
+                let block = libc::calloc(3, 5).cast::<u8>();
+                block.add(14).write(42);
+                let block = black_box(libc::realloc(black_box(block).cast(), 90_000)).cast::<u8>();
+                assert_eq!((block.read(), block.add(14).read()), (0, 42));
+                let aligned = black_box(libc::aligned_alloc(4_096, 4_096));
+                assert_eq!(aligned.addr() % 4_096, 0);
+                libc::free(block.cast());
+                libc::free(aligned);
+                format!("{block:p} {aligned:p} {:p}", libc::strdup(c"text".as_ptr()))
+            }
+            "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
+            _ => panic!("unknown action {action}"),
+        }
+    }
+}
+
+#[cfg(not(unix))]
+fn perform_libc_action(action: &str) -> String {
+    panic!("unknown action {action}")
+}

@@ -1,0 +1,63 @@
+//! The reference engine, except that client 1 performs the option `action` whenever it starts.
+
+mod actions;
+
+use syncsim::model::notebook::NotebookModel;
+use syncsim::{
+    BackendConfig, ClientConfig, ClientId, Context, Contract, Engine, EngineOptions, EngineResult,
+};
+use syncsim_reference::ReferenceEngine;
+
+struct MisbehavingEngine {
+    inner: ReferenceEngine,
+    action: Option<String>,
+}
+
+impl Engine for MisbehavingEngine {
+    type Model = NotebookModel;
+    type Client = <ReferenceEngine as Engine>::Client;
+    type Backend = <ReferenceEngine as Engine>::Backend;
+
+    fn configure(options: &EngineOptions) -> EngineResult<Self> {
+        let mut options = options.clone();
+        if let Some(action) = options.remove("configure_action") {
+            actions::perform_action(&action);
+        }
+        Ok(Self {
+            action: options.remove("action"),
+            inner: ReferenceEngine::configure(&options)?,
+        })
+    }
+
+    fn get_contract(&self) -> Contract {
+        self.inner.get_contract()
+    }
+
+    fn start_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<Self::Client> {
+        if let (Some(action), ClientId(1)) = (&self.action, config.client) {
+            // Only a trace formats this, which must not change what the action observes.
+            let allocating_text = std::fmt::from_fn(|formatter| {
+                formatter.write_str(format!("about to {action}").leak())
+            });
+            context.log(format_args!("{allocating_text}"));
+            let observation = actions::perform_action(action);
+            context.put_value(b"observation", observation.as_bytes());
+            context.log(format_args!("observed {observation}"));
+        }
+        self.inner.start_client(context, config)
+    }
+
+    fn start_backend(
+        &self,
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+    ) -> EngineResult<Self::Backend> {
+        self.inner.start_backend(context, config)
+    }
+}
+
+syncsim::define_main!(MisbehavingEngine);

@@ -1,0 +1,154 @@
+//! Each source of nondeterminism is answered from the simulation or trapped.
+
+use std::collections::BTreeMap;
+
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+use syncsim_core::result::{HarnessErrorReason, Outcome};
+use syncsim_core::runner::ContainmentLevel::{Full, Off, Reduced, Sdk, Wasm};
+use syncsim_executor::{Executor, ExecutorError};
+
+use crate::fixture::*;
+
+#[test]
+fn self_test_proves_full_containment() {
+    let executor = Executor::start(&create_build(""), None).unwrap();
+    let mechanisms = executor.get_mechanisms();
+    assert!(mechanisms.len() >= 5);
+    assert!(
+        mechanisms.iter().all(|mechanism| mechanism.is_working),
+        "{mechanisms:?}"
+    );
+    assert_eq!(executor.get_description().containment_level, Full);
+}
+
+#[test]
+fn observations_are_equal_only_when_contained() {
+    for action in [
+        "read_clocks",
+        "read_urandom",
+        "read_environment",
+        "read_addresses",
+        "use_c_heap",
+    ] {
+        let options = format!("action={action}");
+        let [full, reduced] =
+            [Full, Reduced].map(|level| execute_every_way(&mut start_executor(&options, level), 1));
+        assert_eq!(full.outcome, Outcome::Pass, "{action}");
+        assert_eq!(full, reduced, "{action}");
+        let [first, second] =
+            [(); 2].map(|()| execute_source(&mut start_executor(&options, Off), get_source(1)));
+        assert_ne!(first.trace_hash, second.trace_hash, "{action}");
+    }
+}
+
+#[test]
+fn answered_calls_are_counted() {
+    for (action, clock_call_count, entropy_call_count) in [
+        ("read_clocks", 2, 0),
+        ("read_c_time", 1, 0),
+        ("read_urandom", 0, 1),
+        ("read_addresses", 0, 0),
+    ] {
+        let mut executor = start_executor(&format!("action={action}"), Full);
+        let (result, log) = trace_source(&mut executor, get_source(1));
+        let start_count = log
+            .iter()
+            .filter(|line| line.starts_with("observed"))
+            .count() as u64;
+        assert!(start_count > 0);
+        assert_eq!(
+            result.coverage.clock_call_count,
+            clock_call_count * start_count
+        );
+        assert_eq!(
+            result.coverage.entropy_call_count,
+            entropy_call_count * start_count
+        );
+    }
+}
+
+#[test]
+fn entropy_depends_on_the_seed() {
+    let mut executor = start_executor("action=read_urandom", Full);
+    let [first, second] = [1, 2].map(|seed| {
+        let (_, log) = trace_source(&mut executor, get_source(seed));
+        log.into_iter()
+            .find(|line| line.starts_with("observed Ok(20)"))
+            .unwrap()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
+fn host_access_is_trapped_at_its_source_line() {
+    for (action, level, operation, code) in [
+        ("sleep", Reduced, "slept", "thread::sleep"),
+        ("open_socket", Reduced, "opened a socket", "UdpSocket"),
+        (
+            "stat_file",
+            Full,
+            "accessed the file system",
+            "fs::metadata",
+        ),
+        (
+            "spawn_process",
+            Full,
+            "spawned a process",
+            "Command::new",
+        ),
+        ("fork", Reduced, "spawned a process", "libc::fork"),
+        ("block", Full, "called the operating system", "libc::pause"),
+    ] {
+        let mut executor = start_executor(&format!("action={action}"), level);
+        let error = get_harness_error(execute_every_way(&mut executor, 1));
+        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        let first_line = error.message.lines().next().unwrap();
+        assert!(first_line.contains(operation), "{}", error.message);
+        assert!(
+            first_line.contains(&find_action_line(code)),
+            "{}",
+            error.message
+        );
+    }
+}
+
+/// Denies `seccomp` to this thread and the runners that it starts, as some containers do.
+fn restrict_host() {
+    let rules = BTreeMap::from([(libc::SYS_seccomp, Vec::new())]);
+    let denial = SeccompAction::Errno(libc::EPERM as u32);
+    let architecture = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, denial, architecture).unwrap();
+    seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+}
+
+#[test]
+fn restricted_host_falls_back_to_the_reduced_level() {
+    let build = create_build("action=read_urandom leak=hash_order,wall_clock,address");
+    let expected = execute_source(
+        &mut Executor::start(&build, Some(Full)).unwrap(),
+        get_source(1),
+    );
+    let thread = std::thread::spawn(move || {
+        restrict_host();
+        let mut executor = Executor::start(&build, None).unwrap();
+        assert_eq!(executor.get_description().containment_level, Reduced);
+        assert_eq!(execute_every_way(&mut executor, 1), expected);
+        let Err(ExecutorError::IncompatibleHost(message)) = Executor::start(&build, Some(Full))
+        else {
+            panic!("the level `full` started without seccomp");
+        };
+        assert!(message.ends_with("lacks: system call filter"), "{message}");
+    });
+    thread.join().unwrap();
+}
+
+#[test]
+fn levels_of_other_kinds_of_build_are_refused() {
+    for level in [Sdk, Wasm] {
+        let result = Executor::start(&create_build(""), Some(level));
+        assert!(
+            matches!(result, Err(ExecutorError::InvalidInput(_))),
+            "{level}"
+        );
+    }
+}

@@ -1,0 +1,163 @@
+//! Whatever an engine does to its process, the executor returns an attempt and stays usable.
+
+use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
+use syncsim_core::runner::ContainmentLevel::{self, Full, Off, Reduced};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
+use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_executor::{Executor, ExecutorError};
+
+use crate::fixture::*;
+
+#[test]
+fn crashes_are_engine_errors_at_their_source_line() {
+    for (action, kind, code) in [
+        ("panic", "panic at ", "panic!(\"requested"),
+        ("abort", "abort at ", "process::abort()"),
+        ("exit_0", "exit with status 0 at ", "exit(0)"),
+        ("exit_3", "exit with status 3 at ", "exit(3)"),
+        ("segfault", "segmentation fault at ", "read_volatile"),
+    ] {
+        for level in [Full, Reduced, Off] {
+            let mut executor = start_executor(&format!("action={action}"), level);
+            let violation = get_violation(execute_every_way(&mut executor, 1));
+            assert_eq!(violation.oracle, Oracle::EngineError);
+            assert!(violation.kind.starts_with(kind), "{level} {violation:#?}");
+            assert!(
+                violation.kind.ends_with(&find_action_line(code)),
+                "{level} {violation:#?}"
+            );
+            assert!(
+                violation
+                    .message
+                    .contains("in the start handler of client 1")
+            );
+            let other_violation = get_violation(execute_source(&mut executor, get_source(2)));
+            assert_eq!(other_violation.kind, violation.kind);
+        }
+    }
+}
+
+#[test]
+fn stack_overflow_names_the_recursion() {
+    for level in [Full, Reduced, Off] {
+        let mut executor = start_executor("action=overflow_stack", level);
+        let violation = get_violation(execute_every_way(&mut executor, 1));
+        assert_eq!(violation.kind, "stack overflow");
+        assert!(
+            violation.details[0].contains("recurse_forever"),
+            "{violation:#?}"
+        );
+    }
+}
+
+#[test]
+fn deadlock_is_a_result_without_a_timeout() {
+    for level in [Full, Reduced] {
+        let violation = get_violation(execute_every_way(
+            &mut start_executor("action=deadlock", level),
+            1,
+        ));
+        assert!(violation.kind.starts_with("deadlock at "), "{violation:#?}");
+    }
+}
+
+#[test]
+fn trace_keeps_the_records_before_a_crash() {
+    let (_, log) = trace_source(&mut start_executor("action=segfault", Full), get_source(1));
+    assert_eq!(log.last().unwrap(), "about to segfault");
+}
+
+#[test]
+fn engine_output_and_input_leave_the_protocol_intact() {
+    let mut executor = start_executor("action=print configure_action=print", Full);
+    assert_eq!(
+        execute_source(&mut executor, get_source(1)).outcome,
+        Outcome::Pass
+    );
+}
+
+#[test]
+fn exceeding_the_memory_limit_is_a_result() {
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 32 << 20,
+        ..ExecutionLimits::default()
+    };
+    for (action, level) in [
+        ("allocate", Full),
+        ("allocate_in_c", Full),
+        ("allocate", Off),
+    ] {
+        let mut executor = start_executor(&format!("action={action}"), level);
+        let error = get_harness_error(get_result(executor.execute(get_source(1), limits).unwrap()));
+        assert_eq!(error.reason, HarnessErrorReason::MemoryLimit);
+        assert!(error.message.contains("client 1"), "{error:?}");
+    }
+}
+
+fn execute_failing_attempt(action: &str, level: ContainmentLevel) -> FailedAttempt {
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 300,
+        ..ExecutionLimits::default()
+    };
+    let mut executor = start_executor(&format!("action={action}"), level);
+    match executor.execute(get_source(1), limits).unwrap() {
+        Attempt::Failed(attempt) => attempt,
+        attempt => panic!("expected a failed attempt: {attempt:?}"),
+    }
+}
+
+#[test]
+fn hangs_and_kills_are_failed_attempts() {
+    use AttemptFailureCause::{CpuTimeout, Killed};
+    for (action, level, cause, text) in [
+        ("spin", Full, CpuTimeout, "CPU timeout of 300 ms"),
+        (
+            "close_descriptors_and_spin",
+            Full,
+            CpuTimeout,
+            "CPU timeout of 300 ms",
+        ),
+        ("block", Reduced, CpuTimeout, "without using the CPU"),
+        ("kill_self", Full, Killed, "signal 9"),
+        ("kill_self", Off, Killed, "signal 9"),
+    ] {
+        let attempt = execute_failing_attempt(action, level);
+        assert_eq!(attempt.cause, cause, "{attempt:?}");
+        assert!(attempt.message.contains(text), "{attempt:?}");
+        assert!(
+            attempt.message.contains("start handler of client 1"),
+            "{attempt:?}"
+        );
+    }
+}
+
+#[test]
+fn failure_to_configure_is_invalid_input() {
+    for (options, text) in [
+        ("color=red", "color"),
+        ("configure_action=abort", "abort at"),
+    ] {
+        let Err(ExecutorError::InvalidInput(message)) =
+            Executor::start(&create_build(options), None)
+        else {
+            panic!("{options} was accepted");
+        };
+        assert!(message.contains(text), "{message}");
+    }
+}
+
+#[test]
+fn crash_is_shrunk() {
+    let mut executor = start_executor("action=segfault", Full);
+    let original = get_violation(execute_source(&mut executor, get_source(1)));
+    let outcome = executor.shrink(
+        get_source(1),
+        ExecutionLimits::default(),
+        ShrinkOptions::default(),
+    );
+    let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
+        panic!("expected a shrunk failure: {outcome:?}");
+    };
+    assert_eq!(failure.violation.kind, original.kind);
+    assert!(failure.plan.steps.len() <= 1, "{:?}", failure.plan);
+}

@@ -1,0 +1,110 @@
+//! Starts the misbehaving runner and executes small plans on it.
+
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::{ExecutionResult, HarnessError, Outcome, Violation};
+use syncsim_core::runner::{Attempt, ContainmentLevel, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::trace::TraceEvent;
+use syncsim_executor::{Build, Executor, PlanSource};
+
+pub const RUNNER_PATH: &str = env!("CARGO_BIN_EXE_misbehaving-runner");
+
+pub static SCENARIO: LazyLock<Scenario> =
+    LazyLock::new(|| Scenario::parse(include_str!("../../../../scenarios/small.toml")).unwrap());
+
+pub fn get_source(seed: u64) -> PlanSource<'static> {
+    PlanSource::Seed(&SCENARIO, Seed(seed))
+}
+
+/// `options` is a list of `KEY=VALUE`, separated by spaces.
+pub fn apply_options(build: &Build, options: &str) -> Build {
+    let pairs = options
+        .split_whitespace()
+        .map(|option| option.split_once('=').unwrap());
+    let options = pairs
+        .map(|(key, value)| (key.into(), value.into()))
+        .collect();
+    build.replace_options(&options).unwrap()
+}
+
+pub fn create_build(options: &str) -> Build {
+    static BUILD: LazyLock<Build> = LazyLock::new(|| Build::open(RUNNER_PATH.as_ref()).unwrap());
+    apply_options(&BUILD, options)
+}
+
+pub fn start_executor(options: &str, level: ContainmentLevel) -> Executor {
+    Executor::start(&create_build(options), Some(level)).unwrap()
+}
+
+#[track_caller]
+pub fn get_result(attempt: Attempt) -> ExecutionResult {
+    match attempt {
+        Attempt::Completed(report) => report.result,
+        Attempt::Failed(attempt) => panic!("expected a result: {attempt:?}"),
+    }
+}
+
+#[track_caller]
+pub fn execute_source(executor: &mut Executor, source: PlanSource<'_>) -> ExecutionResult {
+    get_result(
+        executor
+            .execute(source, ExecutionLimits::default())
+            .unwrap(),
+    )
+}
+
+/// Returns the result of a traced execution, and the engine's log.
+pub fn trace_source(
+    executor: &mut Executor,
+    source: PlanSource<'_>,
+) -> (ExecutionResult, Vec<String>) {
+    let mut log = Vec::new();
+    let attempt = executor.trace(source, ExecutionLimits::default(), &mut |record| {
+        if let TraceEvent::Log { message } = record.event {
+            log.push(message.into_owned());
+        }
+        ControlFlow::Continue(())
+    });
+    (get_result(attempt.unwrap().unwrap()), log)
+}
+
+/// Checks that a seed, its plan and its trace give one result, and returns it.
+#[track_caller]
+pub fn execute_every_way(executor: &mut Executor, seed: u64) -> ExecutionResult {
+    let result = execute_source(executor, get_source(seed));
+    let plan = executor.generate_plan(&SCENARIO, Seed(seed)).unwrap();
+    assert_eq!(execute_source(executor, PlanSource::Plan(&plan)), result);
+    assert_eq!(trace_source(executor, get_source(seed)).0, result);
+    result
+}
+
+#[track_caller]
+pub fn get_violation(result: ExecutionResult) -> Violation {
+    match result.outcome {
+        Outcome::Fail(violation) => *violation,
+        outcome => panic!("expected a failure: {outcome:?}"),
+    }
+}
+
+#[track_caller]
+pub fn get_harness_error(result: ExecutionResult) -> HarnessError {
+    match result.outcome {
+        Outcome::HarnessError(error) => error,
+        outcome => panic!("expected a harness error: {outcome:?}"),
+    }
+}
+
+/// Returns `actions.rs:LINE` for the first line of that file that contains `code`.
+pub fn find_action_line(code: &str) -> String {
+    format!(
+        "actions.rs:{}",
+        find_line(include_str!("../../src/actions.rs"), code)
+    )
+}
+
+pub fn find_line(source: &str, code: &str) -> usize {
+    source.lines().position(|line| line.contains(code)).unwrap() + 1
+}

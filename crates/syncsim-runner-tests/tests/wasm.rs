@@ -1,0 +1,152 @@
+//! Tests of the executor on the wasm build of the misbehaving runner.
+
+#[expect(dead_code, reason = "the native tests use the rest")]
+#[path = "runner/fixture.rs"]
+mod fixture;
+
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
+use syncsim_core::result::{HarnessErrorReason, Outcome};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_executor::{Build, BuildTarget, Executor, PlanSource, build_project};
+
+use crate::fixture::*;
+
+fn start_wasm_executor(options: &str) -> Executor {
+    static BUILD: LazyLock<Build> = LazyLock::new(|| {
+        build_project(
+            env!("CARGO_MANIFEST_DIR").as_ref(),
+            BuildTarget::Wasm,
+            false,
+        )
+        .unwrap()
+    });
+    Executor::start(&apply_options(&BUILD, options), None).unwrap()
+}
+
+#[test]
+fn wasm_and_native_builds_give_equal_results() {
+    let mut native = start_executor("", ContainmentLevel::Full);
+    let mut wasm = start_wasm_executor("");
+    assert_eq!(wasm.get_description().platform, "wasm32");
+    assert_eq!(
+        wasm.get_description().containment_level,
+        ContainmentLevel::Wasm
+    );
+    let swarm = Scenario::get_preset("quick").unwrap();
+    for seed in 0..30 {
+        assert_eq!(
+            execute_every_way(&mut wasm, seed),
+            execute_source(&mut native, get_source(seed))
+        );
+        let source = PlanSource::Seed(&swarm, syncsim::Seed(seed));
+        assert_eq!(
+            execute_source(&mut wasm, source),
+            execute_source(&mut native, source)
+        );
+    }
+}
+
+#[test]
+fn hash_order_and_addresses_are_equal_for_run_replay_and_trace() {
+    let mut executor =
+        start_wasm_executor("leak=hash_order,address,global_state action=read_addresses");
+    for seed in 0..10 {
+        assert_eq!(
+            execute_every_way(&mut executor, seed).outcome,
+            Outcome::Pass
+        );
+    }
+}
+
+#[test]
+fn crashes_are_engine_errors() {
+    for (action, kind) in [
+        ("panic", find_action_line("panic!(\"requested")),
+        ("abort", find_action_line("process::abort()")),
+        ("segfault", find_action_line("read_volatile")),
+        ("overflow_stack", "stack overflow".into()),
+    ] {
+        let violation = get_violation(execute_every_way(
+            &mut start_wasm_executor(&format!("action={action}")),
+            1,
+        ));
+        assert!(violation.kind.ends_with(&kind), "{violation:#?}");
+        assert!(
+            violation
+                .message
+                .contains("in the start handler of client 1")
+        );
+    }
+}
+
+#[test]
+fn exhausted_fuel_is_an_engine_error() {
+    let mut executor = start_wasm_executor("action=spin");
+    let result = execute_source(&mut executor, get_source(1));
+    assert_eq!(trace_source(&mut executor, get_source(1)).0, result);
+    assert_eq!(get_violation(result).kind, "fuel exhausted");
+}
+
+#[test]
+fn system_clock_is_trapped_at_its_source_line() {
+    let error = get_harness_error(execute_every_way(
+        &mut start_wasm_executor("action=read_clocks"),
+        1,
+    ));
+    assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+    assert!(
+        error.message.contains(&find_action_line("SystemTime::now")),
+        "{error:?}"
+    );
+}
+
+#[test]
+fn limits_apply() {
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 1,
+        memory_limit_bytes: 32 << 20,
+    };
+    let attempt = start_wasm_executor("action=allocate").execute(get_source(1), limits);
+    assert_eq!(
+        get_harness_error(get_result(attempt.unwrap())).reason,
+        HarnessErrorReason::MemoryLimit
+    );
+    let scenario = Scenario::parse(include_str!("../../../scenarios/full_scale.toml")).unwrap();
+    let attempt =
+        start_wasm_executor("").execute(PlanSource::Seed(&scenario, syncsim::Seed(1)), limits);
+    assert!(
+        matches!(&attempt, Ok(Attempt::Failed(attempt)) if attempt.cause == AttemptFailureCause::CpuTimeout),
+        "{attempt:?}"
+    );
+}
+
+#[test]
+fn trace_can_end_early() {
+    let attempt =
+        start_wasm_executor("").trace(get_source(1), ExecutionLimits::default(), &mut |_| {
+            ControlFlow::Break(())
+        });
+    assert_eq!(attempt, Ok(None));
+}
+
+#[test]
+fn order_dependent_failure_is_shrunk_and_recognized() {
+    let mut executor = start_wasm_executor("action=fail_by_hash_order");
+    let limits = ExecutionLimits::default();
+    let source = (0..100)
+        .map(get_source)
+        .find(|&source| execute_source(&mut executor, source).outcome != Outcome::Pass)
+        .unwrap();
+    let outcome = executor.shrink(source, limits, ShrinkOptions::default());
+    let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
+        panic!("expected a shrunk failure: {outcome:?}");
+    };
+    let sensitivity = executor
+        .check_hash_seeds(PlanSource::Plan(&failure.plan), limits, &failure.violation)
+        .unwrap();
+    assert!(sensitivity.failure_count < sensitivity.hash_seed_count);
+}
