@@ -37,7 +37,8 @@ pub fn perform_action(action: &str) -> String {
             format!("{:?}", std::io::stdin().read(&mut [0; 8]))
         }
         "fail_by_hash_order" => {
-            static FIRST_KEY: LazyLock<Option<u8>> = LazyLock::new(|| HashSet::from([1, 2, 3, 4, 5]).into_iter().next());
+            static FIRST_KEY: LazyLock<Option<u8>> =
+                LazyLock::new(|| HashSet::from([1, 2, 3, 4, 5]).into_iter().next());
             assert_ne!(*FIRST_KEY, Some(1));
             String::new()
         }

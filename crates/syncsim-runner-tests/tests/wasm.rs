@@ -1,6 +1,5 @@
 //! Tests of the executor on the wasm build of the misbehaving runner.
 
-#[expect(dead_code, reason = "the native tests use the rest")]
 #[path = "runner/fixture.rs"]
 mod fixture;
 

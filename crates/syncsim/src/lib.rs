@@ -3,6 +3,8 @@
 pub mod ambient;
 pub mod runner;
 pub mod runtime;
+#[cfg(unix)]
+pub mod testing;
 
 pub use syncsim_core::contract::{
     AcknowledgementLevel, ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind,

@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rand_core::TryRng;
-use rdrand::RdRand;
 use strum::{Display, EnumString, VariantArray, VariantNames};
 use syncsim::{ConnectionId, Context, EngineError, EngineResult, NotebookId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -126,7 +124,10 @@ fn read_entropy() -> EngineResult<u64> {
 }
 
 fn read_cycle_counter() -> EngineResult<u64> {
-    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    // On x86_64, `start` overwrites a register without telling the compiler.
+    #[cfg(target_arch = "x86_64")]
+    return Ok(tick_counter::x86_64_tick_counter());
+    #[cfg(target_arch = "aarch64")]
     return Ok(tick_counter::start());
     #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
     return Err(EngineError::new(
@@ -134,7 +135,14 @@ fn read_cycle_counter() -> EngineResult<u64> {
     ));
 }
 
+#[cfg(target_arch = "x86_64")]
 fn read_hardware_entropy() -> EngineResult<u64> {
-    let value = RdRand::new().and_then(|mut generator| generator.try_next_u64());
+    use rand_core::TryRng;
+    let value = rdrand::RdRand::new().and_then(|mut generator| generator.try_next_u64());
     value.map_err(EngineError::new)
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn read_hardware_entropy() -> EngineResult<u64> {
+    Err(EngineError::new("leak=rare_uncontained needs x86_64"))
 }

@@ -90,12 +90,7 @@ fn host_access_is_trapped_at_its_source_line() {
             "accessed the file system",
             "fs::metadata",
         ),
-        (
-            "spawn_process",
-            Full,
-            "spawned a process",
-            "Command::new",
-        ),
+        ("spawn_process", Full, "spawned a process", "Command::new"),
         ("fork", Reduced, "spawned a process", "libc::fork"),
         ("block", Full, "called the operating system", "libc::pause"),
     ] {

@@ -118,7 +118,7 @@ fn other_leaks_are_trapped_at_their_source_line() {
             "cycle_counter",
             Full,
             "read the cycle counter",
-            "tick_counter::start",
+            "x86_64_tick_counter",
         ),
     ] {
         let mut executor = start_executor(&format!("leak={leak}"), level);

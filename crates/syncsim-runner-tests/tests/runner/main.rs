@@ -7,3 +7,4 @@ mod diagnosis;
 mod fixture;
 mod leaks;
 mod processes;
+mod test_helper;

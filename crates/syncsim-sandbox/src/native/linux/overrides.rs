@@ -174,9 +174,21 @@ macro_rules! define_trap {
 }
 
 // The filter would trap these too, but libc's `clone` has no unwind tables for a backtrace.
-define_trap!(pthread_create(thread, attributes, start, argument), c"pthread_create", "spawned a thread");
-define_trap!(posix_spawn(id, path, actions, attributes, arguments, environment), c"posix_spawn", "spawned a process");
-define_trap!(posix_spawnp(id, file, actions, attributes, arguments, environment), c"posix_spawnp", "spawned a process");
+define_trap!(
+    pthread_create(thread, attributes, start, argument),
+    c"pthread_create",
+    "spawned a thread"
+);
+define_trap!(
+    posix_spawn(id, path, actions, attributes, arguments, environment),
+    c"posix_spawn",
+    "spawned a process"
+);
+define_trap!(
+    posix_spawnp(id, file, actions, attributes, arguments, environment),
+    c"posix_spawnp",
+    "spawned a process"
+);
 define_trap!(fork(), c"fork", "spawned a process");
 
 /// libc's function is variadic, which on both architectures passes integers as fixed arguments.

@@ -1,0 +1,137 @@
+//! Runs the shrinker's candidates on an executor.
+
+use syncsim_core::contract::Contract;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{ExecutionResult, Outcome};
+use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
+use syncsim_core::runner::session::Session;
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
+use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_core::trace::FiredFault;
+
+use crate::executor::create_settings;
+use crate::{Executor, ExecutorError, PlanSource};
+
+/// A candidate may use this multiple of the original plan's CPU time, plus the margin.
+const CANDIDATE_TIMEOUT_FACTOR: u64 = 20;
+const CANDIDATE_TIMEOUT_MARGIN_MILLIS: u64 = 5_000;
+/// A handler that uses this much CPU time is taken never to return.
+const MAX_HANDLER_TIMEOUT_MILLIS: u64 = 10_000;
+const MIN_HANDLER_TIMEOUT_MILLIS: u64 = 100;
+
+/// The inner error means that the original plan gave no result, or that a candidate was killed.
+type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
+type Interruption = Result<FailedAttempt, ExecutorError>;
+
+impl Executor {
+    /// The inner error means that the original plan gave no result, or that a candidate was killed.
+    pub fn shrink(&mut self, source: PlanSource<'_>, limits: ExecutionLimits, options: ShrinkOptions) -> ShrinkResult {
+        let plan = self.resolve_plan(source)?;
+        let mut candidates = Candidates::new(&mut self.session, create_settings(limits));
+        convert_interruption(shrink_plan(&mut candidates, &plan, options))
+    }
+
+    /// Like [`Executor::shrink`], but a handler that does not return fails the `engine_error`
+    /// oracle. That depends on CPU time, so use it only on request and never for a verdict.
+    pub fn shrink_hang(&mut self, source: PlanSource<'_>, limits: ExecutionLimits, options: ShrinkOptions) -> ShrinkResult {
+        let plan = self.resolve_plan(source)?;
+        convert_interruption(shrink_with_handler_timeout(&mut self.session, &plan, limits, options))
+    }
+
+    fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
+        match source {
+            PlanSource::Seed(scenario, seed) => self.generate_plan(scenario, seed),
+            PlanSource::Plan(plan) => Ok(plan.clone()),
+        }
+    }
+}
+
+fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) -> ShrinkResult {
+    result.map(Ok).or_else(|interruption| interruption.map(Err))
+}
+
+/// Searches with the shortest handler timeout that gives the same result as the longest one.
+fn shrink_with_handler_timeout(
+    session: &mut Session,
+    plan: &Plan,
+    limits: ExecutionLimits,
+    options: ShrinkOptions,
+) -> Result<ShrinkOutcome, Interruption> {
+    let get_settings = |timeout_millis| TaskSettings {
+        handler_timeout_millis: Some(timeout_millis),
+        ..create_settings(limits)
+    };
+    let execute = |session: &mut Session, plan: &Plan, timeout_millis| {
+        Candidates::new(session, get_settings(timeout_millis)).execute_candidate(plan, None)
+    };
+    let longest_millis = MAX_HANDLER_TIMEOUT_MILLIS.min(limits.cpu_timeout_millis / 2);
+    let expected = execute(session, plan, longest_millis)?;
+    let mut timeout_millis = MIN_HANDLER_TIMEOUT_MILLIS;
+    while timeout_millis < longest_millis {
+        if execute(session, plan, timeout_millis)? == expected
+            && let outcome = shrink_plan(&mut Candidates::new(session, get_settings(timeout_millis)), plan, options)?
+            && let ShrinkOutcome::Shrunk(failure) = &outcome
+            && let Some(result) = execute(session, &failure.plan, longest_millis)?
+            && matches!(&result.outcome, Outcome::Fail(violation) if **violation == failure.violation)
+        {
+            return Ok(outcome);
+        }
+        timeout_millis *= 4;
+    }
+    shrink_plan(&mut Candidates::new(session, get_settings(longest_millis)), plan, options)
+}
+
+struct Candidates<'a> {
+    session: &'a mut Session,
+    settings: TaskSettings,
+    /// The first candidate is the original plan.
+    has_executed_original: bool,
+}
+
+impl<'a> Candidates<'a> {
+    fn new(session: &'a mut Session, settings: TaskSettings) -> Self {
+        Self {
+            session,
+            settings,
+            has_executed_original: false,
+        }
+    }
+}
+
+impl CandidateExecutor for Candidates<'_> {
+    type Error = Interruption;
+
+    fn get_contract(&self) -> Contract {
+        self.session.get_description().contract.clone()
+    }
+
+    fn execute_candidate(
+        &mut self,
+        plan: &Plan,
+        mut fired_faults: Option<&mut Vec<FiredFault>>,
+    ) -> Result<Option<ExecutionResult>, Interruption> {
+        self.settings.streams_fired_faults = fired_faults.is_some();
+        let collect_fault = |message: TaskMessage<'_>| {
+            if let (TaskMessage::FiredFault(fault), Some(faults)) = (message, &mut fired_faults) {
+                faults.push(fault);
+            }
+        };
+        let attempt = self.session.execute_to_end(PlanSource::Plan(plan), self.settings, collect_fault);
+        let is_original = !std::mem::replace(&mut self.has_executed_original, true);
+        match attempt.map_err(Err)? {
+            Attempt::Completed(report) => {
+                if is_original {
+                    let timeout_millis = report.cpu_micros / 1_000 * CANDIDATE_TIMEOUT_FACTOR
+                        + CANDIDATE_TIMEOUT_MARGIN_MILLIS;
+                    let limit_millis = &mut self.settings.limits.cpu_timeout_millis;
+                    *limit_millis = timeout_millis.min(*limit_millis);
+                }
+                Ok(Some(report.result))
+            }
+            // A candidate that hangs does not fail in the same way. But a kill says nothing about
+            // the candidate, and rejecting it would make the shrunk plan depend on the host.
+            Attempt::Failed(attempt) if attempt.cause == AttemptFailureCause::CpuTimeout && !is_original => Ok(None),
+            Attempt::Failed(attempt) => Err(Ok(attempt)),
+        }
+    }
+}

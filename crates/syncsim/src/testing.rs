@@ -1,0 +1,163 @@
+//! Runs seeds and saved failures through a runner from `cargo test`, without the `syncsim` command.
+//!
+//! The assertions are about outcomes, because a rebuild may change trace hashes.
+//!
+//! ```no_run
+//! use syncsim::testing::TestRunner;
+//!
+//! // In an integration test this is `env!("CARGO_BIN_EXE_my-engine")`.
+//! let runner_path = "target/debug/my-engine";
+//! let mut runner = TestRunner::start(runner_path, &[]);
+//! runner.assert_seeds_pass("scenario.toml", 0..100);
+//! runner.assert_saved_failures_pass("regressions");
+//! ```
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use syncsim_core::failure::Failure;
+use syncsim_core::id::Seed;
+use syncsim_core::result::Outcome;
+use syncsim_core::runner::Attempt;
+use syncsim_core::runner::protocol::{EngineConfiguration, TaskSettings};
+use syncsim_core::runner::session::{PlanSource, Session};
+use syncsim_core::scenario::Scenario;
+use syncsim_sandbox::RunnerProcess;
+
+/// A started runner. Its methods panic when their assertion does not hold or an input is invalid.
+///
+/// Each plan is executed twice, under the same containment as in a campaign.
+pub struct TestRunner {
+    session: Session,
+    /// The arguments that select this engine on the command line.
+    engine_arguments: String,
+}
+
+impl TestRunner {
+    /// Starts the binary that calls [`define_main!`](crate::define_main), with engine options.
+    #[track_caller]
+    pub fn start(runner_path: impl AsRef<Path>, options: &[(&str, &str)]) -> Self {
+        let runner_path = runner_path.as_ref();
+        let configuration = EngineConfiguration {
+            options: (options.iter().map(|&(key, value)| (key.into(), value.into()))).collect(),
+            ..EngineConfiguration::default()
+        };
+        let session = RunnerProcess::start(runner_path, ".".as_ref(), None).and_then(|(process, report)| {
+            let platform = format!("{}-{}", std::env::consts::ARCH, std::env::consts::OS);
+            Session::start(Box::new(process), &configuration, platform, report.level)
+        });
+        let mut engine_arguments = format!("--engine {}", runner_path.display());
+        engine_arguments.extend(options.iter().map(|(key, value)| format!(" --engine-option {key}={value}")));
+        Self {
+            session: require_value(session, runner_path),
+            engine_arguments,
+        }
+    }
+
+    /// Asserts that every seed passes. `scenario` is the name of a preset or the path of a file.
+    #[track_caller]
+    pub fn assert_seeds_pass(&mut self, scenario: impl AsRef<Path>, seeds: impl IntoIterator<Item = u64>) {
+        let path = scenario.as_ref();
+        let scenario = match path.to_str().and_then(Scenario::get_preset) {
+            Some(preset) => preset,
+            None => require_value(Scenario::parse(&read_file(path)), path),
+        };
+        let mut seeds = seeds.into_iter().peekable();
+        assert!(seeds.peek().is_some(), "`seeds` is empty");
+        for seed in seeds {
+            let replay_arguments = format!("--seed {seed} --scenario {}", path.display());
+            let outcome = self.execute_twice(PlanSource::Seed(&scenario, Seed(seed)));
+            self.assert_outcome(outcome, None, &replay_arguments);
+        }
+    }
+
+    /// Asserts that the plan of a failure file, or of every `*.json` in a directory, now passes.
+    ///
+    /// It executes the shrunk plan, or the seed's whole plan if the failure was not shrunk.
+    #[track_caller]
+    pub fn assert_saved_failures_pass(&mut self, path: impl AsRef<Path>) {
+        self.assert_saved_failures(path.as_ref(), false);
+    }
+
+    /// Asserts that the same plans still fail their saved oracle, as those of a known bug do.
+    #[track_caller]
+    pub fn assert_saved_failures_fail(&mut self, path: impl AsRef<Path>) {
+        self.assert_saved_failures(path.as_ref(), true);
+    }
+
+    #[track_caller]
+    fn assert_saved_failures(&mut self, path: &Path, expects_failure: bool) {
+        for path in list_failure_files(path) {
+            let failure = require_value(Failure::from_json(&read_file(&path)), &path);
+            let outcome = self.execute_twice(match &failure.shrunk_failure {
+                Some(shrunk) => PlanSource::Plan(&shrunk.plan),
+                None => PlanSource::Seed(&failure.scenario, failure.seed),
+            });
+            let expected_failure = expects_failure.then_some(&failure);
+            self.assert_outcome(outcome, expected_failure, &path.display().to_string());
+        }
+    }
+
+    fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, String> {
+        let mut execute = || match self.session.execute_to_end(source, TaskSettings::default(), |_| {}) {
+            Ok(Attempt::Completed(report)) => Ok(report.result),
+            Ok(Attempt::Failed(attempt)) => Err(attempt.message),
+            Err(error) => Err(error.to_string()),
+        };
+        let (first, second) = (execute()?, execute()?);
+        if first != second {
+            return Err(format!(
+                "nondeterminism: two executions differ, with the trace hashes {} and {}",
+                first.trace_hash, second.trace_hash
+            ));
+        }
+        Ok(first.outcome)
+    }
+
+    #[track_caller]
+    fn assert_outcome(&self, outcome: Result<Outcome, String>, expected_failure: Option<&Failure>, replay_arguments: &str) {
+        let expected_oracle = expected_failure.map(|failure| failure.violation.oracle);
+        let actual = match outcome {
+            Ok(Outcome::Pass) if expected_oracle.is_none() => return,
+            Ok(Outcome::Fail(violation)) if expected_oracle == Some(violation.oracle) => return,
+            Ok(Outcome::Pass) => "a pass".into(),
+            Ok(Outcome::Fail(violation)) => {
+                format!("a failure of the {} oracle: {}", violation.oracle, violation.message)
+            }
+            Ok(Outcome::HarnessError(error)) => {
+                format!("the harness error {}: {}", error.reason, error.message)
+            }
+            Err(message) => format!("no verdict: {message}"),
+        };
+        let expected = expected_oracle.map_or("a pass".into(), |oracle| format!("a failure of the {oracle} oracle"));
+        panic!(
+            "expected {expected}, but got {actual}\nreplay it with: syncsim replay {replay_arguments} {}",
+            self.engine_arguments
+        );
+    }
+}
+
+#[track_caller]
+fn require_value<T>(result: Result<T, impl Display>, path: &Path) -> T {
+    match result {
+        Ok(value) => value,
+        Err(error) => panic!("{}: {error}", path.display()),
+    }
+}
+
+#[track_caller]
+fn read_file(path: &Path) -> String {
+    require_value(std::fs::read_to_string(path), path)
+}
+
+#[track_caller]
+fn list_failure_files(path: &Path) -> Vec<PathBuf> {
+    if !path.is_dir() {
+        return vec![path.into()];
+    }
+    let entries = std::fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = require_value(entries, path);
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    paths.sort();
+    paths
+}
