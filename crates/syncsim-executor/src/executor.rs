@@ -5,19 +5,15 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
-use syncsim_core::contract::Contract;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
-use syncsim_core::result::ExecutionResult;
 use syncsim_core::runner::protocol::{ContainmentReport, TaskMessage, TaskSettings};
 use syncsim_core::runner::session::{Session, TaskRunner};
 use syncsim_core::runner::{
-    Attempt, AttemptFailureCause, ContainmentLevel, EngineDescription, ExecutionLimits,
-    FailedAttempt, MechanismStatus,
+    Attempt, ContainmentLevel, EngineDescription, ExecutionLimits, MechanismStatus,
 };
 use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
-use syncsim_core::trace::{FiredFault, TraceRecord};
+use syncsim_core::trace::TraceRecord;
 
 use crate::native::NativeRunner;
 use crate::wasm::WasmRunner;
@@ -30,6 +26,7 @@ pub struct Executor {
     pub(crate) build: Build,
     pub(crate) session: Session,
     mechanisms: Vec<MechanismStatus>,
+    shows_output: bool,
     abort_handle: AbortHandle,
 }
 
@@ -106,6 +103,7 @@ impl Executor {
             build: build.clone(),
             session: Session::start(runner, build.get_configuration(), platform, report.level)?,
             mechanisms: report.mechanisms,
+            shows_output: false,
             abort_handle,
         })
     }
@@ -122,6 +120,12 @@ impl Executor {
     /// Returns the CPU time of all executions so far, including those of the shrinker.
     pub fn get_total_cpu_micros(&self) -> u64 {
         self.session.get_total_cpu_micros()
+    }
+
+    /// Whether `execute` and `trace` copy what the engine prints to this process's stderr, with a
+    /// prefix and with control characters escaped. By default it is discarded.
+    pub fn show_engine_output(&mut self, is_shown: bool) {
+        self.shows_output = is_shown;
     }
 
     pub fn get_abort_handle(&self) -> AbortHandle {
@@ -141,13 +145,14 @@ impl Executor {
         source: PlanSource<'_>,
         limits: ExecutionLimits,
     ) -> Result<Attempt, ExecutorError> {
-        self.session
-            .execute_to_end(source, create_settings(limits), |_| {})
+        let settings = TaskSettings {
+            shows_output: self.shows_output,
+            ..create_settings(limits)
+        };
+        self.session.execute_to_end(source, settings, |_| {})
     }
 
     /// Streams the trace. Returns `None` if `visit_record` ended the execution early.
-    ///
-    /// What the engine prints goes to this process's stderr. Other calls discard it.
     pub fn trace(
         &mut self,
         source: PlanSource<'_>,
@@ -156,6 +161,7 @@ impl Executor {
     ) -> Result<Option<Attempt>, ExecutorError> {
         let settings = TaskSettings {
             streams_trace: true,
+            shows_output: self.shows_output,
             ..create_settings(limits)
         };
         self.session
@@ -163,83 +169,5 @@ impl Executor {
                 TaskMessage::Trace(record) => visit_record(record),
                 _ => ControlFlow::Continue(()),
             })
-    }
-
-    /// The inner error means that the original plan gave no result, or that a candidate was killed.
-    pub fn shrink(
-        &mut self,
-        source: PlanSource<'_>,
-        limits: ExecutionLimits,
-        options: ShrinkOptions,
-    ) -> Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError> {
-        let plan = match source {
-            PlanSource::Seed(scenario, seed) => self.generate_plan(scenario, seed)?,
-            PlanSource::Plan(plan) => plan.clone(),
-        };
-        let mut candidates = Candidates {
-            session: &mut self.session,
-            limits,
-            original_cpu_millis: None,
-        };
-        match shrink_plan(&mut candidates, &plan, options) {
-            Ok(outcome) => Ok(Ok(outcome)),
-            Err(interruption) => interruption.map(Err),
-        }
-    }
-}
-
-/// A candidate may use this multiple of the original plan's CPU time, plus a constant.
-const CANDIDATE_TIMEOUT_FACTOR: u64 = 20;
-const CANDIDATE_TIMEOUT_MARGIN_MILLIS: u64 = 5_000;
-
-struct Candidates<'a> {
-    session: &'a mut Session,
-    limits: ExecutionLimits,
-    /// `None` until the original plan has been executed.
-    original_cpu_millis: Option<u64>,
-}
-
-impl CandidateExecutor for Candidates<'_> {
-    type Error = Result<FailedAttempt, ExecutorError>;
-
-    fn get_contract(&self) -> Contract {
-        self.session.get_description().contract.clone()
-    }
-
-    fn execute_candidate(
-        &mut self,
-        plan: &Plan,
-        mut fired_faults: Option<&mut Vec<FiredFault>>,
-    ) -> Result<Option<ExecutionResult>, Self::Error> {
-        let mut settings = create_settings(self.limits);
-        settings.streams_fired_faults = fired_faults.is_some();
-        if let Some(cpu_millis) = self.original_cpu_millis {
-            let timeout = cpu_millis * CANDIDATE_TIMEOUT_FACTOR + CANDIDATE_TIMEOUT_MARGIN_MILLIS;
-            settings.limits.cpu_timeout_millis = timeout.min(self.limits.cpu_timeout_millis);
-        }
-        let collect_fault = |message: TaskMessage<'_>| {
-            if let (TaskMessage::FiredFault(fault), Some(faults)) = (message, &mut fired_faults) {
-                faults.push(fault);
-            }
-        };
-        let attempt = self
-            .session
-            .execute_to_end(PlanSource::Plan(plan), settings, collect_fault);
-        match attempt.map_err(Err)? {
-            Attempt::Completed(report) => {
-                self.original_cpu_millis
-                    .get_or_insert(report.cpu_micros / 1_000);
-                Ok(Some(report.result))
-            }
-            // A candidate that hangs does not fail in the same way. But a kill says nothing about
-            // the candidate, and rejecting it would make the shrunk plan depend on the host.
-            Attempt::Failed(attempt)
-                if attempt.cause == AttemptFailureCause::CpuTimeout
-                    && self.original_cpu_millis.is_some() =>
-            {
-                Ok(None)
-            }
-            Attempt::Failed(attempt) => Err(Ok(attempt)),
-        }
     }
 }

@@ -47,7 +47,7 @@ impl Extraction {
     }
 
     fn create(build: &Build) -> io::Result<Self> {
-        delete_abandoned_directories(&std::env::temp_dir());
+        delete_abandoned_extractions();
         let directory = tempfile::Builder::new()
             .prefix(DIRECTORY_PREFIX)
             .permissions(fs::Permissions::from_mode(0o700))
@@ -90,7 +90,12 @@ pub fn write_build(build: &Build, runner_path: &Path, files_directory: &Path) ->
     Ok(())
 }
 
-/// Deletes the extractions of processes that were killed. Errors only leave them in place.
+/// Deletes the temporary directories of executors that were killed.
+pub fn delete_abandoned_extractions() {
+    delete_abandoned_directories(&std::env::temp_dir());
+}
+
+/// An error only leaves a directory in place.
 fn delete_abandoned_directories(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         if entry

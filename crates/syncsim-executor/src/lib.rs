@@ -7,6 +7,7 @@ mod extraction;
 mod native;
 mod project;
 mod runner_file;
+mod shrink;
 mod symbols;
 mod wasm;
 
@@ -16,4 +17,5 @@ pub use syncsim_core::runner::session::PlanSource;
 pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
+pub use self::extraction::delete_abandoned_extractions;
 pub use self::project::{BuildTarget, build_project, write_typescript_sdk};

@@ -25,7 +25,12 @@ type Interruption = Result<FailedAttempt, ExecutorError>;
 
 impl Executor {
     /// The inner error means that the original plan gave no result, or that a candidate was killed.
-    pub fn shrink(&mut self, source: PlanSource<'_>, limits: ExecutionLimits, options: ShrinkOptions) -> ShrinkResult {
+    pub fn shrink(
+        &mut self,
+        source: PlanSource<'_>,
+        limits: ExecutionLimits,
+        options: ShrinkOptions,
+    ) -> ShrinkResult {
         let plan = self.resolve_plan(source)?;
         let mut candidates = Candidates::new(&mut self.session, create_settings(limits));
         convert_interruption(shrink_plan(&mut candidates, &plan, options))
@@ -33,9 +38,19 @@ impl Executor {
 
     /// Like [`Executor::shrink`], but a handler that does not return fails the `engine_error`
     /// oracle. That depends on CPU time, so use it only on request and never for a verdict.
-    pub fn shrink_hang(&mut self, source: PlanSource<'_>, limits: ExecutionLimits, options: ShrinkOptions) -> ShrinkResult {
+    pub fn shrink_hang(
+        &mut self,
+        source: PlanSource<'_>,
+        limits: ExecutionLimits,
+        options: ShrinkOptions,
+    ) -> ShrinkResult {
         let plan = self.resolve_plan(source)?;
-        convert_interruption(shrink_with_handler_timeout(&mut self.session, &plan, limits, options))
+        convert_interruption(shrink_with_handler_timeout(
+            &mut self.session,
+            &plan,
+            limits,
+            options,
+        ))
     }
 
     fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
@@ -69,7 +84,11 @@ fn shrink_with_handler_timeout(
     let mut timeout_millis = MIN_HANDLER_TIMEOUT_MILLIS;
     while timeout_millis < longest_millis {
         if execute(session, plan, timeout_millis)? == expected
-            && let outcome = shrink_plan(&mut Candidates::new(session, get_settings(timeout_millis)), plan, options)?
+            && let outcome = shrink_plan(
+                &mut Candidates::new(session, get_settings(timeout_millis)),
+                plan,
+                options,
+            )?
             && let ShrinkOutcome::Shrunk(failure) = &outcome
             && let Some(result) = execute(session, &failure.plan, longest_millis)?
             && matches!(&result.outcome, Outcome::Fail(violation) if **violation == failure.violation)
@@ -78,7 +97,11 @@ fn shrink_with_handler_timeout(
         }
         timeout_millis *= 4;
     }
-    shrink_plan(&mut Candidates::new(session, get_settings(longest_millis)), plan, options)
+    shrink_plan(
+        &mut Candidates::new(session, get_settings(longest_millis)),
+        plan,
+        options,
+    )
 }
 
 struct Candidates<'a> {
@@ -116,7 +139,9 @@ impl CandidateExecutor for Candidates<'_> {
                 faults.push(fault);
             }
         };
-        let attempt = self.session.execute_to_end(PlanSource::Plan(plan), self.settings, collect_fault);
+        let attempt =
+            self.session
+                .execute_to_end(PlanSource::Plan(plan), self.settings, collect_fault);
         let is_original = !std::mem::replace(&mut self.has_executed_original, true);
         match attempt.map_err(Err)? {
             Attempt::Completed(report) => {
@@ -130,7 +155,11 @@ impl CandidateExecutor for Candidates<'_> {
             }
             // A candidate that hangs does not fail in the same way. But a kill says nothing about
             // the candidate, and rejecting it would make the shrunk plan depend on the host.
-            Attempt::Failed(attempt) if attempt.cause == AttemptFailureCause::CpuTimeout && !is_original => Ok(None),
+            Attempt::Failed(attempt)
+                if attempt.cause == AttemptFailureCause::CpuTimeout && !is_original =>
+            {
+                Ok(None)
+            }
             Attempt::Failed(attempt) => Err(Ok(attempt)),
         }
     }

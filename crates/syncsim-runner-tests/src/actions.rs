@@ -33,7 +33,7 @@ pub fn perform_action(action: &str) -> String {
         },
         "print" => {
             println!("{}", "\u{1}".repeat(100_000));
-            eprintln!("engine output");
+            eprintln!("\u{1b}[2J\"engine output\"");
             format!("{:?}", std::io::stdin().read(&mut [0; 8]))
         }
         "fail_by_hash_order" => {
@@ -103,6 +103,12 @@ fn perform_libc_action(action: &str) -> String {
                 libc::free(block.cast());
                 libc::free(aligned);
                 format!("{block:p} {aligned:p} {:p}", libc::strdup(c"text".as_ptr()))
+            }
+            #[cfg(target_arch = "x86_64")]
+            "read_hardware_entropy" => {
+                let mut value = 0;
+                while std::arch::x86_64::_rdrand64_step(&mut value) == 0 {}
+                value.to_string()
             }
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
             _ => panic!("unknown action {action}"),

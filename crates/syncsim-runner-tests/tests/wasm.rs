@@ -1,5 +1,7 @@
 //! Tests of the executor on the wasm build of the misbehaving runner.
 
+#[expect(dead_code, reason = "the native tests use the rest")]
+#[expect(dead_code, reason = "the native tests use the rest")]
 #[path = "runner/fixture.rs"]
 mod fixture;
 

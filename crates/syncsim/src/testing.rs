@@ -39,15 +39,23 @@ impl TestRunner {
     pub fn start(runner_path: impl AsRef<Path>, options: &[(&str, &str)]) -> Self {
         let runner_path = runner_path.as_ref();
         let configuration = EngineConfiguration {
-            options: (options.iter().map(|&(key, value)| (key.into(), value.into()))).collect(),
+            options: (options
+                .iter()
+                .map(|&(key, value)| (key.into(), value.into())))
+            .collect(),
             ..EngineConfiguration::default()
         };
-        let session = RunnerProcess::start(runner_path, ".".as_ref(), None).and_then(|(process, report)| {
-            let platform = format!("{}-{}", std::env::consts::ARCH, std::env::consts::OS);
-            Session::start(Box::new(process), &configuration, platform, report.level)
-        });
+        let session =
+            RunnerProcess::start(runner_path, ".".as_ref(), None).and_then(|(process, report)| {
+                let platform = format!("{}-{}", std::env::consts::ARCH, std::env::consts::OS);
+                Session::start(Box::new(process), &configuration, platform, report.level)
+            });
         let mut engine_arguments = format!("--engine {}", runner_path.display());
-        engine_arguments.extend(options.iter().map(|(key, value)| format!(" --engine-option {key}={value}")));
+        engine_arguments.extend(
+            options
+                .iter()
+                .map(|(key, value)| format!(" --engine-option {key}={value}")),
+        );
         Self {
             session: require_value(session, runner_path),
             engine_arguments,
@@ -56,7 +64,11 @@ impl TestRunner {
 
     /// Asserts that every seed passes. `scenario` is the name of a preset or the path of a file.
     #[track_caller]
-    pub fn assert_seeds_pass(&mut self, scenario: impl AsRef<Path>, seeds: impl IntoIterator<Item = u64>) {
+    pub fn assert_seeds_pass(
+        &mut self,
+        scenario: impl AsRef<Path>,
+        seeds: impl IntoIterator<Item = u64>,
+    ) {
         let path = scenario.as_ref();
         let scenario = match path.to_str().and_then(Scenario::get_preset) {
             Some(preset) => preset,
@@ -99,11 +111,15 @@ impl TestRunner {
     }
 
     fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, String> {
-        let mut execute = || match self.session.execute_to_end(source, TaskSettings::default(), |_| {}) {
-            Ok(Attempt::Completed(report)) => Ok(report.result),
-            Ok(Attempt::Failed(attempt)) => Err(attempt.message),
-            Err(error) => Err(error.to_string()),
-        };
+        let mut execute =
+            || match self
+                .session
+                .execute_to_end(source, TaskSettings::default(), |_| {})
+            {
+                Ok(Attempt::Completed(report)) => Ok(report.result),
+                Ok(Attempt::Failed(attempt)) => Err(attempt.message),
+                Err(error) => Err(error.to_string()),
+            };
         let (first, second) = (execute()?, execute()?);
         if first != second {
             return Err(format!(
@@ -115,21 +131,31 @@ impl TestRunner {
     }
 
     #[track_caller]
-    fn assert_outcome(&self, outcome: Result<Outcome, String>, expected_failure: Option<&Failure>, replay_arguments: &str) {
+    fn assert_outcome(
+        &self,
+        outcome: Result<Outcome, String>,
+        expected_failure: Option<&Failure>,
+        replay_arguments: &str,
+    ) {
         let expected_oracle = expected_failure.map(|failure| failure.violation.oracle);
         let actual = match outcome {
             Ok(Outcome::Pass) if expected_oracle.is_none() => return,
             Ok(Outcome::Fail(violation)) if expected_oracle == Some(violation.oracle) => return,
             Ok(Outcome::Pass) => "a pass".into(),
             Ok(Outcome::Fail(violation)) => {
-                format!("a failure of the {} oracle: {}", violation.oracle, violation.message)
+                format!(
+                    "a failure of the {} oracle: {}",
+                    violation.oracle, violation.message
+                )
             }
             Ok(Outcome::HarnessError(error)) => {
                 format!("the harness error {}: {}", error.reason, error.message)
             }
             Err(message) => format!("no verdict: {message}"),
         };
-        let expected = expected_oracle.map_or("a pass".into(), |oracle| format!("a failure of the {oracle} oracle"));
+        let expected = expected_oracle.map_or("a pass".into(), |oracle| {
+            format!("a failure of the {oracle} oracle")
+        });
         panic!(
             "expected {expected}, but got {actual}\nreplay it with: syncsim replay {replay_arguments} {}",
             self.engine_arguments
@@ -155,9 +181,13 @@ fn list_failure_files(path: &Path) -> Vec<PathBuf> {
     if !path.is_dir() {
         return vec![path.into()];
     }
-    let entries = std::fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let entries = std::fs::read_dir(path)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let mut paths: Vec<PathBuf> = require_value(entries, path);
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    paths.retain(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "json")
+    });
     paths.sort();
     paths
 }

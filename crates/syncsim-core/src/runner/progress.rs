@@ -129,6 +129,10 @@ impl Progress {
         output
     }
 
+    pub fn get_event_count(&self) -> u64 {
+        self.load(EVENT_COUNT)
+    }
+
     pub fn take_snapshot(&self) -> ProgressSnapshot {
         ProgressSnapshot {
             frame: self.get_frame(),

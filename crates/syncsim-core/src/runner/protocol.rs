@@ -89,12 +89,16 @@ pub struct EngineConfiguration {
     pub metadata: BTreeMap<String, String>,
 }
 
-/// How to run a task. Only `hash_seed` may change its trace.
+/// How to run a task. Observing a task does not change its trace.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TaskSettings {
     pub limits: ExecutionLimits,
     /// Values other than 0 change the keys of hash maps and the addresses of heap and stack.
     pub hash_seed: u32,
+    /// The CPU time after which one handler ends the task as a hang.
+    pub handler_timeout_millis: Option<u64>,
+    /// Whether the engine's stdout and stderr go to the runner's stderr instead of being discarded.
+    pub shows_output: bool,
     pub streams_trace: bool,
     pub streams_frames: bool,
     pub streams_fired_faults: bool,

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::progress::ProgressSnapshot;
 use super::protocol::encode_value;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
-use crate::id::TraceHash;
+use crate::id::{NodeId, TraceHash};
 use crate::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
@@ -36,6 +36,8 @@ pub enum TerminationCause {
     StackOverflow,
     /// One handler of a wasm build used up its fuel.
     FuelExhausted,
+    /// One handler exceeded `TaskSettings::handler_timeout_millis`.
+    Hang,
     /// Containment stopped an operation, which the text describes: `spawned a thread`.
     Trap(String),
     MemoryLimit,
@@ -116,6 +118,9 @@ impl Termination {
             let message = format!("{kind} {handler}{detail}");
             let mut violation = Violation::new(Oracle::EngineError, kind, message);
             violation.details = frames.iter().map(SourceFrame::to_string).collect();
+            if let Some(NodeId::Client(client)) = self.progress.frame.map(|frame| frame.node) {
+                violation.witness.clients.push(client);
+            }
             Ok(Outcome::Fail(violation))
         };
         let harness_error =
@@ -134,6 +139,7 @@ impl Termination {
             TerminationCause::Crash(name) => fail(format!("{name}{source_line}"), ""),
             TerminationCause::StackOverflow => fail("stack overflow".into(), ""),
             TerminationCause::FuelExhausted => fail("fuel exhausted".into(), ""),
+            TerminationCause::Hang => fail("hang".into(), ""),
             TerminationCause::Trap(operation) => {
                 let mut message = format!("the engine {operation}{source_line} {handler}");
                 message.extend(frames.iter().map(|frame| format!("\n  {frame}")));

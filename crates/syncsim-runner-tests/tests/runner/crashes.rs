@@ -161,3 +161,40 @@ fn crash_is_shrunk() {
     assert_eq!(failure.violation.kind, original.kind);
     assert!(failure.plan.steps.len() <= 1, "{:?}", failure.plan);
 }
+
+#[test]
+fn hang_is_shrunk_only_on_request() {
+    let mut executor = start_executor("action=spin", Full);
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 1_000,
+        ..ExecutionLimits::default()
+    };
+    let outcome = executor.shrink(get_source(1), limits, ShrinkOptions::default());
+    assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
+    let outcome = executor.shrink_hang(get_source(1), limits, ShrinkOptions::default());
+    let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
+        panic!("expected a shrunk failure: {outcome:?}");
+    };
+    assert_eq!(failure.violation.kind, "hang");
+    assert!(failure.plan.steps.len() <= 1, "{:?}", failure.plan);
+}
+
+#[test]
+fn engine_output_is_shown_only_on_request_and_escaped() {
+    if is_subprocess() {
+        let mut executor = start_executor("action=print", Full);
+        trace_source(&mut executor, get_source(1));
+        eprintln!("requested");
+        executor.show_engine_output(true);
+        execute_source(&mut executor, get_source(1));
+        return;
+    }
+    let output = create_subprocess().output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.success() && stderr.starts_with("requested\n"),
+        "{stderr:.300}"
+    );
+    assert!(stderr.contains("engine: \\u{1b}[2J\"engine output\"\n"));
+    assert!(!stderr.contains(['\u{1}', '\u{1b}']));
+}

@@ -1,6 +1,7 @@
 //! Starts the misbehaving runner and executes small plans on it.
 
 use std::ops::ControlFlow;
+use std::process::Command;
 use std::sync::LazyLock;
 
 use syncsim_core::id::Seed;
@@ -10,6 +11,7 @@ use syncsim_core::scenario::Scenario;
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{Build, Executor, PlanSource};
 
+const SUBPROCESS_VARIABLE: &str = "RUNNER_TEST_SUBPROCESS";
 pub const RUNNER_PATH: &str = env!("CARGO_BIN_EXE_misbehaving-runner");
 
 pub static SCENARIO: LazyLock<Scenario> =
@@ -107,4 +109,20 @@ pub fn find_action_line(code: &str) -> String {
 
 pub fn find_line(source: &str, code: &str) -> usize {
     source.lines().position(|line| line.contains(code)).unwrap() + 1
+}
+
+/// Returns a command that runs the current test in a new process, where `is_subprocess` is true.
+pub fn create_subprocess() -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args([
+        std::thread::current().name().unwrap(),
+        "--exact",
+        "--nocapture",
+    ]);
+    command.env(SUBPROCESS_VARIABLE, "1");
+    command
+}
+
+pub fn is_subprocess() -> bool {
+    std::env::var_os(SUBPROCESS_VARIABLE).is_some()
 }

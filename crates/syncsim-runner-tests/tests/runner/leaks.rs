@@ -1,7 +1,6 @@
 //! The reference engine's leaks are neutralized or trapped, and diverge without containment.
 
 use std::collections::BTreeSet;
-use std::process::Command;
 
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use syncsim::Engine;
@@ -57,12 +56,7 @@ fn neutralized_leaks_give_one_hash_on_every_host_variant() {
 
 fn run_variant(variant: usize) -> String {
     let directory = tempfile::TempDir::with_prefix("d".repeat(1 + 7 * variant)).unwrap();
-    let output = Command::new(std::env::current_exe().unwrap())
-        .args([
-            "leaks::neutralized_leaks_give_one_hash_on_every_host_variant",
-            "--exact",
-            "--nocapture",
-        ])
+    let output = create_subprocess()
         .current_dir(&directory)
         .env(VARIANT_VARIABLE, variant.to_string())
         .env("TMPDIR", directory.path())

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::ops::ControlFlow;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, getpid, kill_process};
@@ -12,9 +12,6 @@ use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_executor::{Executor, ExecutorError};
 
 use crate::fixture::*;
-
-/// Tells a copy of the test process to hang in an execution.
-const OWNER_VARIABLE: &str = "PROCESS_TEST_OWNER";
 
 fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
     for _ in 0..12_000 {
@@ -134,7 +131,7 @@ fn abort_handle_ends_the_running_execution() {
 
 #[test]
 fn killed_owner_leaves_no_process() {
-    if std::env::var_os(OWNER_VARIABLE).is_some() {
+    if is_subprocess() {
         let (mut executor, runner) = start_hanging_executor();
         eprintln!("{runner}");
         panic!(
@@ -143,13 +140,7 @@ fn killed_owner_leaves_no_process() {
         );
     }
     let directory = tempfile::tempdir().unwrap();
-    let mut owner = Command::new(std::env::current_exe().unwrap())
-        .args([
-            "processes::killed_owner_leaves_no_process",
-            "--exact",
-            "--nocapture",
-        ])
-        .env(OWNER_VARIABLE, "1")
+    let mut owner = create_subprocess()
         .env("TMPDIR", directory.path())
         .stdout(Stdio::null())
         .stderr(Stdio::piped())

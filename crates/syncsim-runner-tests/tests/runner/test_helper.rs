@@ -16,7 +16,8 @@ const SCENARIO_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenario
 #[track_caller]
 fn assert_panics(text: &str, function: impl FnOnce()) {
     let payload = catch_unwind(AssertUnwindSafe(function)).expect_err("expected a panic");
-    let message = (payload.downcast_ref::<String>().map(String::as_str)).or(payload.downcast_ref::<&str>().copied());
+    let message = (payload.downcast_ref::<String>().map(String::as_str))
+        .or(payload.downcast_ref::<&str>().copied());
     assert!(message.unwrap().contains(text), "{message:?}");
 }
 
@@ -26,7 +27,9 @@ fn seeds_pass_only_on_the_correct_engine() {
     runner.assert_seeds_pass(SCENARIO_PATH, 0..5);
     runner.assert_seeds_pass("quick", [7]);
     assert_panics("`seeds` is empty", || runner.assert_seeds_pass("quick", []));
-    assert_panics("missing.toml", || runner.assert_seeds_pass("missing.toml", [1]));
+    assert_panics("missing.toml", || {
+        runner.assert_seeds_pass("missing.toml", [1])
+    });
     for (option, text) in [
         (("action", "panic"), "syncsim replay --seed 3 --scenario"),
         (("leak", "thread"), "harness error nondeterminism"),
@@ -35,7 +38,9 @@ fn seeds_pass_only_on_the_correct_engine() {
         (("action", "read_hardware_entropy"), "two executions differ"),
         (("color", "red"), "rejected its configuration"),
     ] {
-        assert_panics(text, || TestRunner::start(RUNNER_PATH, &[option]).assert_seeds_pass(SCENARIO_PATH, 3..5));
+        assert_panics(text, || {
+            TestRunner::start(RUNNER_PATH, &[option]).assert_seeds_pass(SCENARIO_PATH, 3..5)
+        });
     }
 }
 
@@ -43,7 +48,11 @@ fn seeds_pass_only_on_the_correct_engine() {
 fn saved_failure_passes_only_after_the_fix() {
     let mut executor = start_executor("action=panic", Full);
     let result = execute_source(&mut executor, get_source(1));
-    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = executor.shrink(get_source(1), ExecutionLimits::default(), ShrinkOptions::default()) else {
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = executor.shrink(
+        get_source(1),
+        ExecutionLimits::default(),
+        ShrinkOptions::default(),
+    ) else {
         panic!("expected a shrunk failure");
     };
     let mut failure = Failure {
@@ -64,7 +73,13 @@ fn saved_failure_passes_only_after_the_fix() {
     let mut fixed = TestRunner::start(RUNNER_PATH, &[]);
     broken.assert_saved_failures_fail(&directory);
     fixed.assert_saved_failures_pass(&directory);
-    assert_panics("/shrunk.json", || broken.assert_saved_failures_pass(&directory));
-    assert_panics("but got a pass", || fixed.assert_saved_failures_fail(&directory));
-    assert_panics("missing", || fixed.assert_saved_failures_pass(directory.path().join("missing")));
+    assert_panics("/shrunk.json", || {
+        broken.assert_saved_failures_pass(&directory)
+    });
+    assert_panics("but got a pass", || {
+        fixed.assert_saved_failures_fail(&directory)
+    });
+    assert_panics("missing", || {
+        fixed.assert_saved_failures_pass(directory.path().join("missing"))
+    });
 }

@@ -1,12 +1,13 @@
 //! The executor's end of a native runner.
 
-use std::io::{self, BufReader, ErrorKind, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, ChildStderr, Command, Stdio};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use syncsim_core::runner::ContainmentLevel;
@@ -21,11 +22,13 @@ use super::server::read_message;
 use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_LINE_BYTES: u64 = 16 << 10;
 const MAX_SPAWN_ATTEMPT_COUNT: u32 = 500;
 
 /// A running fork server. It exits, with its task, as soon as this value or its process is gone.
 pub struct RunnerProcess {
     child: Child,
+    stderr_thread: Option<JoinHandle<()>>,
     socket: BufReader<UnixStream>,
     buffer: Vec<u8>,
 }
@@ -86,11 +89,12 @@ impl RunnerProcess {
             .current_dir(directory)
             .stdin(OwnedFd::from(runner_socket))
             .stdout(Stdio::null())
+            .stderr(Stdio::piped())
             // Ctrl-C must reach the executor alone, which then ends the runner.
             .process_group(0);
         // A fork by another thread may briefly hold the descriptor that wrote the executable.
         let mut attempt_count = 1;
-        let child = loop {
+        let mut child = loop {
             match command.spawn() {
                 Err(error)
                     if error.kind() == ErrorKind::ExecutableFileBusy
@@ -102,8 +106,11 @@ impl RunnerProcess {
                 result => break result?,
             }
         };
+        let stderr = child.stderr.take().expect("stderr is piped");
+        let stderr_thread = std::thread::Builder::new().spawn(|| forward_stderr(stderr))?;
         Ok(Self {
             child,
+            stderr_thread: Some(stderr_thread),
             socket: BufReader::with_capacity(128 << 10, socket),
             buffer: Vec::new(),
         })
@@ -181,6 +188,27 @@ impl Drop for RunnerProcess {
     fn drop(&mut self) {
         // An error means that the runner has already been reaped.
         let _ = self.stop();
+        let _ = self.stderr_thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Copies lines to this process's stderr, escaped so that an engine cannot control the terminal.
+fn forward_stderr(stderr: ChildStderr) {
+    let (mut reader, mut line) = (BufReader::new(stderr), Vec::new());
+    while let Ok(1..) = (&mut reader)
+        .take(MAX_LINE_BYTES)
+        .read_until(b'\n', &mut line)
+    {
+        let mut text = String::from("engine: ");
+        for character in String::from_utf8_lossy(line.trim_ascii_end()).chars() {
+            match character {
+                '\t' | '"' | '\'' | '\\' => text.push(character),
+                _ => text.extend(character.escape_debug()),
+            }
+        }
+        // The runner must not block on its pipe if this process's stderr is closed.
+        let _ = writeln!(io::stderr(), "{text}");
+        line.clear();
     }
 }
 

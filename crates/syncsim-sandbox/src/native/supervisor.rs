@@ -6,9 +6,9 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
 
+use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::protocol::TaskSettings;
 use syncsim_core::runner::termination::{Termination, TerminationCause};
-use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 
 use super::crash::describe_signal;
 use super::shared::{get_shared_state, set_output_pipe};
@@ -39,6 +39,8 @@ struct RunningTask {
     cpu_micros: u64,
     /// Counted in poll intervals, so that a pause of the whole machine does not add to it.
     blocked_millis: u64,
+    /// The event count at the latest check, and the CPU time when it was first seen.
+    latest_event: (u64, u64),
 }
 
 type OutputSink<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;
@@ -97,7 +99,7 @@ impl Supervisor {
                     libc::setpgid(0, 0);
                 }
                 if platform::exit_with_parent(self.process_id).is_err()
-                    || task::redirect_engine_output(settings.streams_trace).is_err()
+                    || task::redirect_engine_output(settings.shows_output).is_err()
                 {
                     libc::raise(libc::SIGKILL);
                 }
@@ -110,6 +112,7 @@ impl Supervisor {
             received_bytes: 0,
             cpu_micros: 0,
             blocked_millis: 0,
+            latest_event: (0, 0),
         })
     }
 
@@ -148,7 +151,7 @@ impl Supervisor {
             } else {
                 task.blocked_millis += interval_millis;
             }
-            if let Some(timeout) = task.check_timeouts(settings.limits) {
+            if let Some(timeout) = task.check_timeouts(settings) {
                 return Ok(Some(timeout));
             }
         }
@@ -177,7 +180,8 @@ impl Supervisor {
 
 impl RunningTask {
     /// Returns the timeout that has expired, if any.
-    fn check_timeouts(&mut self, limits: ExecutionLimits) -> Option<TerminationCause> {
+    fn check_timeouts(&mut self, settings: &TaskSettings) -> Option<TerminationCause> {
+        let limits = settings.limits;
         let child_id = get_shared_state().child_process_id.load(Relaxed);
         let cpu_micros = [self.process_id, child_id]
             .into_iter()
@@ -186,6 +190,17 @@ impl RunningTask {
             .sum();
         if mem::replace(&mut self.cpu_micros, cpu_micros) != cpu_micros {
             self.blocked_millis = 0;
+        }
+        let event_count = get_shared_state().progress.get_event_count();
+        if event_count != self.latest_event.0 {
+            self.latest_event = (event_count, cpu_micros);
+        }
+        let handler_millis = cpu_micros.saturating_sub(self.latest_event.1) / 1_000;
+        if settings
+            .handler_timeout_millis
+            .is_some_and(|timeout| handler_millis > timeout)
+        {
+            return Some(TerminationCause::Hang);
         }
         let blocked_timeout_millis =
             (limits.cpu_timeout_millis / BLOCKED_TIMEOUT_DIVISOR).max(MIN_BLOCKED_TIMEOUT_MILLIS);
