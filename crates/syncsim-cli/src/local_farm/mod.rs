@@ -17,6 +17,7 @@ pub use self::process::{
 };
 pub use self::supervisor::LocalFarm;
 use crate::error::CliResult;
+use crate::output::sync_tree;
 
 /// Generates the certificates and configuration files of a farm, and bootstraps its store nodes.
 pub fn create_farm(directory: &Path, options: &FarmOptions) -> CliResult<()> {
@@ -25,5 +26,5 @@ pub fn create_farm(directory: &Path, options: &FarmOptions) -> CliResult<()> {
     for store in 1..=options.store_addresses.len() as u64 {
         syncsim_store::initialize_store(&StoreConfig::load(&farm.get_store_config_path(store))?)?;
     }
-    Ok(())
+    sync_tree(directory)
 }

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use super::{LocalNode, create_farm, list_worker_nodes};
 use crate::arguments::WorkerCountArguments;
 use crate::error::{CliError, CliResult};
-use crate::output::{remove_path, write_file_atomically};
+use crate::output::{remove_path, sync_tree, write_file_atomically};
 use crate::terminal::print_warning;
 
 /// Exists once the farm is bootstrapped. No campaign is submitted before that.
@@ -60,6 +60,7 @@ impl LocalFarm {
             let store_addresses;
             (listeners, store_addresses) = bind_listeners(saved_count)?;
             farm.set_store_addresses(&store_addresses)?;
+            sync_tree(directory)?;
         } else {
             let store_addresses;
             (listeners, store_addresses) = bind_listeners(store_count.unwrap_or(1))?;

@@ -15,8 +15,8 @@ use syncsim_farm_protocol::message::{CampaignSpec, Environment};
 use syncsim_report::summary::{SUMMARY_VERSION, Summary};
 
 use super::file::{
-    TEMPORARY_FILE_PREFIX, remove_path, sync_directory, try_lock_exclusively,
-    write_file_atomically, write_json_file,
+    TEMPORARY_FILE_PREFIX, remove_path, sync_path, try_lock_exclusively, write_file_atomically,
+    write_json_file,
 };
 use crate::error::{CliError, CliResult};
 
@@ -226,7 +226,7 @@ impl OutputDirectory {
 
     fn prepare_layout(&self) -> CliResult<()> {
         write_json_file(&self.path.join(RECORD_FILE_NAME), &self.record)?;
-        sync_directory(&self.path)?;
+        sync_path(&self.path)?;
         for name in ["", FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME] {
             let path = self.path.join(name);
             std::fs::create_dir_all(&path).map_err(CliError::from_io("create", &path))?;

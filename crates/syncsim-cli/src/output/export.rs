@@ -17,9 +17,7 @@ use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 
 use super::directory::*;
-use super::file::{
-    AtomicFile, remove_path, sync_directory, write_file_atomically, write_json_file,
-};
+use super::file::{AtomicFile, remove_path, sync_path, write_file_atomically, write_json_file};
 use super::groups::GroupAnalyzer;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::verdicts::{VerdictTally, write_verdicts};
@@ -126,9 +124,9 @@ fn commit_files(
     files.into_par_iter().try_for_each(AtomicFile::commit)?;
     [FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME, ""]
         .into_par_iter()
-        .try_for_each(|name| sync_directory(&directory.path.join(name)))?;
+        .try_for_each(|name| sync_path(&directory.path.join(name)))?;
     write_json_file(&summary_path, summary)?;
-    sync_directory(&directory.path)
+    sync_path(&directory.path)
 }
 
 async fn write_failures(

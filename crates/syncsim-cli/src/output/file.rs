@@ -6,8 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rayon::prelude::*;
 use serde::Serialize;
 use tempfile::NamedTempFile;
+use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{CliError, CliResult};
 
@@ -85,10 +87,20 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> CliResult<()> {
     file.commit()
 }
 
-pub fn sync_directory(path: &Path) -> CliResult<()> {
+pub fn sync_path(path: &Path) -> CliResult<()> {
     File::open(path)
-        .and_then(|directory| directory.sync_all())
+        .and_then(|file| file.sync_all())
         .map_err(CliError::from_io("sync", path))
+}
+
+/// Makes every file and directory below `path` durable. Parallel syncs share the journal's commits.
+pub fn sync_tree(path: &Path) -> CliResult<()> {
+    let paths: Vec<PathBuf> = WalkDir::new(path)
+        .into_iter()
+        .flatten()
+        .map(DirEntry::into_path)
+        .collect();
+    paths.par_iter().try_for_each(|path| sync_path(path))
 }
 
 /// Removes a file, a symbolic link or a directory tree, if it exists.

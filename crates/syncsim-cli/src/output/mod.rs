@@ -13,5 +13,7 @@ pub use self::directory::{
     OutputDirectory,
 };
 pub use self::export::{export_campaign, export_single_failure};
-pub use self::file::{AtomicFile, remove_path, try_lock_exclusively, write_file_atomically};
+pub use self::file::{
+    AtomicFile, remove_path, sync_tree, try_lock_exclusively, write_file_atomically,
+};
 pub use self::summary_text::print_summary;
