@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::runner::{ContainmentLevel, EngineDescription};
-use syncsim_executor::{Build, BuildTarget, Executor, build_project};
+use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, build_project};
 
 use crate::arguments::EngineArguments;
 use crate::error::{CliError, CliResult};
@@ -88,13 +88,10 @@ impl Engine {
     }
 
     /// Calls `operation` with a runner that no other thread uses.
-    pub fn use_executor<T, E>(
+    pub fn use_executor<T>(
         &self,
-        operation: impl FnOnce(&mut Executor) -> Result<T, E>,
-    ) -> CliResult<T>
-    where
-        CliError: From<E>,
-    {
+        operation: impl FnOnce(&mut Executor) -> Result<T, ExecutorError>,
+    ) -> CliResult<T> {
         let lock_pool = || {
             self.idle_executors
                 .lock()
@@ -103,11 +100,24 @@ impl Engine {
         let idle_executor = lock_pool().pop();
         let mut executor = match idle_executor {
             Some(executor) => executor,
-            None => Executor::start(&self.build, Some(self.description.containment_level))
-                .map_err(CliError::Executor)?,
+            None => Executor::start(&self.build, Some(self.description.containment_level))?,
         };
         let value = operation(&mut executor)?;
         lock_pool().push(executor);
         Ok(value)
+    }
+
+    /// Like [`Self::use_executor`]. If `shows_output`, what the engine prints is copied to stderr.
+    pub fn use_executor_with_output<T>(
+        &self,
+        shows_output: bool,
+        operation: impl FnOnce(&mut Executor) -> Result<T, ExecutorError>,
+    ) -> CliResult<T> {
+        self.use_executor(|executor| {
+            executor.show_engine_output(shows_output);
+            let result = operation(executor);
+            executor.show_engine_output(false);
+            result
+        })
     }
 }

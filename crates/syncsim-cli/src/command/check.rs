@@ -21,7 +21,7 @@ use walkdir::WalkDir;
 
 use crate::arguments::CheckArguments;
 use crate::engine::Engine;
-use crate::error::{CliError, CliResult, ExitStatus};
+use crate::error::{CliResult, ExitStatus};
 use crate::local_farm::count_cores;
 use crate::replay::format_finding;
 use crate::terminal::print_result;
@@ -81,7 +81,7 @@ pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
         version: CHECK_VERSION,
         outcome: status.get_outcome_name(),
         missing_mechanisms: engine
-            .use_executor(|executor| Ok::<_, CliError>(list_missing_mechanisms(executor)))?,
+            .use_executor(|executor| Ok(list_missing_mechanisms(executor)))?,
         contract_exclusions: list_contract_exclusions(&scenario, &engine.description.contract),
         tokio_calls: arguments
             .engine

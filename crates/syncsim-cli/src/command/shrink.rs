@@ -3,16 +3,20 @@
 use std::path::Path;
 
 use syncsim_core::failure::{Failure, ShrinkStatus, ShrunkFailure};
+use syncsim_core::id::TraceHash;
 use syncsim_core::result::Outcome;
+use syncsim_core::runner::FailedAttempt;
 use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{Build, PlanSource};
-use syncsim_report::text::format_quantity;
+use syncsim_report::text::{escape_lines, format_quantity};
 
 use crate::arguments::ShrinkArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, write_file_atomically};
 use crate::replay::{Replay, ReplaySubject, SubjectLoader, find_saved_build, format_replay};
 use crate::terminal::{print_diagnostic, print_line};
+
+const OPTIONS: ShrinkOptions = ShrinkOptions { is_thorough: true };
 
 pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let subject = SubjectLoader::load_subject(&arguments.plan, true)?;
@@ -27,15 +31,46 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         }
     };
     let mut file = AtomicFile::create(&path)?;
-    let mut failure = reproduce_failure(&subject)?;
-    let shrunk = shrink_failure(&subject)?;
+    let replay = Replay::execute(&subject, false)?;
+    let (violation, trace_hash, shrunk) = match (replay.outcome, replay.result) {
+        (Outcome::Fail(violation), Some(result)) => {
+            (*violation, result.trace_hash, shrink_failure(&subject)?)
+        }
+        (Outcome::HarnessError(error), None) => {
+            print_diagnostic(escape_lines(
+                &format!("{}\nShrinking it as a hang.", error.message),
+                "",
+            ));
+            let shrunk = shrink_hang(&subject)?;
+            (shrunk.violation.clone(), TraceHash::default(), shrunk)
+        }
+        (Outcome::HarnessError(error), _) => {
+            return Err(CliError::Harness(format!(
+                "{}: {}",
+                error.reason, error.message
+            )));
+        }
+        _ => {
+            return Err(CliError::InvalidInput(format!(
+                "seed {} passes on this build, so there is nothing to shrink",
+                subject.seed
+            )));
+        }
+    };
     print_diagnostic(format_args!(
         "Shrunk to {} in {}; saved in {}\n",
         format_quantity(shrunk.plan.steps.len() as u64, "step"),
         format_quantity(shrunk.execution_count.into(), "execution"),
         path.display()
     ));
-    failure.shrunk_failure = Some(shrunk);
+    let failure = Failure {
+        seed: subject.seed,
+        build: subject.engine.build.get_digest(),
+        scenario: subject.scenario.clone(),
+        violation,
+        trace_hash,
+        shrunk_failure: Some(shrunk),
+    };
     save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();
     file.write_bytes(text.as_bytes())?;
@@ -47,33 +82,13 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     } else {
         format_replay(&replay)
     })?;
-    Ok(if matches!(replay.outcome, Outcome::Fail(_)) {
+    let is_reproduced =
+        matches!(replay.outcome, Outcome::Fail(_)) || subject.is_hang() && replay.result.is_none();
+    Ok(if is_reproduced {
         ExitStatus::Success
     } else {
         ExitStatus::HarnessError
     })
-}
-
-fn reproduce_failure(subject: &ReplaySubject) -> CliResult<Failure> {
-    let replay = Replay::execute(subject, false)?;
-    match (replay.outcome, replay.result) {
-        (Outcome::Fail(violation), Some(result)) => Ok(Failure {
-            seed: subject.seed,
-            build: subject.engine.build.get_digest(),
-            scenario: subject.scenario.clone(),
-            violation: *violation,
-            trace_hash: result.trace_hash,
-            shrunk_failure: None,
-        }),
-        (Outcome::HarnessError(error), _) => Err(CliError::Harness(format!(
-            "{}: {}",
-            error.reason, error.message
-        ))),
-        _ => Err(CliError::InvalidInput(format!(
-            "seed {} passes on this build, so there is nothing to shrink",
-            subject.seed
-        ))),
-    }
 }
 
 /// Continues a partial result with a new budget, and never replaces a plan with a longer one.
@@ -89,16 +104,30 @@ fn shrink_failure(subject: &ReplaySubject) -> CliResult<ShrunkFailure> {
         }
         _ => subject.get_plan_source(),
     };
-    let options = ShrinkOptions { is_thorough: true };
-    match subject
-        .engine
-        .use_executor(|executor| executor.shrink(source, subject.limits, options))?
-    {
-        Ok(ShrinkOutcome::Shrunk(shrunk)) => {
-            let shorter_previous =
-                previous.filter(|previous| previous.plan.steps.len() < shrunk.plan.steps.len());
-            Ok(shorter_previous.cloned().unwrap_or(*shrunk))
-        }
+    let shrunk = extract_shrunk_failure(
+        subject
+            .engine
+            .use_executor(|executor| executor.shrink(source, subject.limits, OPTIONS))?,
+    )?;
+    let shorter_previous =
+        previous.filter(|previous| previous.plan.steps.len() < shrunk.plan.steps.len());
+    Ok(shorter_previous.cloned().unwrap_or(shrunk))
+}
+
+fn shrink_hang(subject: &ReplaySubject) -> CliResult<ShrunkFailure> {
+    let source = subject.get_plan_source();
+    extract_shrunk_failure(
+        subject
+            .engine
+            .use_executor(|executor| executor.shrink_hang(source, subject.limits, OPTIONS))?,
+    )
+}
+
+fn extract_shrunk_failure(
+    result: Result<ShrinkOutcome, FailedAttempt>,
+) -> CliResult<ShrunkFailure> {
+    match result {
+        Ok(ShrinkOutcome::Shrunk(shrunk)) => Ok(*shrunk),
         Ok(ShrinkOutcome::Nondeterministic { message }) => {
             Err(CliError::Harness(format!("nondeterminism: {message}")))
         }

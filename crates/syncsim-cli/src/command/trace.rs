@@ -29,7 +29,7 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
     let mut filter = TraceFilter::new(&arguments.filters);
     let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
     let mut write_result = Ok(());
-    let attempt = subject.engine.use_executor(|executor| {
+    let attempt = subject.engine.use_executor_with_output(true, |executor| {
         executor.trace(subject.get_plan_source(), subject.limits, &mut |record| {
             if filter.select_record(&record) {
                 write_result = match arguments.json {

@@ -104,6 +104,7 @@ impl LocalFarm {
 
     pub async fn stop(mut self) {
         tokio::join!(self.workers.stop(), self.stores.stop());
+        syncsim_executor::delete_abandoned_extractions();
     }
 }
 

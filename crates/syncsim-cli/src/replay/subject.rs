@@ -18,6 +18,9 @@ use crate::error::{CliError, CliResult};
 use crate::input::load_failure;
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord};
 
+const HANG_KIND: &str = "hang";
+const HANG_CPU_TIMEOUT_MILLIS: u64 = 5_000;
+
 type EngineKey = (BuildDigest, Option<ContainmentLevel>);
 
 pub struct ReplaySubject {
@@ -60,6 +63,23 @@ impl ReplaySubject {
             is_original: false,
             ..self
         }
+        .limit_hang()
+    }
+
+    /// Returns true for a plan that was shrunk from a seed that timed out.
+    pub fn is_hang(&self) -> bool {
+        self.get_shrunk_failure()
+            .is_some_and(|shrunk| shrunk.violation.kind == HANG_KIND)
+    }
+
+    /// A shrunk hang is known not to end, so the default timeout would only waste minutes.
+    fn limit_hang(mut self) -> Self {
+        if self.is_hang()
+            && self.limits.cpu_timeout_millis == ExecutionLimits::default().cpu_timeout_millis
+        {
+            self.limits.cpu_timeout_millis = HANG_CPU_TIMEOUT_MILLIS;
+        }
+        self
     }
 
     /// Returns `None` if there is no saved failure.
@@ -153,7 +173,8 @@ impl<'a> SubjectLoader<'a> {
             scenario: failure.scenario.clone(),
             saved_failure: Some((path.to_owned(), failure)),
             is_original: self.is_original,
-        })
+        }
+        .limit_hang())
     }
 
     fn load_build(&self, failure_path: &Path, digest: BuildDigest) -> CliResult<Build> {

@@ -55,30 +55,34 @@ impl<'a> Replay<'a> {
     /// Executes `subject` and verifies the result. `should_explain` also fills `steps` and `divergence`.
     pub fn execute(subject: &'a ReplaySubject, should_explain: bool) -> CliResult<Self> {
         let (engine, source, limits) = (&subject.engine, subject.get_plan_source(), subject.limits);
-        let execute_plan = || engine.use_executor(|executor| executor.execute(source, limits));
-        let mut replay = Self::from_attempt(subject, execute_plan()?);
-        let short_plan = subject
-            .get_shrunk_failure()
-            .map(|shrunk| &shrunk.plan)
-            .filter(|plan| plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
-        if let Some(plan) = short_plan.filter(|_| should_explain && replay.result.is_some()) {
-            let mut explainer = StepExplainer::default();
-            let attempt = engine.use_executor(|executor| {
-                executor.trace(source, limits, &mut |record| {
-                    explainer.add_record(&record);
-                    ControlFlow::Continue(())
-                })
+        let shrunk_plan = subject.get_shrunk_failure().map(|shrunk| &shrunk.plan);
+        let explained_plan = shrunk_plan
+            .filter(|plan| should_explain && plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
+        let mut explainer = StepExplainer::default();
+        let first_attempt = engine.use_executor_with_output(should_explain, |executor| {
+            if explained_plan.is_none() {
+                return executor.execute(source, limits);
+            }
+            let attempt = executor.trace(source, limits, &mut |record| {
+                explainer.add_record(&record);
+                ControlFlow::Continue(())
             })?;
-            replay.compare_with_attempt(attempt.expect("the trace was not ended early"));
+            Ok(attempt.expect("the trace was not ended early"))
+        })?;
+        let mut replay = Self::from_attempt(subject, first_attempt);
+        if subject.is_saved_build() != Some(true)
+            && !matches!(replay.outcome, Outcome::HarnessError(_))
+        {
+            replay.compare_with_attempt(
+                engine.use_executor(|executor| executor.execute(source, limits))?,
+            );
+        }
+        if let Some(plan) = explained_plan {
             let witness = match &replay.outcome {
                 Outcome::Fail(violation) => violation.witness.edit,
                 _ => None,
             };
             replay.steps = explainer.explain_steps(plan, witness);
-        } else if subject.is_saved_build() != Some(true)
-            && !matches!(replay.outcome, Outcome::HarnessError(_))
-        {
-            replay.compare_with_attempt(execute_plan()?);
         }
         if should_explain && replay.has_mismatch() {
             let containment_level = Some(engine.description.containment_level);
@@ -94,11 +98,7 @@ impl<'a> Replay<'a> {
     }
 
     fn compare_with_attempt(&mut self, attempt: Attempt) {
-        let Some(first) = self
-            .result
-            .as_ref()
-            .filter(|_| !matches!(self.outcome, Outcome::HarnessError(_)))
-        else {
+        let Some(first) = &self.result else {
             return;
         };
         match attempt {

@@ -45,11 +45,7 @@ fn exit_or_garbage_is_a_repeatable_engine_error() {
             "protocol violation",
             "odd connection number",
         ),
-        (
-            "invalid_result",
-            "protocol violation",
-            "): `\"no list\"`",
-        ),
+        ("invalid_result", "protocol violation", "): `\"no list\"`"),
     ] {
         let mut executor = CHILD
             .start_executor(&[("misbehavior", misbehavior)])
