@@ -24,24 +24,16 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    /// Opens or creates the file of `notebook`, and passes the payload of each intact record to
-    /// `replay_record`. Those records are durable afterwards.
-    pub fn open(
-        context: &mut Context<'_>,
-        notebook: NotebookId,
-        mut replay_record: impl FnMut(&[u8]) -> EngineResult<()>,
-    ) -> EngineResult<Self> {
+    /// Opens or creates the file of `notebook`, and makes its intact records durable.
+    pub fn open(context: &mut Context<'_>, notebook: NotebookId) -> Self {
         let name = format!("notebook-{}.v1.log", notebook.0);
         let file = context.open_file(&name);
         let content = context.read_file(file);
-        let (mut length, mut first_record_length) = (0, 0);
-        while let Some(payload) = parse_record(&content[length..]) {
-            replay_record(payload)?;
-            if length == 0 {
-                first_record_length = HEADER_BYTES + payload.len();
-            }
-            length += HEADER_BYTES + payload.len();
-        }
+        let mut record_lengths = split_records(content)
+            .take_while(|&(checksum, payload)| xxh3_64(payload) == checksum)
+            .map(|(_, payload)| HEADER_BYTES + payload.len());
+        let first_record_length = record_lengths.next().unwrap_or(0);
+        let length = first_record_length + record_lengths.sum::<usize>();
         let stored_length = content.len();
         if length < stored_length {
             // A crash may keep a later record without an earlier one. Cutting the file keeps the
@@ -52,12 +44,12 @@ impl LogFile {
         if stored_length > 0 {
             context.sync_blocking(SyncScope::File(file));
         }
-        Ok(Self {
+        Self {
             name,
             file,
             length,
             first_record_length,
-        })
+        }
     }
 
     /// The record is durable once a later sync completes.
@@ -77,9 +69,17 @@ impl LogFile {
         context.start_sync(SyncScope::File(self.file))
     }
 
-    /// Returns the payload of the first record.
-    pub fn read_first_record<'a>(&self, context: &'a Context<'_>) -> Option<&'a [u8]> {
-        parse_record(context.read_file(self.file))
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+
+    /// Returns the payloads of the records from the byte `offset` on.
+    pub fn read_records<'a>(
+        &self,
+        context: &'a Context<'_>,
+        offset: usize,
+    ) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        split_records(&context.read_file(self.file)[offset..]).map(|(_, payload)| payload)
     }
 
     pub fn should_compact(&self, context: &mut Context<'_>) -> bool {
@@ -123,10 +123,13 @@ fn encode_record<'a>(encoder: &'a mut Encoder, record: &impl Serialize) -> Engin
     Ok(bytes)
 }
 
-/// Returns the payload of the record at the start of `bytes`, or `None` if it is torn or missing.
-fn parse_record(bytes: &[u8]) -> Option<&[u8]> {
-    let (length, bytes) = bytes.split_first_chunk()?;
-    let (checksum, bytes) = bytes.split_first_chunk()?;
-    let payload = bytes.get(..u32::from_le_bytes(*length) as usize)?;
-    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some(payload)
+/// Returns the checksum and the payload of each complete record.
+fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    std::iter::from_fn(move || {
+        let (length, remainder) = bytes.split_first_chunk()?;
+        let (checksum, remainder) = remainder.split_first_chunk()?;
+        let payload;
+        (payload, bytes) = remainder.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Some((u64::from_le_bytes(*checksum), payload))
+    })
 }

@@ -39,7 +39,8 @@ impl NotebookLog {
         defects: Defects,
     ) -> EngineResult<Self> {
         let (mut history, mut versions) = (History::new(0), VersionVector::default());
-        let log_file = LogFile::open(context, notebook, |payload| {
+        let log_file = LogFile::open(context, notebook);
+        for payload in log_file.read_records(context, 0) {
             match postcard::from_bytes(payload)? {
                 Record::Snapshot(encoded) => {
                     let snapshot: Snapshot = postcard::from_bytes(encoded)?;
@@ -53,8 +54,7 @@ impl NotebookLog {
                     }
                 }
             }
-            Ok(())
-        })?;
+        }
         Ok(Self {
             head: history.get_end(),
             history,
@@ -142,7 +142,7 @@ impl NotebookLog {
     }
 
     fn read_snapshot<'a>(&self, context: &'a Context<'_>) -> EngineResult<Option<&'a [u8]>> {
-        let payload = self.log_file.read_first_record(context);
+        let payload = self.log_file.read_records(context, 0).next();
         match payload.map(postcard::from_bytes).transpose()? {
             Some(Record::Snapshot(encoded)) => Ok(Some(encoded)),
             Some(Record::Operations(_)) | None => Ok(None),

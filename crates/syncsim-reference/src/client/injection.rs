@@ -10,7 +10,7 @@ use syncsim::{
 };
 
 use super::ReferenceClient;
-use super::subscription::Subscription;
+use super::replica::Replica;
 use crate::defects::{Bug, Defects};
 use crate::operation::{Change, Operation, OperationReader};
 use crate::protocol::{BackendMessage, Content, Page};
@@ -84,15 +84,20 @@ impl InjectingClient {
             return self.client.handle_message(context, payload);
         };
         let index = self.client.find_index(notebook)?;
-        let subscription = &self.client.subscriptions[index];
+        let subscription = &mut self.client.subscriptions[index];
         if self.defects.has_bug(Bug::RetryLoop)
             && subscription.retry_count > 0
             && subscription.replica.has_unconfirmed_operations()
         {
             self.looping_notebooks.insert(notebook);
         }
-        let resurrected_notes = self.find_resurrected_notes(subscription, page)?;
-        let operations = &self.rewrite_operations(subscription, page, request_id.is_some())?;
+        let replica = &mut subscription.replica;
+        let mut resurrected_notes = Vec::new();
+        if self.defects.has_bug(Bug::EchoResurrectsNote) && page.start <= replica.get_cursor() {
+            resurrected_notes = find_deleted_echoes(context, replica, page)?;
+        }
+        let operations =
+            &rewrite_operations(context, replica, self.defects, page, request_id.is_some())?;
         let message = postcard::to_stdvec(&BackendMessage::Update {
             notebook,
             request_id,
@@ -103,7 +108,7 @@ impl InjectingClient {
 
         let subscription = &mut self.client.subscriptions[index];
         for &note in &resurrected_notes {
-            let id = (subscription.replica.get_document()).get_next_id(self.client.author);
+            let id = (subscription.replica.read_document(context)?).get_next_id(self.client.author);
             let change = Change::SetDeleted(false);
             // A note has the number of the edit that created it.
             (subscription.replica).apply_local(
@@ -116,67 +121,6 @@ impl InjectingClient {
             subscription.start_request(context, &mut self.client.connection)?;
         }
         Ok(())
-    }
-
-    /// Returns the locally deleted notes whose creation `page` echoes.
-    fn find_resurrected_notes(
-        &self,
-        subscription: &Subscription,
-        page: Page<'_>,
-    ) -> EngineResult<Vec<ItemId>> {
-        let replica = &subscription.replica;
-        let mut notes = Vec::new();
-        if !self.defects.has_bug(Bug::EchoResurrectsNote) || page.start > replica.get_cursor() {
-            return Ok(notes);
-        }
-        let mut reader = OperationReader::new(page.operations);
-        while let Some((operation, _)) = reader.read_operation()? {
-            if matches!(operation.change, Change::Create { .. })
-                && replica.is_unconfirmed(operation.id)
-                && replica.get_document().read_note(operation.note).is_none()
-            {
-                notes.push(operation.note);
-            }
-        }
-        Ok(notes)
-    }
-
-    /// Returns the operations of `page` as the enabled bugs make the client see them. A skipped
-    /// operation becomes one without effect, so that the cursor still passes it.
-    fn rewrite_operations(
-        &self,
-        subscription: &Subscription,
-        page: Page<'_>,
-        is_response: bool,
-    ) -> EngineResult<Vec<u8>> {
-        let replica = &subscription.replica;
-        let cursor = replica.get_cursor();
-        let first_new_timestamp = replica
-            .get_document()
-            .get_next_id(self.client.author)
-            .timestamp;
-        let mut next_timestamp = first_new_timestamp;
-        let (mut operations, mut position) = (Vec::new(), page.start);
-        let mut reader = OperationReader::new(page.operations);
-        while let Some((mut operation, _)) = reader.read_operation()? {
-            let is_old = is_response && operation.id.timestamp + 1 < first_new_timestamp;
-            let follows_overlap = position == cursor && page.start < cursor;
-            if (is_old && self.defects.has_bug(Bug::TimestampCursor))
-                || (follows_overlap && self.defects.has_bug(Bug::SkippedBatchItem))
-            {
-                operation.change = Change::Increment(0);
-            }
-            if self.defects.has_bug(Bug::ArrivalOrderTiebreak)
-                && matches!(operation.change, Change::SetTitle(_))
-                && !replica.is_unconfirmed(operation.id)
-            {
-                operation.id.timestamp = operation.id.timestamp.max(next_timestamp);
-            }
-            next_timestamp = next_timestamp.max(operation.id.timestamp + 1);
-            postcard::to_io(&operation, &mut operations)?;
-            position += 1;
-        }
-        Ok(operations)
     }
 
     /// Returns the offset of the character whose index is `offset.utf16`.
@@ -250,9 +194,68 @@ impl Client<NotebookModel> for InjectingClient {
         if self.defects.has_bug(Bug::MoveCycle)
             && let Some(note) = &mut note
         {
-            let replica = &self.client.subscriptions[self.client.find_index(notebook)?].replica;
-            note.parent = replica.get_document().get_stored_parent(item);
+            note.parent = self
+                .client
+                .read_document(context, notebook)?
+                .get_stored_parent(item);
         }
         Ok(note)
     }
+}
+
+/// Returns the locally deleted notes whose creation `page` echoes.
+fn find_deleted_echoes(
+    context: &Context<'_>,
+    replica: &mut Replica,
+    page: Page<'_>,
+) -> EngineResult<Vec<ItemId>> {
+    let mut notes = Vec::new();
+    let mut reader = OperationReader::new(page.operations);
+    while let Some((operation, _)) = reader.read_operation()? {
+        if matches!(operation.change, Change::Create { .. })
+            && replica.is_unconfirmed(operation.id)
+            && replica
+                .read_document(context)?
+                .read_note(operation.note)
+                .is_none()
+        {
+            notes.push(operation.note);
+        }
+    }
+    Ok(notes)
+}
+
+/// Returns the operations of `page` as the bugs in `defects` make the client see them. A skipped
+/// operation becomes one without effect, so that the cursor still passes it.
+fn rewrite_operations(
+    context: &Context<'_>,
+    replica: &mut Replica,
+    defects: Defects,
+    page: Page<'_>,
+    is_response: bool,
+) -> EngineResult<Vec<u8>> {
+    let cursor = replica.get_cursor();
+    let known_timestamp = replica.read_document(context)?.get_timestamp();
+    let mut latest_timestamp = known_timestamp;
+    let (mut operations, mut position) = (Vec::new(), page.start);
+    let mut reader = OperationReader::new(page.operations);
+    while let Some((mut operation, _)) = reader.read_operation()? {
+        let is_old = is_response && operation.id.timestamp < known_timestamp;
+        let follows_overlap = position == cursor && page.start < cursor;
+        if (is_old && defects.has_bug(Bug::TimestampCursor))
+            || (follows_overlap && defects.has_bug(Bug::SkippedBatchItem))
+        {
+            operation.change = Change::Increment(0);
+        }
+        if defects.has_bug(Bug::ArrivalOrderTiebreak)
+            && matches!(operation.change, Change::SetTitle(_))
+            && !replica.is_unconfirmed(operation.id)
+        {
+            operation.id.timestamp = operation.id.timestamp.max(latest_timestamp + 1);
+        }
+        latest_timestamp = latest_timestamp.max(operation.id.timestamp);
+        postcard::to_io(&operation, &mut operations)?;
+        position += 1;
+    }
+    Ok(operations)
 }

@@ -17,6 +17,7 @@ use self::connection::{Connection, HEARTBEAT_TIMER, RECONNECT_TIMER};
 pub use self::injection::InjectingClient;
 use self::subscription::Subscription;
 use crate::defects::Defects;
+use crate::document::Document;
 use crate::engine::sometimes;
 use crate::operation::AuthorId;
 use crate::protocol::BackendMessage;
@@ -55,6 +56,15 @@ impl ReferenceClient {
         (self.subscriptions)
             .binary_search_by_key(&notebook, |subscription| subscription.notebook)
             .map_err(|_| EngineError::new(format!("the client is no member of {notebook}")))
+    }
+
+    fn read_document(
+        &mut self,
+        context: &Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<&Document> {
+        let index = self.find_index(notebook)?;
+        self.subscriptions[index].replica.read_document(context)
     }
 
     fn start_requests(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
@@ -161,7 +171,7 @@ impl Client<NotebookModel> for ReferenceClient {
         let index = self.find_index(notebook)?;
         let subscription = &mut self.subscriptions[index];
         let operation =
-            (subscription.replica.get_document()).create_operation(self.author, edit)?;
+            (subscription.replica.read_document(context)?).create_operation(self.author, edit)?;
         let sync = subscription.replica.apply_local(context, id, &operation)?;
         self.unsynced_edits.push_back((sync, id));
         subscription.start_request(context, &mut self.connection)
@@ -169,20 +179,18 @@ impl Client<NotebookModel> for ReferenceClient {
 
     fn list_items(
         &mut self,
-        _: &mut Context<'_>,
+        context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        let replica = &self.subscriptions[self.find_index(notebook)?].replica;
-        Ok(replica.get_document().list_notes())
+        Ok(self.read_document(context, notebook)?.list_notes())
     }
 
     fn read_item(
         &mut self,
-        _: &mut Context<'_>,
+        context: &mut Context<'_>,
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<Note>> {
-        let replica = &self.subscriptions[self.find_index(notebook)?].replica;
-        Ok(replica.get_document().read_note(item))
+        Ok(self.read_document(context, notebook)?.read_note(item))
     }
 }

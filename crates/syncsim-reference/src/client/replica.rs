@@ -22,11 +22,11 @@ struct OutboxEntry {
     encoded: Vec<u8>,
 }
 
-/// The state that the log file stores. `document` holds the backend's log up to `cursor`, and the
+/// The state that the log file stores. `document` holds the backend's log up to `position`, and the
 /// operations of `outbox`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
-    cursor: u64,
+    position: u64,
     outbox: VecDeque<OutboxEntry>,
     document: Document,
 }
@@ -34,38 +34,54 @@ struct State {
 #[derive(Serialize, Deserialize)]
 enum Record<'a> {
     Snapshot(Cow<'a, State>),
-    Local(Cow<'a, OutboxEntry>),
+    Local(OutboxEntry),
     /// Operations of the backend's log, from the cursor on.
     Remote(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 impl State {
-    fn apply_local(&mut self, entry: OutboxEntry) -> EngineResult<()> {
+    /// Adds the edits that the record confirms to `confirmed_edits`.
+    fn merge_record(
+        &mut self,
+        record: Record<'_>,
+        confirmed_edits: &mut Vec<EditId>,
+    ) -> EngineResult<()> {
+        match record {
+            Record::Snapshot(snapshot) => *self = snapshot.into_owned(),
+            Record::Local(entry) => self.merge_local(entry)?,
+            Record::Remote(operations) => {
+                let mut reader = OperationReader::new(operations);
+                while let Some((operation, _)) = reader.read_operation()? {
+                    // The backend keeps the outbox's order, so only its first entry can come back.
+                    match self.outbox.pop_front_if(|entry| entry.id == operation.id) {
+                        Some(entry) => confirmed_edits.push(entry.edit),
+                        None => self.document.apply_operation(&operation),
+                    }
+                    self.position += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn merge_local(&mut self, entry: OutboxEntry) -> EngineResult<()> {
         let operation = postcard::from_bytes(&entry.encoded)?;
         self.document.apply_operation(&operation);
         self.outbox.push_back(entry);
         Ok(())
     }
-
-    /// Returns the edits that `operations` confirm.
-    fn apply_remote(&mut self, operations: &[u8]) -> EngineResult<Vec<EditId>> {
-        let mut confirmed_edits = Vec::new();
-        let mut reader = OperationReader::new(operations);
-        while let Some((operation, _)) = reader.read_operation()? {
-            // The backend keeps the order of an outbox, so only its first entry can come back.
-            match self.outbox.pop_front_if(|entry| entry.id == operation.id) {
-                Some(entry) => confirmed_edits.push(entry.edit),
-                None => self.document.apply_operation(&operation),
-            }
-            self.cursor += 1;
-        }
-        Ok(confirmed_edits)
-    }
 }
 
+/// Every change is first appended to the log file and then merged from there into `state`. Remote
+/// operations are merged only when the document is next needed, because one large merge is several
+/// times faster than many small ones.
 pub struct Replica {
-    state: State,
+    /// The position in the backend's log up to which the log file holds operations.
+    cursor: u64,
     log_file: LogFile,
+    /// The length of the part of the log file that `state` reflects.
+    merged_bytes: usize,
+    state: State,
     encoder: Encoder,
     defects: Defects,
 }
@@ -76,30 +92,30 @@ impl Replica {
         notebook: NotebookId,
         defects: Defects,
     ) -> EngineResult<Self> {
-        let mut state = State::default();
-        let log_file = LogFile::open(context, notebook, |payload| {
-            match postcard::from_bytes(payload)? {
-                Record::Snapshot(snapshot) => state = snapshot.into_owned(),
-                Record::Local(entry) => state.apply_local(entry.into_owned())?,
-                Record::Remote(operations) => drop(state.apply_remote(operations)?),
-            }
-            Ok(())
-        })?;
-        context.assert_sometimes(sometimes::OUTBOX_RECOVERED, !state.outbox.is_empty());
-        Ok(Self {
-            state,
-            log_file,
+        let mut replica = Self {
+            cursor: 0,
+            log_file: LogFile::open(context, notebook),
+            merged_bytes: 0,
+            state: State::default(),
             encoder: Encoder::default(),
             defects,
-        })
+        };
+        replica.merge_records(context)?;
+        replica.cursor = replica.state.position;
+        context.assert_sometimes(
+            sometimes::OUTBOX_RECOVERED,
+            replica.has_unconfirmed_operations(),
+        );
+        Ok(replica)
     }
 
-    pub fn get_document(&self) -> &Document {
-        &self.state.document
+    pub fn read_document(&mut self, context: &Context<'_>) -> EngineResult<&Document> {
+        self.merge_records(context)?;
+        Ok(&self.state.document)
     }
 
     pub fn get_cursor(&self) -> u64 {
-        self.state.cursor
+        self.cursor
     }
 
     pub fn has_unconfirmed_operations(&self) -> bool {
@@ -131,9 +147,8 @@ impl Replica {
             id: operation.id,
             encoded: self.encoder.encode_value(operation)?.to_vec(),
         };
-        let record = Record::Local(Cow::Borrowed(&entry));
-        (self.log_file).append_record(context, &mut self.encoder, &record)?;
-        self.state.apply_local(entry)?;
+        (self.log_file).append_record(context, &mut self.encoder, &Record::Local(entry))?;
+        self.merge_records(context)?;
         self.compact_if_needed(context)?;
         Ok(self.log_file.start_sync(context))
     }
@@ -142,19 +157,16 @@ impl Replica {
     ///
     /// The write is not synced, because the backend can always send the page again.
     pub fn apply_page(&mut self, context: &mut Context<'_>, page: Page<'_>) -> EngineResult<()> {
-        if page.end <= self.state.cursor {
+        if page.end <= self.cursor {
             return Ok(());
         }
         let mut reader = OperationReader::new(page.operations);
-        reader.skip_operations(self.state.cursor - page.start)?;
+        reader.skip_operations(self.cursor - page.start)?;
         let operations = reader.get_remainder();
         (self.log_file).append_record(context, &mut self.encoder, &Record::Remote(operations))?;
-        let mut confirmed_edits = self.state.apply_remote(operations)?;
-        if self.defects.has_bug(Bug::BatchAcknowledgedOnce) {
-            confirmed_edits.truncate(1);
-        }
-        for edit in confirmed_edits {
-            context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
+        self.cursor = page.end;
+        if self.has_unconfirmed_operations() {
+            self.acknowledge_confirmed_edits(context)?;
         }
         self.compact_if_needed(context)
     }
@@ -166,26 +178,48 @@ impl Replica {
         encoded: &[u8],
     ) -> EngineResult<()> {
         let snapshot: Snapshot = postcard::from_bytes(encoded)?;
-        if snapshot.position <= self.state.cursor {
+        if snapshot.position <= self.cursor {
             return Ok(());
         }
-        self.state.cursor = snapshot.position;
+        (self.cursor, self.state.position) = (snapshot.position, snapshot.position);
         self.state.document = snapshot.document;
         for entry in std::mem::take(&mut self.state.outbox) {
             if snapshot.versions.contains(entry.id) {
                 context.acknowledge_edit(entry.edit, AcknowledgementLevel::Backend);
             } else {
                 context.assert_sometimes(sometimes::OUTBOX_REAPPLIED, true);
-                self.state.apply_local(entry)?;
+                self.state.merge_local(entry)?;
             }
         }
         self.write_snapshot(context)
+    }
+
+    /// Brings `state` up to date with the log file, and returns the edits that this confirms.
+    fn merge_records(&mut self, context: &Context<'_>) -> EngineResult<Vec<EditId>> {
+        let mut confirmed_edits = Vec::new();
+        for payload in self.log_file.read_records(context, self.merged_bytes) {
+            (self.state).merge_record(postcard::from_bytes(payload)?, &mut confirmed_edits)?;
+        }
+        self.merged_bytes = self.log_file.get_length();
+        Ok(confirmed_edits)
+    }
+
+    fn acknowledge_confirmed_edits(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
+        let mut confirmed_edits = self.merge_records(context)?;
+        if self.defects.has_bug(Bug::BatchAcknowledgedOnce) {
+            confirmed_edits.truncate(1);
+        }
+        for edit in confirmed_edits {
+            context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
+        }
+        Ok(())
     }
 
     fn compact_if_needed(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
         if !self.log_file.should_compact(context) {
             return Ok(());
         }
+        self.merge_records(context)?;
         if self.defects.has_bug(Bug::CompactionDeletesSnapshot) {
             context.delete_file(self.log_file.get_name());
         }
@@ -194,6 +228,12 @@ impl Replica {
 
     fn write_snapshot(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
         let record = Record::Snapshot(Cow::Borrowed(&self.state));
-        self.log_file.replace_records(context, &record)
+        self.log_file.replace_records(context, &record)?;
+        self.merged_bytes = self.log_file.get_length();
+        context.assert_always(
+            "a snapshot ends at the cursor",
+            self.state.position == self.cursor,
+        );
+        Ok(())
     }
 }

@@ -77,6 +77,10 @@ impl Document {
         Ok(Operation { id, note, change })
     }
 
+    pub fn get_timestamp(&self) -> u32 {
+        self.timestamp
+    }
+
     pub fn get_next_id(&self, author: AuthorId) -> OperationId {
         let timestamp = self.timestamp + 1;
         OperationId { timestamp, author }
