@@ -6,7 +6,6 @@ use syncsim::{Context, EngineResult, FileId, NotebookId, SyncId, SyncScope};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::{fault_point, sometimes};
-use crate::protocol::Encoder;
 
 /// A record's header: the length of its payload (4 bytes) and the payload's checksum (8 bytes).
 const HEADER_BYTES: usize = 12;
@@ -15,6 +14,8 @@ const HEADER_BYTES: usize = 12;
 const COMPACTION_GROWTH_FACTOR: usize = 3;
 /// No smaller file is compacted. The value is low so that short scenarios reach compaction.
 const MIN_COMPACTION_BYTES: usize = 384;
+/// Most records fit in a buffer of this size.
+const MIN_BUFFER_BYTES: usize = 256;
 
 pub struct LogFile {
     name: String,
@@ -56,11 +57,10 @@ impl LogFile {
     pub fn append_record(
         &mut self,
         context: &mut Context<'_>,
-        encoder: &mut Encoder,
         record: &impl Serialize,
     ) -> EngineResult<()> {
-        let bytes = encode_record(encoder, record)?;
-        context.append_file(self.file, bytes);
+        let bytes = encode_record(record, 0)?;
+        context.append_file(self.file, &bytes);
         self.length += bytes.len();
         Ok(())
     }
@@ -94,15 +94,13 @@ impl LogFile {
         context: &mut Context<'_>,
         snapshot: &impl Serialize,
     ) -> EngineResult<()> {
-        // A snapshot is far larger than a message, so its buffer is not kept.
-        let mut encoder = Encoder::with_capacity(self.length);
-        let bytes = encode_record(&mut encoder, snapshot)?;
+        let bytes = encode_record(snapshot, self.length)?;
         let temporary_name = format!("{}.tmp", self.name);
         let file = context.open_file(&temporary_name);
         if !context.read_file(file).is_empty() {
             context.set_file_length(file, 0);
         }
-        context.append_file(file, bytes);
+        context.append_file(file, &bytes);
         context.sync_blocking(SyncScope::File(file));
         context.rename_file(&temporary_name, &self.name);
         context.sync_blocking(SyncScope::File(file));
@@ -115,8 +113,10 @@ impl LogFile {
     }
 }
 
-fn encode_record<'a>(encoder: &'a mut Encoder, record: &impl Serialize) -> EngineResult<&'a [u8]> {
-    let bytes = encoder.encode_value(&([0_u8; HEADER_BYTES], record))?;
+fn encode_record(record: &impl Serialize, expected_bytes: usize) -> EngineResult<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(expected_bytes.max(MIN_BUFFER_BYTES));
+    bytes.resize(HEADER_BYTES, 0);
+    postcard::to_io(record, &mut bytes)?;
     let (header, payload) = bytes.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&u32::try_from(payload.len())?.to_le_bytes());
     header[4..].copy_from_slice(&xxh3_64(payload).to_le_bytes());

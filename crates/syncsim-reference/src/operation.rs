@@ -6,7 +6,7 @@ use syncsim::{EngineResult, ItemId};
 /// The author of operations. A client draws a new one at every start, so that it never reuses an
 /// operation ID, even after its disk is wiped or restored from a backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct AuthorId(pub [u8; 8]);
+pub struct AuthorId(#[serde(with = "serde_bytes")] pub [u8; 8]);
 
 /// A unique ID. An operation's ID is greater than that of every operation that its author had seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

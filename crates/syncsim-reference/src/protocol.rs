@@ -91,23 +91,18 @@ impl VersionVector {
     }
 }
 
-/// Encodes messages and records into a reused buffer.
+/// Encodes messages into a reused buffer.
 #[derive(Default)]
 pub struct Encoder {
     buffer: Vec<u8>,
 }
 
 impl Encoder {
-    pub fn with_capacity(capacity_bytes: usize) -> Self {
-        let buffer = Vec::with_capacity(capacity_bytes);
-        Self { buffer }
-    }
-
     #[inline]
-    pub fn encode_value(&mut self, value: &impl Serialize) -> EngineResult<&mut [u8]> {
+    pub fn encode_message(&mut self, message: &impl Serialize) -> EngineResult<&[u8]> {
         self.buffer.clear();
-        postcard::to_io(value, &mut self.buffer)?;
-        Ok(&mut self.buffer)
+        postcard::to_io(message, &mut self.buffer)?;
+        Ok(&self.buffer)
     }
 
     #[inline]
@@ -117,7 +112,7 @@ impl Encoder {
         connection: ConnectionId,
         message: &impl Serialize,
     ) -> EngineResult<()> {
-        context.send(connection, self.encode_value(message)?);
+        context.send(connection, self.encode_message(message)?);
         Ok(())
     }
 }

@@ -154,7 +154,7 @@ impl ReferenceBackend {
         let notebook = &mut self.notebooks[requester.notebook_index];
         let page = notebook.log.commit_operations(commit.head);
         (self.defects).leak_into_commit(context, notebook.id, page, requester.connection)?;
-        let broadcast = self.encoder.encode_value(&BackendMessage::Update {
+        let broadcast = self.encoder.encode_message(&BackendMessage::Update {
             notebook: notebook.id,
             request_id: None,
             head: commit.head,
@@ -179,7 +179,7 @@ impl ReferenceBackend {
         let notebook = &self.notebooks[requester.notebook_index];
         let is_short = context.should_inject_fault(fault_point::SHORT_PAGE);
         let max_length = if is_short { 1 } else { MAX_PAGE_LENGTH as u64 };
-        let response = self.encoder.encode_value(&BackendMessage::Update {
+        let response = self.encoder.encode_message(&BackendMessage::Update {
             notebook: notebook.id,
             request_id: Some(requester.request_id),
             head: notebook.log.get_head(),

@@ -8,7 +8,7 @@ use crate::defects::{Bug, Defects};
 use crate::engine::sometimes;
 use crate::log_file::LogFile;
 use crate::operation::OperationReader;
-use crate::protocol::{Content, Encoder, Page, Snapshot, VersionVector};
+use crate::protocol::{Content, Page, Snapshot, VersionVector};
 
 /// Compaction keeps this many operations in memory, because a client that is a little behind is
 /// served faster with pages than with a snapshot.
@@ -28,7 +28,6 @@ pub struct NotebookLog {
     /// Covers all of `history`, synced or not.
     versions: VersionVector,
     log_file: LogFile,
-    encoder: Encoder,
     defects: Defects,
 }
 
@@ -60,7 +59,6 @@ impl NotebookLog {
             history,
             versions,
             log_file,
-            encoder: Encoder::default(),
             defects,
         })
     }
@@ -92,7 +90,7 @@ impl NotebookLog {
             return Ok(None);
         }
         let record = Record::Operations(self.history.get_page(start, end).operations);
-        (self.log_file).append_record(context, &mut self.encoder, &record)?;
+        self.log_file.append_record(context, &record)?;
         Ok(Some((self.log_file.start_sync(context), end)))
     }
 
@@ -136,7 +134,8 @@ impl NotebookLog {
         }
         (snapshot.position, snapshot.versions) = (self.head, self.versions.clone());
         let encoded = postcard::to_stdvec(&snapshot)?;
-        (self.log_file).replace_records(context, &Record::Snapshot(&encoded))?;
+        self.log_file
+            .replace_records(context, &Record::Snapshot(&encoded))?;
         (self.history).truncate_start(self.head.saturating_sub(RETAINED_OPERATION_COUNT));
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::document::Document;
 use crate::engine::sometimes;
 use crate::log_file::LogFile;
 use crate::operation::{Operation, OperationId, OperationReader};
-use crate::protocol::{Encoder, Page, Snapshot};
+use crate::protocol::{Page, Snapshot};
 
 /// A local operation that has not yet come back in the backend's log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,7 +82,6 @@ pub struct Replica {
     /// The length of the part of the log file that `state` reflects.
     merged_bytes: usize,
     state: State,
-    encoder: Encoder,
     defects: Defects,
 }
 
@@ -97,7 +96,6 @@ impl Replica {
             log_file: LogFile::open(context, notebook),
             merged_bytes: 0,
             state: State::default(),
-            encoder: Encoder::default(),
             defects,
         };
         replica.merge_records(context)?;
@@ -145,9 +143,10 @@ impl Replica {
         let entry = OutboxEntry {
             edit,
             id: operation.id,
-            encoded: self.encoder.encode_value(operation)?.to_vec(),
+            encoded: postcard::to_stdvec(operation)?,
         };
-        (self.log_file).append_record(context, &mut self.encoder, &Record::Local(entry))?;
+        self.log_file
+            .append_record(context, &Record::Local(entry))?;
         self.merge_records(context)?;
         self.compact_if_needed(context)?;
         Ok(self.log_file.start_sync(context))
@@ -163,7 +162,8 @@ impl Replica {
         let mut reader = OperationReader::new(page.operations);
         reader.skip_operations(self.cursor - page.start)?;
         let operations = reader.get_remainder();
-        (self.log_file).append_record(context, &mut self.encoder, &Record::Remote(operations))?;
+        self.log_file
+            .append_record(context, &Record::Remote(operations))?;
         self.cursor = page.end;
         if self.has_unconfirmed_operations() {
             self.acknowledge_confirmed_edits(context)?;

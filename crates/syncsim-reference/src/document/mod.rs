@@ -3,8 +3,6 @@
 
 mod text;
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use syncsim::model::notebook::{Note, NoteEdit, resolve_parent};
 use syncsim::{EngineError, EngineResult, ItemId};
@@ -40,7 +38,10 @@ struct NoteState {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Document {
-    notes: BTreeMap<ItemId, NoteState>,
+    /// Ascending.
+    note_ids: Vec<ItemId>,
+    /// In the order of `note_ids`, which is separate so that a search touches little memory.
+    notes: Vec<NoteState>,
     /// The greatest timestamp of any applied operation.
     timestamp: u32,
 }
@@ -90,17 +91,28 @@ impl Document {
     pub fn apply_operation(&mut self, operation: &Operation<'_>) {
         let id = operation.id;
         self.timestamp = self.timestamp.max(id.timestamp);
-        if let Change::Create { .. } = operation.change {
-            self.notes.entry(operation.note).or_default();
-        }
-        let Some(note) = self.notes.get_mut(&operation.note) else {
-            return;
+        let index = match (
+            self.note_ids.binary_search(&operation.note),
+            &operation.change,
+        ) {
+            (Ok(index), _) => index,
+            (Err(index), Change::Create { .. }) => {
+                self.note_ids.insert(index, operation.note);
+                self.notes.insert(index, NoteState::default());
+                index
+            }
+            (Err(_), _) => return,
         };
+        let note = &mut self.notes[index];
         match &operation.change {
             Change::Create { title } | Change::SetTitle(title) => {
                 note.title.write_value(id, *title);
             }
-            Change::SetDeleted(is_deleted) => note.is_deleted.write_value(id, *is_deleted),
+            Change::SetDeleted(is_deleted) => {
+                note.is_deleted.write_value(id, *is_deleted);
+                (note.body, note.tags) = Default::default();
+            }
+            _ if note.is_deleted.value => {}
             Change::SetParent(parent) => note.parent.write_value(id, *parent),
             Change::AddTag(tag) => note.tags.push(tag.to_string()),
             Change::RemoveTag(tag) => note.tags.retain(|other| other != tag),
@@ -115,7 +127,11 @@ impl Document {
     }
 
     pub fn list_notes(&self) -> Vec<ItemId> {
-        let visible = self.notes.iter().filter(|(_, note)| !note.is_deleted.value);
+        let visible = self
+            .note_ids
+            .iter()
+            .zip(&self.notes)
+            .filter(|(_, note)| !note.is_deleted.value);
         visible.map(|(&id, _)| id).collect()
     }
 
@@ -136,7 +152,8 @@ impl Document {
     }
 
     fn get_visible_note(&self, id: ItemId) -> Option<&NoteState> {
-        self.notes.get(&id).filter(|note| !note.is_deleted.value)
+        let note = &self.notes[self.note_ids.binary_search(&id).ok()?];
+        (!note.is_deleted.value).then_some(note)
     }
 }
 

@@ -10,18 +10,18 @@ use crate::operation::{OperationId, TextAnchor, TextRange};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Span {
     range: TextRange,
-    /// Where the inserted text starts in `Text::content`.
+    /// Where the inserted text starts in `Text::content`, or `DELETED`.
     content_offset: u32,
-    /// A deleted span stays, because concurrent insertions may be anchored in it.
-    is_deleted: bool,
 }
+
+/// Marks a deleted span. It stays, because concurrent insertions may be anchored in it.
+const DELETED: u32 = u32::MAX;
 
 impl Span {
     fn get_visible_length(&self) -> u32 {
-        if self.is_deleted {
-            0
-        } else {
-            self.range.end - self.range.start
+        match self.content_offset {
+            DELETED => 0,
+            _ => self.range.end - self.range.start,
         }
     }
 }
@@ -37,7 +37,11 @@ pub struct Text {
 impl Text {
     pub fn read_string(&self) -> String {
         let mut text = String::with_capacity(self.content.len());
-        for span in self.spans.iter().filter(|span| !span.is_deleted) {
+        for span in self
+            .spans
+            .iter()
+            .filter(|span| span.content_offset != DELETED)
+        {
             let start = span.content_offset + span.range.start;
             let end = span.content_offset + span.range.end;
             text.push_str(&self.content[start as usize..end as usize]);
@@ -93,7 +97,6 @@ impl Text {
                 end: text.len() as u32,
             },
             content_offset: self.content.len() as u32,
-            is_deleted: false,
         };
         self.spans.insert(index, span);
         self.content.push_str(text);
@@ -108,7 +111,7 @@ impl Text {
             };
             index = found + usize::from(self.split_span(found, start));
             self.split_span(index, range.end);
-            self.spans[index].is_deleted = true;
+            self.spans[index].content_offset = DELETED;
             start = self.spans[index].range.end;
         }
     }
