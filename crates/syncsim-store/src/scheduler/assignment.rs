@@ -72,9 +72,11 @@ impl Scheduler {
                     }
                 }
                 Some(BuildState::Preparing | BuildState::Rejected(_)) => {}
-                None if job_count < fair_job_count.min(campaign.count_unleased_tasks())
-                    || holders
-                        .is_some_and(|holders| holders.lacks_machine(worker.state.machine)) =>
+                None if holders.is_none_or(|holders| {
+                    let target_job_count = fair_job_count.min(campaign.count_unleased_tasks());
+                    holders.is_short_of(target_job_count, campaign.lease_count, now)
+                        || holders.lacks_machine(worker.state.machine)
+                }) =>
                 {
                     self.offer_build(worker, id, response, now);
                 }

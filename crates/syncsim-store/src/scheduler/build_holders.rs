@@ -1,6 +1,7 @@
 //! The workers that hold one build, and the tree along which they pass it on.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use syncsim_farm_protocol::id::{MachineId, WorkerId};
 use syncsim_farm_protocol::message::{BuildState, SchedulingStatus, WorkerState};
@@ -8,6 +9,8 @@ use tokio::time::Instant;
 
 /// How many workers download from the store nodes when the tree is on.
 const ROOT_COUNT: usize = 3;
+/// How long a worker that has started a build may take to finish its earlier leases.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
 
 struct Holder {
     state: BuildState,
@@ -45,6 +48,17 @@ impl BuildHolders {
     /// Counts the job slots of the workers that have the build or will have it soon.
     pub fn count_jobs(&self) -> u64 {
         self.ready_job_count + self.preparing_job_count
+    }
+
+    /// Returns whether a campaign with `lease_count` leases needs the build on more workers to use
+    /// `target_job_count` job slots.
+    pub fn is_short_of(&self, target_job_count: u64, lease_count: u64, now: Instant) -> bool {
+        // Holders may spend their slots on other builds. That shows once they have had time to ask.
+        let is_settled = self
+            .last_ready_at
+            .is_none_or(|ready_at| now >= ready_at + SETTLING_TIME);
+        self.count_jobs() < target_job_count
+            || (is_settled && lease_count + self.preparing_job_count < target_job_count)
     }
 
     /// Returns whether `machine` would be the first or second one with the build.

@@ -12,6 +12,8 @@ mod range_set;
 mod reconciliation;
 mod state;
 mod task_table;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,186 @@
+//! Lost replies, lost workers, stragglers and leader changes.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use syncsim_core::id::Seed;
+use syncsim_core::runner::AttemptFailureCause;
+use syncsim_farm_protocol::id::SeedRange;
+use syncsim_farm_protocol::message::WorkerState;
+
+use super::fixture::{Fixture, create_worker};
+
+const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
+
+#[test]
+fn leases_in_a_lost_reply_are_released_by_the_next_request() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(1);
+    let mut worker = WorkerState {
+        job_count: 2,
+        ..create_worker(1)
+    };
+    assert_eq!(fixture.take_leases(&mut worker).len(), 2);
+    worker.leases.clear();
+    assert_eq!(fixture.take_leases(&mut worker).len(), 2);
+}
+
+#[test]
+fn overtaken_request_changes_no_lease() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(10);
+    let mut worker = create_worker(1);
+    let mut overtaken = worker.clone();
+    fixture.take_leases(&mut worker);
+    assert!(fixture.send_request(&mut overtaken).is_empty());
+    assert_eq!(fixture.scheduler.get_fleet_status().lease_count, 1);
+}
+
+#[test]
+fn lost_worker_counts_as_an_attempt_only_once_the_seed_runs_alone() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(1);
+    for (number, expected_attempt_count) in (0..).zip([0, 0, 0, 1, 2]) {
+        let mut worker = WorkerState {
+            job_count: 4,
+            ..create_worker(number)
+        };
+        let leases = fixture.take_leases(&mut worker);
+        let is_isolated = expected_attempt_count > 0;
+        assert_eq!(leases.len(), if is_isolated { 1 } else { 2 });
+        assert_eq!(leases[0].is_isolated, is_isolated);
+        fixture.send_request(&mut worker);
+        fixture.advance_time(LEASE_TIMEOUT);
+        assert_eq!(fixture.attempts.len(), expected_attempt_count);
+    }
+    assert_eq!(fixture.attempts[0].cause, AttemptFailureCause::WorkerLost);
+    assert_ne!(
+        fixture.attempts[0].execution_id,
+        fixture.attempts[1].execution_id
+    );
+
+    // A worker that is lost before it announces the start has not attempted the seed.
+    assert_eq!(fixture.take_leases(&mut create_worker(100)).len(), 1);
+    fixture.advance_time(LEASE_TIMEOUT);
+    assert_eq!(fixture.attempts.len(), 2);
+}
+
+#[test]
+fn stalled_leader_expires_no_worker() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(1);
+    fixture.take_leases(&mut create_worker(1));
+    fixture.now += 10 * LEASE_TIMEOUT;
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.scheduler.get_fleet_status().lease_count, 1);
+}
+
+#[test]
+fn reannounced_leases_are_not_restarted_after_a_leader_change() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(1);
+    let mut workers = [create_worker(1), create_worker(2), create_worker(3)];
+    let leases: Vec<_> = workers
+        .iter_mut()
+        .flat_map(|worker| fixture.take_leases(worker))
+        .collect();
+    assert_eq!(leases.len(), 2);
+    fixture.change_leader();
+    for _ in 0..20 {
+        for index in [0, 2, 1] {
+            assert_eq!(fixture.take_leases(&mut workers[index]), []);
+        }
+        fixture.advance_time(Duration::from_secs(1));
+    }
+    assert_eq!(workers.map(|worker| worker.leases.len()), [1, 1, 0]);
+}
+
+#[test]
+fn straggler_is_hedged_once_and_revoked_when_the_hedge_wins() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(3);
+    let mut straggler = create_worker(1);
+    let late_lease = fixture.take_leases(&mut straggler).remove(0);
+    let mut others = [2, 3].map(|number| WorkerState {
+        wait_millis: 3000,
+        ..create_worker(number)
+    });
+    for _ in 0..10 {
+        fixture.run_round(&mut others);
+    }
+    assert_eq!(fixture.count_pending_seeds(), 1);
+    let mut hedges = Vec::new();
+    for _ in 0..20 {
+        fixture.advance_time(Duration::from_secs(1));
+        assert!(fixture.send_request(&mut straggler).is_empty());
+        hedges.extend(
+            others
+                .iter_mut()
+                .flat_map(|worker| fixture.take_leases(worker)),
+        );
+    }
+    assert_eq!(
+        hedges.iter().map(|lease| lease.seeds).collect::<Vec<_>>(),
+        [late_lease.seeds]
+    );
+    fixture.run_round(&mut others);
+    assert_eq!(fixture.count_pending_seeds(), 0);
+    assert_eq!(
+        fixture.send_request(&mut straggler).revoked_leases,
+        [late_lease.id]
+    );
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Exchange,
+    LoseReply,
+    SaveResults(u64),
+    RestartWorker,
+    AdvanceTime(u64),
+    ChangeLeader,
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        8 => Just(Operation::Exchange),
+        2 => Just(Operation::LoseReply),
+        6 => (1..5u64).prop_map(Operation::SaveResults),
+        1 => Just(Operation::RestartWorker),
+        3 => (0..7000u64).prop_map(Operation::AdvanceTime),
+        1 => Just(Operation::ChangeLeader),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn every_seed_is_decided_once_the_faults_stop(
+        operations in prop::collection::vec((0..3usize, generate_operation()), 0..150),
+    ) {
+        let mut fixture = Fixture::new();
+        fixture.add_seeds(40);
+        fixture.add_campaign("other", "other", SeedRange { first: Seed(u64::MAX - 6), count: 7 });
+        let start_worker = |number| {
+            WorkerState { job_count: 2, prefetch_count: 1, wait_millis: 2000, ..create_worker(number) }
+        };
+        let mut workers = [0, 1, 2].map(start_worker);
+        for (number, (index, operation)) in (3..).zip(operations) {
+            let worker = &mut workers[index];
+            match operation {
+                Operation::Exchange => drop(fixture.take_leases(worker)),
+                Operation::LoseReply => drop(fixture.send_request(worker)),
+                Operation::SaveResults(max_count) => fixture.save_results(worker, max_count),
+                Operation::RestartWorker => *worker = start_worker(number),
+                Operation::AdvanceTime(millis) => fixture.advance_time(Duration::from_millis(millis)),
+                Operation::ChangeLeader => fixture.change_leader(),
+            }
+        }
+        for _ in 0..400 {
+            fixture.run_round(&mut workers[..1]);
+        }
+        prop_assert_eq!(fixture.count_pending_seeds(), 0);
+        let fleet = fixture.scheduler.get_fleet_status();
+        prop_assert_eq!((fleet.worker_count, fleet.job_count, fleet.lease_count), (1, 2, 0));
+        prop_assert!(fixture.scheduler.campaigns.values().all(|campaign| campaign.lease_count == 0));
+    }
+}

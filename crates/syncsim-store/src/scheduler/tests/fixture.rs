@@ -1,0 +1,237 @@
+//! A scheduler with a clock, a minimal committed state and scripted workers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
+use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange, WorkerId};
+use syncsim_farm_protocol::message::*;
+use syncsim_farm_protocol::record::AttemptRecord;
+use tokio::time::Instant;
+
+use crate::scheduler::state::Scheduler;
+use crate::scheduler::*;
+
+pub struct Fixture {
+    pub scheduler: Scheduler,
+    pub now: Instant,
+    pub definitions: BTreeMap<CampaignId, CampaignDefinition>,
+    /// The machine of each saved result.
+    pub results: BTreeMap<(CampaignId, Seed), Vec<MachineId>>,
+    pub attempts: Vec<AttemptRecord>,
+    pub execution_duration: Duration,
+}
+
+pub fn create_worker(number: u64) -> WorkerState {
+    WorkerState {
+        id: WorkerId(number),
+        machine: MachineId(number),
+        job_count: 1,
+        peer_address: Some(format!("worker-{number}:1")),
+        ..WorkerState::default()
+    }
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            scheduler: Scheduler::new(SchedulerConfig::default(), 1, now),
+            now,
+            definitions: BTreeMap::new(),
+            results: BTreeMap::new(),
+            attempts: Vec::new(),
+            execution_duration: Duration::from_millis(100),
+        }
+    }
+
+    pub fn add_campaign(&mut self, team: &str, build: &str, seeds: SeedRange) -> CampaignId {
+        let manifest = BuildManifest::from_content(build.as_bytes());
+        let spec = CampaignSpec {
+            name: String::new(),
+            build: manifest.digest,
+            engine: Document::from_value(&()),
+            scenario: Document::from_value(&()),
+            seeds,
+            execution_count: 2,
+            max_shrink_count: None,
+            environment: Environment {
+                platform: "test".to_owned(),
+                containment_level: ContainmentLevel::Full,
+            },
+            limits: ExecutionLimits::default(),
+        };
+        let campaign = CampaignId(self.definitions.len() as u64);
+        let definition = CampaignDefinition {
+            team: team.parse().unwrap(),
+            spec,
+            manifest,
+        };
+        self.definitions.insert(campaign, definition.clone());
+        self.apply_event(SchedulerEvent::CampaignAdded {
+            campaign,
+            definition: definition.into(),
+        });
+        campaign
+    }
+
+    pub fn add_seeds(&mut self, count: u64) -> CampaignId {
+        self.add_campaign(
+            "notes",
+            "build",
+            SeedRange {
+                first: Seed(0),
+                count,
+            },
+        )
+    }
+
+    pub fn apply_event(&mut self, event: SchedulerEvent) {
+        self.scheduler.apply_event(event, self.now);
+    }
+
+    /// Replaces the scheduler with one that knows only the committed state.
+    pub fn change_leader(&mut self) {
+        let random_seed = self.scheduler.first_lease_id.wrapping_add(1);
+        self.scheduler = Scheduler::new(SchedulerConfig::default(), random_seed, self.now);
+        for (campaign, definition) in self.definitions.clone() {
+            self.apply_event(SchedulerEvent::CampaignAdded {
+                campaign,
+                definition: definition.into(),
+            });
+        }
+        for (campaign, seed) in self.results.clone().into_keys() {
+            self.publish_seed(campaign, seed);
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now += TICK_INTERVAL;
+            let batches = self.scheduler.advance_time(self.now);
+            self.attempts
+                .extend(batches.into_iter().flat_map(|batch| batch.attempts));
+        }
+    }
+
+    /// Sends the worker's state without applying the answer, as if the reply were lost.
+    pub fn send_request(&mut self, worker: &mut WorkerState) -> ExchangeResponse {
+        worker.sequence += 1;
+        worker.idle_job_count = worker.job_count.saturating_sub(worker.leases.len() as u32);
+        let response = self.scheduler.handle_exchange(worker.clone(), self.now);
+        worker.timings.clear();
+        response.unwrap_or_default()
+    }
+
+    /// Exchanges until no build is offered, and returns the new leases.
+    pub fn take_leases(&mut self, worker: &mut WorkerState) -> Vec<Lease> {
+        let mut leases = Vec::new();
+        loop {
+            let response = self.send_request(worker);
+            worker
+                .leases
+                .retain(|held| !response.revoked_leases.contains(&held.lease.id));
+            let hold = |lease: &Lease| HeldLease {
+                lease: lease.clone(),
+                is_started: true,
+            };
+            worker.leases.extend(response.leases.iter().map(hold));
+            leases.extend(response.leases);
+            if response.build_offers.is_empty() {
+                return leases;
+            }
+            let prepare = |offer| HeldBuild {
+                key: BuildKey::from(offer),
+                state: BuildState::Ready,
+            };
+            worker
+                .builds
+                .extend(response.build_offers.iter().map(prepare));
+        }
+    }
+
+    /// Saves passes for the first `max_count` seeds of each of the worker's leases.
+    pub fn save_results(&mut self, worker: &mut WorkerState, max_count: u64) {
+        for held in &mut worker.leases {
+            let Lease {
+                campaign, seeds, ..
+            } = &mut held.lease;
+            let execution_count = seeds.count.min(max_count);
+            for seed in (SeedRange {
+                first: seeds.first,
+                count: execution_count,
+            })
+            .iter()
+            {
+                self.results
+                    .entry((*campaign, seed))
+                    .or_default()
+                    .push(worker.machine);
+                self.publish_seed(*campaign, seed);
+            }
+            seeds.first.0 = seeds.first.0.wrapping_add(execution_count);
+            seeds.count -= execution_count;
+            let wall_micros = execution_count * self.execution_duration.as_micros() as u64;
+            worker.timings.push((
+                *campaign,
+                Timing {
+                    execution_count,
+                    wall_micros,
+                },
+            ));
+        }
+        worker.leases.retain(|held| held.lease.seeds.count > 0);
+    }
+
+    /// Lets each worker take leases and then finish them.
+    pub fn run_round(&mut self, workers: &mut [WorkerState]) -> Vec<Lease> {
+        let leases = workers
+            .iter_mut()
+            .flat_map(|worker| self.take_leases(worker))
+            .collect();
+        workers
+            .iter_mut()
+            .for_each(|worker| self.save_results(worker, u64::MAX));
+        self.advance_time(TICK_INTERVAL);
+        leases
+    }
+
+    pub fn count_pending_seeds(&self) -> u64 {
+        let seed_count: u64 = self
+            .definitions
+            .values()
+            .map(|it| it.spec.seeds.count)
+            .sum();
+        seed_count
+            - self
+                .results
+                .values()
+                .filter(|machines| machines.len() >= 2)
+                .count() as u64
+    }
+
+    fn publish_seed(&mut self, campaign: CampaignId, seed: Seed) {
+        let event = match self.results[&(campaign, seed)][..] {
+            [machine] => {
+                let progress = SeedProgress {
+                    missing_result_count: 1,
+                    result_machine: Some(machine),
+                    attempts: AttemptCounts::default(),
+                };
+                SchedulerEvent::SeedProgressed {
+                    campaign,
+                    seed,
+                    progress,
+                }
+            }
+            _ => SchedulerEvent::SeedsDecided {
+                campaign,
+                seeds: SeedRange::from_seed(seed),
+            },
+        };
+        self.apply_event(event);
+    }
+}
