@@ -30,6 +30,8 @@ pub(super) struct BuildHolders {
     tree: Vec<(WorkerId, String)>,
     first_offered_at: Option<Instant>,
     last_ready_at: Option<Instant>,
+    /// The job slots of the workers that became ready since the holders were last settled.
+    unsettled_job_count: u64,
 }
 
 impl BuildHolders {
@@ -54,11 +56,13 @@ impl BuildHolders {
     /// `target_job_count` job slots.
     pub fn is_short_of(&self, target_job_count: u64, lease_count: u64, now: Instant) -> bool {
         // Holders may spend their slots on other builds. That shows once they have had time to ask.
-        let is_settled = self
-            .last_ready_at
-            .is_none_or(|ready_at| now >= ready_at + SETTLING_TIME);
+        let unsettled_job_count = if self.is_settled(now) {
+            0
+        } else {
+            self.unsettled_job_count
+        };
         self.count_jobs() < target_job_count
-            || (is_settled && lease_count + self.preparing_job_count < target_job_count)
+            || lease_count + self.preparing_job_count + unsettled_job_count < target_job_count
     }
 
     /// Returns whether `machine` would be the first or second one with the build.
@@ -72,6 +76,10 @@ impl BuildHolders {
 
     pub fn set_state(&mut self, worker: &WorkerState, state: BuildState, now: Instant) {
         if self.get_state(worker.id) == Some(&BuildState::Preparing) && state == BuildState::Ready {
+            if self.is_settled(now) {
+                self.unsettled_job_count = 0;
+            }
+            self.unsettled_job_count += u64::from(worker.job_count);
             self.last_ready_at = Some(now);
         }
         self.remove_holder(worker.id);
@@ -142,6 +150,11 @@ impl BuildHolders {
         status.build_distribution_seconds =
             interval.map(|(start, end)| (end - start).as_secs_f64());
         status
+    }
+
+    fn is_settled(&self, now: Instant) -> bool {
+        self.last_ready_at
+            .is_none_or(|ready_at| now >= ready_at + SETTLING_TIME)
     }
 
     fn get_job_counter(&mut self, state: &BuildState) -> Option<&mut u64> {
