@@ -8,6 +8,7 @@ use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm_protocol::message::{BuildOffer, BuildState, ExchangeResponse, HeldBuild, Lease};
 use tokio::time::Instant;
 
+use super::build_holders::SETTLING_TIME;
 use super::campaign::Campaign;
 use super::lease::ActiveLease;
 use super::state::{Scheduler, Team, Worker};
@@ -54,7 +55,6 @@ impl Scheduler {
         now: Instant,
     ) -> bool {
         let candidates = self.rank_campaigns();
-        let fair_job_count = self.job_count.div_ceil(self.teams.len().max(1) as u64);
         let mut other_builds = Vec::new();
         for id in candidates {
             let campaign = &self.campaigns[&id];
@@ -72,12 +72,7 @@ impl Scheduler {
                     }
                 }
                 Some(BuildState::Preparing | BuildState::Rejected(_)) => {}
-                None if holders.is_none_or(|holders| {
-                    let target_job_count = fair_job_count.min(campaign.count_unleased_tasks());
-                    holders.is_short_of(target_job_count, campaign.lease_count, now)
-                        || holders.lacks_machine(worker.state.machine)
-                }) =>
-                {
+                None if self.needs_holder(campaign, worker, now) => {
                     self.offer_build(worker, id, response, now);
                 }
                 None => other_builds.push(id),
@@ -97,6 +92,21 @@ impl Scheduler {
             self.offer_build(worker, id, response, now);
         }
         false
+    }
+
+    /// Returns whether `worker` should fetch the campaign's build although it may have other work.
+    fn needs_holder(&self, campaign: &Campaign, worker: &Worker, now: Instant) -> bool {
+        let Some(holders) = self.builds.get(&campaign.build_key) else {
+            return true;
+        };
+        let fair_job_count = self.job_count.div_ceil(self.teams.len() as u64);
+        let target_job_count = fair_job_count.min(campaign.count_unleased_tasks());
+        // Two new builds on the same workers would each get half of their share.
+        let is_settled = worker
+            .last_offer_at
+            .is_none_or(|time| now >= time + SETTLING_TIME);
+        holders.lacks_machine(worker.state.machine)
+            || (is_settled && holders.is_short_of(target_job_count, campaign.lease_count, now))
     }
 
     /// Lists the campaigns that have unleased tasks, in the order in which they are served.
@@ -180,6 +190,7 @@ impl Scheduler {
             environment: key.environment.clone(),
             peer_addresses: holders.add_offer(&worker.state, fanout, now),
         });
+        worker.last_offer_at = Some(now);
         worker.state.builds.push(HeldBuild {
             key,
             state: BuildState::Preparing,

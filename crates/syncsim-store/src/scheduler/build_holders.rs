@@ -10,7 +10,7 @@ use tokio::time::Instant;
 /// How many workers download from the store nodes when the tree is on.
 const ROOT_COUNT: usize = 3;
 /// How long a worker that has started a build may take to finish its earlier leases.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
+pub(super) const SETTLING_TIME: Duration = Duration::from_secs(2);
 
 struct Holder {
     state: BuildState,

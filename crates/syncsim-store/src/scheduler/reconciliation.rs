@@ -17,6 +17,10 @@ impl Scheduler {
         mut state: WorkerState,
         now: Instant,
     ) -> Vec<LeaseId> {
+        let last_offer_at = self
+            .workers
+            .get(&state.id)
+            .and_then(|worker| worker.last_offer_at);
         let (previous_state, mut previous_leases) = match self.workers.remove(&state.id) {
             Some(worker) => (worker.state, worker.leases),
             None => Default::default(),
@@ -54,6 +58,7 @@ impl Scheduler {
             state,
             leases,
             last_contact_at: now,
+            last_offer_at,
             waiting_until: None,
         };
         self.workers.insert(worker.state.id, worker);

@@ -52,6 +52,7 @@ pub(super) struct Worker {
     pub state: WorkerState,
     pub leases: BTreeMap<LeaseId, ActiveLease>,
     pub last_contact_at: Instant,
+    pub last_offer_at: Option<Instant>,
     /// When the held request must be answered, if there is one.
     pub waiting_until: Option<Instant>,
 }

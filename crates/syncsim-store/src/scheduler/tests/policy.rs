@@ -108,7 +108,7 @@ fn teams_share_workers_equally_however_many_campaigns_they_have() {
     fixture.run_round(&mut workers);
     fixture.add_campaign("first", "first", MANY_SEEDS);
     fixture.add_campaign("second", "second", MANY_SEEDS);
-    // Both new builds go to the same workers at first, and spread after the settling time.
+    // The new builds spread within twice the settling time.
     (0..100).for_each(|_| drop(fixture.run_round(&mut workers)));
     let mut lease_counts = BTreeMap::<String, u64>::new();
     for lease in (0..30)
@@ -151,6 +151,7 @@ fn busy_fleet_downloads_a_build_only_on_its_fair_share_of_workers() {
     fixture.add_campaign("first", "first", MANY_SEEDS);
     let mut workers = create_workers(100);
     fixture.run_round(&mut workers);
+    fixture.advance_time(Duration::from_secs(2));
     let large = fixture.add_campaign("second", "second", MANY_SEEDS);
     fixture.run_round(&mut workers);
     assert_eq!(
