@@ -32,13 +32,13 @@ impl Sample {
 }
 
 /// Runs consecutive seeds, up to the seed of the `failure_count`-th failure.
-pub fn run_seeds(arguments: &Arguments, scenario: &Scenario, bug: Option<Bug>) -> Vec<Sample> {
+pub fn run_seeds(arguments: &Arguments, scenario: &Scenario, bugs: &[Bug]) -> Vec<Sample> {
     let (first_seed, seed_count) = (
         u64::from(arguments.first_seed),
         u64::from(arguments.seed_count),
     );
     let mut samples = Vec::<Sample>::new();
-    let runners = rayon::broadcast(|_| Mutex::new(Runner::start(bug)));
+    let runners = rayon::broadcast(|_| Mutex::new(Runner::start(bugs)));
     loop {
         let mut failure_indexes = (0..samples.len()).filter(|&index| samples[index].is_failure());
         if let Some(index) = failure_indexes.nth(arguments.failure_count.max(1) - 1) {
@@ -129,7 +129,7 @@ pub fn print_detection_table(
     for &bug in &arguments.bugs {
         let runs: Vec<_> = variants
             .iter()
-            .map(|(_, scenario)| run_seeds(arguments, scenario, Some(bug)))
+            .map(|(_, scenario)| run_seeds(arguments, scenario, &[bug]))
             .collect();
         let oracles = runs[0].iter().filter_map(|sample| match &sample.outcome {
             Outcome::Pass => None,
@@ -150,7 +150,7 @@ pub fn print_detection_table(
 
 /// Returns true if the correct engine passes every seed.
 pub fn print_false_alarms(arguments: &Arguments, scenario: &Scenario) -> bool {
-    let samples = run_seeds(arguments, scenario, None);
+    let samples = run_seeds(arguments, scenario, &[]);
     let alarms: Vec<_> = samples
         .iter()
         .filter(|sample| sample.outcome != Outcome::Pass)

@@ -1,6 +1,7 @@
 //! Measures how quickly syncsim finds and shrinks the reference engine's bugs.
 
 mod detection;
+mod grouping;
 mod runner;
 mod shrinking;
 mod statistics;
@@ -45,12 +46,17 @@ enum Benchmark {
     Ablation,
     /// Size, cost and repeatability of shrunk plans.
     Shrinking,
+    /// One campaign with all of `--bugs`: the rank of each bug's first failure group.
+    Grouping,
     /// The correct engine, which must pass every seed.
     FalseAlarms,
 }
 
 fn main() -> Result<ExitCode, Box<dyn Error>> {
     let mut arguments = Arguments::parse();
+    if matches!(arguments.benchmark, Benchmark::Grouping) {
+        arguments.failure_count = usize::MAX;
+    }
     if arguments.bugs.is_empty() {
         arguments.bugs = Bug::ALL.to_vec();
     }
@@ -65,6 +71,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         Benchmark::Detection => detection::print_detection_table(&arguments, &scenario, false),
         Benchmark::Ablation => detection::print_detection_table(&arguments, &scenario, true),
         Benchmark::Shrinking => shrinking::print_shrinking_table(&arguments, &scenario),
+        Benchmark::Grouping => grouping::print_groups(&arguments, &scenario),
         Benchmark::FalseAlarms => detection::print_false_alarms(&arguments, &scenario),
     };
     Ok(if is_success {

@@ -25,8 +25,9 @@ fn exit_on_error<T>(result: Result<T, ExecutorError>) -> T {
 }
 
 impl Runner {
-    pub fn start(bug: Option<Bug>) -> Self {
-        let options = bug.map(|bug| ("bug".to_owned(), bug.to_string()));
+    pub fn start(bugs: &[Bug]) -> Self {
+        let names: Vec<_> = bugs.iter().map(Bug::to_string).collect();
+        let options = (!bugs.is_empty()).then(|| ("bug".to_owned(), names.join(",")));
         let build = exit_on_error(REFERENCE_BUILD.replace_options(&options.into_iter().collect()));
         Self(exit_on_error(Executor::start(&build, None)))
     }

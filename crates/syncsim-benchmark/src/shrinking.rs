@@ -24,7 +24,7 @@ struct Measurement {
 }
 
 fn measure_shrinking(scenario: &Scenario, bug: Bug, sample: &Sample) -> Measurement {
-    let mut runner = Runner::start(Some(bug));
+    let mut runner = Runner::start(&[bug]);
     let (outcome, cpu_seconds) = runner.shrink_seed(scenario, sample.seed);
     let is_repeated = runner.shrink_seed(scenario, sample.seed).0 == outcome;
     let shrunk = match outcome {
@@ -37,7 +37,7 @@ fn measure_shrinking(scenario: &Scenario, bug: Bug, sample: &Sample) -> Measurem
     };
     let is_verified = is_repeated
         && get_oracle(&runner.execute_plan(&shrunk.plan)) == get_oracle(&sample.outcome)
-        && Runner::start(None).execute_plan(&shrunk.plan) == Outcome::Pass;
+        && Runner::start(&[]).execute_plan(&shrunk.plan) == Outcome::Pass;
     Measurement {
         shrunk,
         relative_cost: cpu_seconds / sample.cpu_seconds,
@@ -107,7 +107,7 @@ pub fn print_shrinking_table(arguments: &Arguments, scenario: &Scenario) -> bool
     );
     let mut all_measurements = Vec::new();
     for &bug in &arguments.bugs {
-        let mut samples = run_seeds(arguments, scenario, Some(bug));
+        let mut samples = run_seeds(arguments, scenario, &[bug]);
         samples.retain(Sample::is_failure);
         let measurements: Vec<_> = samples
             .par_iter()

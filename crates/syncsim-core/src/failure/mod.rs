@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
 use crate::id::{Seed, TraceHash};
-use crate::plan::Plan;
+use crate::plan::{Plan, Step};
 use crate::result::{Oracle, Violation};
 use crate::runner::BuildDigest;
 use crate::scenario::Scenario;
@@ -50,21 +50,20 @@ pub enum ShrinkStatus {
 pub struct FailureGroupKey {
     pub oracle: Oracle,
     pub kind: String,
-    /// The step kinds left after shrinking; empty for a failure that was not shrunk.
+    /// The fault kinds and edit kinds left after shrinking; empty for a failure that was not shrunk.
     pub step_kinds: BTreeSet<String>,
 }
 
 impl ShrunkFailure {
     pub fn get_group_key(&self) -> FailureGroupKey {
-        let step_kinds = self
-            .plan
-            .steps
-            .iter()
-            .map(|step| step.action.get_kind_name());
+        let name_kind = |step: &Step| match step.action.get_edit() {
+            Some(edit) => edit.kind.to_string(),
+            None => step.action.get_kind_name().to_owned(),
+        };
         FailureGroupKey {
             oracle: self.violation.oracle,
             kind: self.violation.kind.clone(),
-            step_kinds: step_kinds.map(str::to_owned).collect(),
+            step_kinds: self.plan.steps.iter().map(name_kind).collect(),
         }
     }
 }

@@ -65,7 +65,7 @@ macro_rules! select_durations {
 }
 
 impl Action {
-    /// Returns the step kind, by which failures are grouped.
+    /// Returns `edit`, or the kind of the fault.
     pub fn get_kind_name(&self) -> &'static str {
         match self {
             Self::Edit(_) => "edit",

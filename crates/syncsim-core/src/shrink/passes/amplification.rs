@@ -3,6 +3,7 @@
 //! A failure that needs a threshold, such as the log size that starts a compaction, keeps many edits
 //! that only add volume. One large edit, or one of the engine's fault points, can replace them.
 
+use super::MAX_SMALL_STEP_COUNT;
 use super::edit_values::change_edit;
 use super::steps::remove_step_chunks;
 use crate::contract::EditKind;
@@ -67,7 +68,8 @@ fn try_amplification(
 ) -> SearchResult<bool> {
     search.try_detour(|search| {
         if search.try_change(amplify_plan)? {
-            remove_step_chunks(search, usize::MAX)?;
+            let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
+            remove_step_chunks(search, if is_large { 8 } else { usize::MAX })?;
         }
         Ok(())
     })

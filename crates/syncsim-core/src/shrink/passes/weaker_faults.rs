@@ -2,11 +2,14 @@
 //! the same step kinds and fall into one group.
 
 use crate::contract::FaultKind;
-use crate::id::NodeId;
-use crate::plan::{Action, Plan, Step, UnsyncedWrites, is_fault_allowed};
+use crate::id::{NodeId, StepId};
+use crate::plan::{Action, Step, UnsyncedWrites, is_fault_allowed};
 use crate::shrink::candidate::{is_edit, map_times};
 use crate::shrink::search::{Search, SearchResult};
 use crate::time::{VirtualDuration, VirtualTime};
+
+/// Only this many last edits are made simultaneous.
+const MAX_SIMULTANEOUS_EDIT_COUNT: usize = 4;
 
 pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
     let faults: Vec<_> = search
@@ -17,7 +20,7 @@ pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
         .cloned()
         .collect();
     for step in faults {
-        if search.try_change(|plan| replace_with_simultaneity(plan, &step))? {
+        if replace_with_simultaneity(search, step.id)? {
             continue;
         }
         for (kind, at, action) in list_weaker_faults(&step) {
@@ -37,33 +40,39 @@ pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
     Ok(())
 }
 
-/// Removes `fault` and the time that it lasts. Edits at the same time are concurrent without it.
-fn replace_with_simultaneity(plan: &mut Plan, fault: &Step) {
-    let Some(fault) = plan.find_step(fault.id).cloned() else {
-        return;
-    };
-    let duration = fault
-        .action
-        .list_durations()
-        .next()
-        .unwrap_or(plan.barrier - fault.at);
-    let previous_edit = plan
+/// Removes a fault and the time between some edits, which are then concurrent without it.
+fn replace_with_simultaneity(search: &mut Search<'_, '_>, id: StepId) -> SearchResult<bool> {
+    let edits = search
+        .get_plan()
         .steps
         .iter()
-        .rfind(|step| is_edit(step) && step.at <= fault.at);
-    let is_message_fault = matches!(fault.action, Action::MessageFault(_));
-    let start = previous_edit
-        .filter(|_| is_message_fault)
-        .map_or(fault.at, |step| step.at);
-    let end = fault.at + duration;
-    plan.steps.retain(|step| step.id != fault.id);
-    map_times(plan, |time| {
-        if (start..end).contains(&time) {
-            start
-        } else {
-            time
+        .rev()
+        .filter(|step| is_edit(step));
+    let times: Vec<_> = edits
+        .map(|step| step.at)
+        .take(MAX_SIMULTANEOUS_EDIT_COUNT)
+        .collect();
+    for (index, &start) in times.iter().enumerate().skip(1) {
+        for &end in [times[index - 1], times[0]]
+            .iter()
+            .filter(|&&end| end > start)
+        {
+            let is_accepted = search.try_change(|plan| {
+                plan.steps.retain(|step| step.id != id);
+                map_times(plan, |time| {
+                    if (start..=end).contains(&time) {
+                        start
+                    } else {
+                        time
+                    }
+                });
+            })?;
+            if is_accepted {
+                return Ok(true);
+            }
         }
-    });
+    }
+    Ok(false)
 }
 
 /// Returns the replacements of `step`, the weakest first.
