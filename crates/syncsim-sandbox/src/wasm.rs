@@ -124,13 +124,11 @@ pub fn enter_handler() {
     host::enter_handler();
 }
 
-/// Sends `message` to the executor.
+/// Sends `message` to the executor. It allocates, so an observer calls it on its own heap.
 pub fn write_message(message: &TaskMessage<'_>) {
-    run_on_observer_heap(&mut || {
-        let mut buffer = Vec::new();
-        append_message(&mut buffer, message);
-        write_output(&buffer);
-    });
+    let mut buffer = Vec::new();
+    append_message(&mut buffer, message);
+    write_output(&buffer);
 }
 
 /// Ends the running task.

@@ -61,13 +61,18 @@ pub fn terminate_task(mut get_cause: impl FnMut() -> TerminationCause) -> ! {
         run_on_observer_heap(&mut || {
             let cause = get_cause();
             get_shared_state().set_cause(&cause);
-            if cause != TerminationCause::Finished {
-                debugger::stop_if_debugging(&cause);
-                record_backtrace();
-            }
+            debugger::stop_if_debugging(&cause);
+            record_backtrace();
         });
     }
     // SAFETY: `_exit` has no precondition. It skips the engine's exit handlers and destructors.
+    unsafe { libc::_exit(0) }
+}
+
+/// Ends a task that ran to its end. It avoids the observer's heap, whose pages it would copy.
+pub fn finish_task() -> ! {
+    get_shared_state().set_cause(&TerminationCause::Finished);
+    // SAFETY: `_exit` has no precondition.
     unsafe { libc::_exit(0) }
 }
 

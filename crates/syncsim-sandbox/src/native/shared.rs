@@ -5,17 +5,18 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
-use std::sync::{Mutex, OnceLock};
 
 use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
 use syncsim_core::runner::termination::TerminationCause;
 
-use super::{map_memory, run_on_observer_heap, terminate_task};
+use super::{map_memory, terminate_task};
 
 const RING_BYTES: usize = 64 << 10;
+const MESSAGE_CAPACITY_BYTES: usize = 512;
 const MAX_CAUSE_BYTES: usize = 32 << 10;
 const MAX_BACKTRACE_LENGTH: usize = 128;
 
@@ -34,8 +35,7 @@ pub struct SharedState {
 }
 
 static SHARED_STATE: OnceLock<&SharedState> = OnceLock::new();
-/// The task's end of the pipe, and the buffer in which a message is encoded.
-static OUTPUT: Mutex<(Option<File>, Vec<u8>)> = Mutex::new((None, Vec::new()));
+static OUTPUT_PIPE: OnceLock<File> = OnceLock::new();
 
 pub fn map_shared_state() -> io::Result<()> {
     let start = map_memory(0, size_of::<SharedState>(), libc::MAP_SHARED)?;
@@ -55,19 +55,16 @@ pub fn get_progress() -> &'static Progress {
 }
 
 pub fn set_output_pipe(pipe: File) {
-    OUTPUT.lock().expect("no writer panicked").0 = Some(pipe);
+    OUTPUT_PIPE.get_or_init(|| pipe);
 }
 
-/// Sends `message` to the executor.
+/// Sends `message` to the executor. It allocates, so an observer calls it on its own heap.
 pub fn write_message(message: &TaskMessage<'_>) {
-    run_on_observer_heap(&mut || {
-        let (pipe, buffer) = &mut *OUTPUT.lock().expect("no writer panicked");
-        buffer.clear();
-        append_message(buffer, message);
-        if let Err(error) = get_shared_state().append_output(buffer, pipe.as_ref()) {
-            terminate_task(|| TerminationCause::Killed(format!("cannot write output: {error}")));
-        }
-    });
+    let mut buffer = Vec::with_capacity(MESSAGE_CAPACITY_BYTES);
+    append_message(&mut buffer, message);
+    if let Err(error) = get_shared_state().append_output(&buffer, OUTPUT_PIPE.get()) {
+        terminate_task(|| TerminationCause::Killed(format!("cannot write output: {error}")));
+    }
 }
 
 fn store_bytes(target: &[AtomicU8], bytes: &[u8]) {

@@ -33,6 +33,8 @@ pub struct Supervisor {
 /// A forked task that has not been reaped.
 struct RunningTask {
     process_id: libc::pid_t,
+    /// The server stays on the core where the task starts and usually ends.
+    _core_pin: Option<platform::CorePin>,
     /// `None` after the end of the stream.
     pipe: Option<PipeReader>,
     received_bytes: usize,
@@ -86,10 +88,11 @@ impl Supervisor {
 
     fn fork_task(&self, settings: &TaskSettings, body: &dyn Fn()) -> io::Result<RunningTask> {
         let (reader, writer) = io::pipe()?;
+        let core_pin = platform::CorePin::acquire(self.process_id);
         // SAFETY: the fork server is single-threaded.
         let process_id = unsafe { platform::fork_process(self.level) }?;
         if process_id == 0 {
-            drop(reader);
+            drop((reader, core_pin));
             set_output_pipe(File::from(OwnedFd::from(writer)));
             // SAFETY: the child never returns to the socket's owner. A new process group lets the
             // server end whatever an unfiltered task spawns.
@@ -108,6 +111,7 @@ impl Supervisor {
         }
         Ok(RunningTask {
             process_id,
+            _core_pin: core_pin,
             pipe: Some(reader),
             received_bytes: 0,
             cpu_micros: 0,

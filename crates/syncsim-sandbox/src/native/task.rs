@@ -12,7 +12,7 @@ use syncsim_core::runner::protocol::TaskSettings;
 use syncsim_core::runner::termination::TerminationCause;
 
 use super::shared::get_shared_state;
-use super::{allocator, check_status, platform, terminate_task};
+use super::{allocator, check_status, crash, platform, terminate_task};
 
 /// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
 const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
@@ -42,7 +42,7 @@ pub fn enter_task(level: ContainmentLevel, settings: &TaskSettings, body: &dyn F
     let stack_start = std::ptr::with_exposed_provenance_mut(stack.start);
     // SAFETY: the stack is mapped, aligned and unused, and a panic ends the task without unwinding.
     unsafe { psm::on_stack(stack_start, stack.len(), body) };
-    terminate_task(|| TerminationCause::Finished)
+    crash::finish_task()
 }
 
 /// Limits the task's memory and returns its stack.

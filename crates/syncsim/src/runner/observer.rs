@@ -48,7 +48,7 @@ impl TaskObserver {
             self.checkpoint_count += 1;
         }
         if self.settings.streams_frames {
-            write_message(&TaskMessage::Frame(*frame));
+            run_on_observer_heap(&mut || write_message(&TaskMessage::Frame(*frame)));
         } else if self.settings.breakpoint_event_index == Some(frame.event_index) {
             stop_in_debugger(format_args!(
                 "event {} is next: the {} handler of {} at virtual time {}",
@@ -103,6 +103,6 @@ impl Observer for TaskObserver {
     }
 
     fn record_fired_fault(&mut self, fault: &FiredFault) {
-        write_message(&TaskMessage::FiredFault(*fault));
+        run_on_observer_heap(&mut || write_message(&TaskMessage::FiredFault(*fault)));
     }
 }

@@ -50,6 +50,7 @@ const SERVER_CALLS: &[c_long] = &[
     libc::SYS_ppoll,
     libc::SYS_prctl,
     libc::SYS_prlimit64,
+    libc::SYS_sched_setaffinity,
     libc::SYS_wait4,
     libc::SYS_waitid,
 ];
@@ -68,6 +69,7 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
             libc::FUTEX_WAKE,
         ),
         (libc::SYS_clone, 0, Eq, libc::SIGCHLD),
+        (libc::SYS_sched_getaffinity, 0, Ne, 0),
         (libc::SYS_kill, 1, Eq, libc::SIGKILL),
         // The CPU clock of a process has a negative ID.
         (libc::SYS_clock_gettime, 0, Gt, i32::MAX),

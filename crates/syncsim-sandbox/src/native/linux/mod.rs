@@ -1,6 +1,8 @@
 //! The containment mechanisms of Linux on x86_64 and aarch64.
 
+mod affinity;
 mod filter;
+mod image;
 #[cfg(target_env = "gnu")]
 mod malloc;
 pub mod overrides;
@@ -16,7 +18,9 @@ use std::process::Command;
 use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::termination::TerminationCause;
 
+pub use self::affinity::CorePin;
 pub use self::filter::install_system_call_filter;
+pub use self::image::find_file_address;
 pub use self::policy::enable_overrides;
 use self::registers::call_kernel;
 use super::self_test::{Probe, has_finished, require};
@@ -29,7 +33,7 @@ pub const PROBES: &[Probe] = &[
     Probe {
         name: "fixed code addresses",
         level: ContainmentLevel::Full,
-        body: || require(is_randomization_disabled() || find_executable().load_bias == 0),
+        body: || require(is_randomization_disabled() || image::is_position_dependent()),
         is_success: has_finished,
     },
     Probe {
@@ -94,6 +98,7 @@ pub fn configure_server() -> io::Result<()> {
     // The out-of-memory killer is to choose a task before its worker. Without `/proc` it does so
     // by size.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    image::share_code_page_tables();
     let null_device = std::fs::File::open("/dev/null")?;
     // SAFETY: the process has just started, so no Rust value owns a descriptor this high.
     check_status(unsafe { libc::dup2(null_device.as_raw_fd(), policy::ENTROPY_DESCRIPTOR) })?;
@@ -212,48 +217,4 @@ pub fn handle_containment_signal(
         }
         _ => false,
     }
-}
-
-struct Executable {
-    load_bias: usize,
-    segments: &'static [libc::Elf64_Phdr],
-}
-
-fn find_executable() -> Executable {
-    unsafe extern "C" fn copy_first(
-        object: *mut libc::dl_phdr_info,
-        _: usize,
-        output: *mut c_void,
-    ) -> c_int {
-        // SAFETY: the first object is the executable, whose headers stay mapped.
-        unsafe {
-            let object = &*object;
-            output.cast::<Executable>().write(Executable {
-                load_bias: object.dlpi_addr as usize,
-                segments: std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()),
-            });
-        }
-        1
-    }
-    let mut executable = Executable {
-        load_bias: 0,
-        segments: &[],
-    };
-    // SAFETY: the callback expects a pointer to an `Executable`.
-    unsafe { libc::dl_iterate_phdr(Some(copy_first), (&raw mut executable).cast()) };
-    executable
-}
-
-/// Converts an address in this process into one in the runner file, unless it is in a library.
-pub fn find_file_address(address: usize) -> Option<u64> {
-    let executable = find_executable();
-    let address = address.checked_sub(executable.load_bias)? as u64;
-    let contains_address = |segment: &libc::Elf64_Phdr| {
-        segment.p_type == libc::PT_LOAD && address.wrapping_sub(segment.p_vaddr) < segment.p_memsz
-    };
-    executable
-        .segments
-        .iter()
-        .any(contains_address)
-        .then_some(address)
 }
