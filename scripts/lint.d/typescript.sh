@@ -12,7 +12,7 @@ mkdir -p "$sdk/template/.syncsim/sdk"
 trap 'rm -r "$sdk/template/.syncsim"' EXIT
 cp -r "$sdk/src" "$sdk/template/.syncsim/sdk"
 
-sources=("${projects[@]/%//src}" "$sdk/bundler")
+sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/automerge-repo/reproduce.js)
 prettier --config "$sdk/.prettierrc.json" --check "${sources[@]}"
 for project in "${projects[@]}"; do
     tsc --project "$project"

@@ -86,7 +86,7 @@ export default defineEngine({
   options: {
     /** The client's retry interval and the server's keep-alive interval. This is their default. */
     interval_millis: "5000",
-    /** With `none`, as in automerge-repo-sync-server, the backend only answers requests. */
+    /** The backend announces each document to its `members`, or with `none` only answers requests. */
     announce: "members",
     /** A comma-separated list of faults to leave out, to look past a known failure. */
     excluded_faults: "",

@@ -21,8 +21,8 @@ const MAX_LOG_LENGTH = 8;
 
 /** Updates are base64. A cursor is the number of a notebook's updates that a client has. */
 type Message =
-  | { type: "push"; notebook: number; key: string; update: string }
-  | { type: "stored"; key: string }
+  | { type: "push"; notebook: number; keys: string[]; update: string }
+  | { type: "stored"; keys: string[] }
   | { type: "pull"; cursors: [notebook: number, cursor: number][] }
   | { type: "updates"; notebook: number; start: number; end: number; update: string };
 
@@ -96,7 +96,7 @@ function startBackend(node: BackendNode): void {
           sendMissingUpdates(connection, notebook, cursor);
       } else if (message.type === "push") {
         appendUpdate(message.notebook, message.update);
-        sendMessage(connection, { type: "stored", key: message.key });
+        sendMessage(connection, { type: "stored", keys: message.keys });
       }
     };
   });
@@ -109,18 +109,15 @@ function startClient(node: ClientNode): NotebookClient {
   const getCursor = (notebook: number) => Number(storage.getText(`cursor/${notebook}`) ?? 0);
   const storedUpdates = storage.scanPrefix("update/");
   let updateCount = storedUpdates.length;
-  const createKey = (notebook: number) => `${String(updateCount++).padStart(9, "0")}/${notebook}`;
+  const createKey = (notebook: number) => `${notebook}/${String(updateCount++).padStart(9, "0")}`;
   for (const [key, update] of storedUpdates)
-    Y.applyUpdate(getDoc(Number(key.split("/")[2])), update);
+    Y.applyUpdate(getDoc(Number(key.split("/")[1])), update);
   storage.syncBlocking();
-  const outbox = new Map(
-    storage.scanPrefix("outbox/").map(([key, push]) => [key, parseMessage(push)]),
-  );
   let connection: Connection | undefined;
   let isConnecting = false;
 
   function receiveMessage(message: Message): void {
-    if (message.type === "stored" && outbox.delete(message.key)) storage.delete(message.key);
+    if (message.type === "stored") storage.writeBatch(message.keys.map((key) => [key, null]));
     if (message.type !== "updates") return;
     const { notebook, start, end } = message;
     const update = decodeUpdate(message.update);
@@ -130,9 +127,17 @@ function startClient(node: ClientNode): NotebookClient {
     if (start <= cursor && end > cursor) storage.put(`cursor/${notebook}`, String(end));
   }
 
+  /** Sends the outbox entries whose keys start with `prefix` as one update. */
+  function pushUpdates(notebook: number, prefix: string): void {
+    const entries = storage.scanPrefix(prefix);
+    if (entries.length === 0) return;
+    const update = encodeUpdate(Y.mergeUpdates(entries.map(([, update]) => update)));
+    sendMessage(connection, { type: "push", notebook, keys: entries.map(([key]) => key), update });
+  }
+
   function exchangeUpdates(): void {
     if (connection) {
-      for (const push of outbox.values()) sendMessage(connection, push);
+      for (const notebook of node.notebooks) pushUpdates(notebook, `outbox/${notebook}/`);
       sendMessage(connection, {
         type: "pull",
         cursors: node.notebooks.map((id) => [id, getCursor(id)]),
@@ -157,19 +162,9 @@ function startClient(node: ClientNode): NotebookClient {
       const doc = getDoc(notebook);
       const saveUpdate = (update: Uint8Array): void => {
         const key = createKey(notebook);
-        const push: Message = {
-          type: "push",
-          notebook,
-          key: `outbox/${key}`,
-          update: encodeUpdate(update),
-        };
-        storage.writeBatch([
-          [`update/${key}`, update],
-          [push.key, JSON.stringify(push)],
-        ]);
+        storage.writeBatch([`update/${key}`, `outbox/${key}`].map((key) => [key, update]));
         storage.syncBlocking();
-        outbox.set(push.key, push);
-        sendMessage(connection, push);
+        pushUpdates(notebook, `outbox/${key}`);
       };
       doc.on("update", saveUpdate);
       doc.transact(() => applyEdit(doc, edit));

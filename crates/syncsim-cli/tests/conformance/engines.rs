@@ -17,6 +17,7 @@ use crate::project::{
 };
 
 static NATIVE: Project = Project::new("conformance/rust", BuildTarget::Native);
+static WASM: Project = Project::new("conformance/rust", BuildTarget::Wasm);
 static PYTHON: Project = Project::new("conformance/python", BuildTarget::Native);
 static TYPESCRIPT: Project = Project::new("conformance/typescript", BuildTarget::Native);
 
@@ -146,4 +147,4 @@ macro_rules! define_tests {
     )*};
 }
 
-define_tests!(native: NATIVE, python: PYTHON, typescript: TYPESCRIPT);
+define_tests!(native: NATIVE, wasm: WASM, python: PYTHON, typescript: TYPESCRIPT);

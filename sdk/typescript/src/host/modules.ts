@@ -12,7 +12,7 @@ import type { Runtime } from "./runtime.js";
 const PURE_MODULES = new Set([
   ...["assert", "assert/strict", "async_hooks", "buffer", "events", "path", "path/posix"],
   ...["querystring", "stream", "stream/promises", "stream/web", "string_decoder", "url", "util"],
-  "util/types",
+  ...["diagnostics_channel", "punycode", "util/types"],
 ]);
 const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
   crypto:
@@ -84,6 +84,8 @@ function createTimerPromises({ timers: { functions } }: Realm): object {
 /** The exports that the simulation provides in place of traps. */
 const SIMULATED_EXPORTS: Partial<Record<string, (realm: Realm) => object>> = {
   crypto: createRandomFunctions,
+  os: () => ({ endianness: () => "LE", hostname: () => "syncsim", platform: () => "linux" }),
+  tty: () => ({ isatty: () => false }),
   perf_hooks: (realm) => ({ performance: realm.global.performance }),
   timers: (realm) => ({ ...realm.timers.functions, promises: createTimerPromises(realm) }),
   "timers/promises": createTimerPromises,

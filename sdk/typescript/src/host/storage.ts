@@ -54,19 +54,44 @@ function checkSize(parameter: string, value: number): void {
   }
 }
 
+/** Returns the index of the first of the ascending `keys` that is not below `key`. */
+function findLowerBound(keys: string[], key: string): number {
+  let [low, high] = [0, keys.length];
+  while (low < high) {
+    const middle = (low + high) >>> 1;
+    if ((keys[middle] as string) < key) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
+/** Returns `content` truncated or zero-extended. Spare capacity keeps appending linear. */
+function resizeContent(content: Buffer, length: number): Buffer {
+  if (length <= content.buffer.byteLength - content.byteOffset) {
+    const resized = Buffer.from(content.buffer, content.byteOffset, length);
+    return length > content.length ? resized.fill(0, content.length) : resized;
+  }
+  return Buffer.concat([content], 2 * length).subarray(0, length);
+}
+
 function createStore(
   runtime: Runtime,
   stored: Record<string, Base64>,
 ): Omit<KeyValueStore, keyof Syncable> {
   const values = decodeEntries(stored);
+  const sortedKeys = [...values.keys()].sort();
   function writeBatch(batch: Iterable<readonly [string, Bytes | null]>): void {
     const entries = Array.from(batch, ([key, value]): [string, Base64 | null] => {
       checkName("key", key);
       return [key, value === null ? null : encodeBase64(value)];
     });
     for (const [key, value] of entries) {
-      if (value === null) values.delete(key);
-      else values.set(key, Buffer.from(value, "base64"));
+      if (value === null) {
+        if (values.delete(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 1);
+      } else {
+        if (!values.has(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 0, key);
+        values.set(key, Buffer.from(value, "base64"));
+      }
     }
     runtime.emitEffect({ type: "write_batch", entries });
   }
@@ -78,10 +103,11 @@ function createStore(
     getText: (key) => values.get(key)?.toString(),
     scanPrefix(prefix) {
       const entries: [string, Uint8Array][] = [];
-      values.forEach((value, key) => {
-        if (key.startsWith(prefix)) entries.push([key, copyBytes(value)]);
-      });
-      return entries.sort(([first], [second]) => (first < second ? -1 : 1));
+      for (let index = findLowerBound(sortedKeys, prefix); ; index++) {
+        const key = sortedKeys[index];
+        if (!key?.startsWith(prefix)) return entries;
+        entries.push([key, copyBytes(values.get(key) as Buffer)]);
+      }
     },
     put: (key, value) => writeBatch([[key, toBuffer(value)]]),
     delete: (key) => writeBatch([[key, null]]),
@@ -97,9 +123,7 @@ function createFileSystem(
   const getLength = (name: string): number => files.get(name)?.length ?? 0;
   function resizeFile(name: string, length: number): Buffer {
     checkName("name", name);
-    const content = files.get(name) ?? Buffer.alloc(0);
-    const resized = length === content.length ? content : Buffer.alloc(length);
-    if (resized !== content) content.copy(resized);
+    const resized = resizeContent(files.get(name) ?? Buffer.alloc(0), length);
     files.set(name, resized);
     return resized;
   }

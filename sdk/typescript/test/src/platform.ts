@@ -172,13 +172,32 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     assert.ok(performance.now() > start);
   },
 
+  "scanPrefix agrees with a sorted map under random writes"({ storage }) {
+    const expected = new Map<string, string>();
+    const generateKey = () => `random/${Math.floor(Math.random() * 100).toString(4)}`;
+    for (let step = 0; step < 300; step++) {
+      const [key, prefix] = [generateKey(), generateKey().slice(0, -1)];
+      const value = Math.random() < 0.4 ? null : String(step);
+      storage.writeBatch([[key, value]]);
+      if (value === null) expected.delete(key);
+      else expected.set(key, value);
+      const keys = [...expected.keys()].filter((key) => key.startsWith(prefix)).sort();
+      const scanned = Array.from(storage.scanPrefix(prefix), ([key, bytes]) => [key, bytes]);
+      assert.deepEqual(
+        scanned,
+        keys.map((key) => [key, encodeText(expected.get(key) ?? "")]),
+      );
+    }
+  },
+
   "files are written at offsets"({ files }) {
     files.append("draft", "abc");
     files.write("draft", 5, "f");
     files.rename("draft", "final");
     assert.deepEqual([[...files.list()], files.read("final")], [["final"], encodeText("abc\0\0f")]);
     files.setLength("final", 2);
-    assert.deepEqual(files.read("final"), encodeText("ab"));
+    files.setLength("final", 4);
+    assert.deepEqual(files.read("final"), encodeText("ab\0\0"));
     files.delete("final");
     assert.equal(files.read("final"), undefined);
   },

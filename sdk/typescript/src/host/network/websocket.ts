@@ -191,10 +191,12 @@ export function createWebSocketClass(network: Network, flavor: "browser" | "ws")
       const connection = network.connectToBackend("WebSocket");
       super(connection, flavor, url.href);
       const { headers = {} } = Object(options ?? protocols) as Partial<UpgradeRequest>;
+      // Some servers identify a connection by this header.
+      const key = network.runtime.random.fillBytes(Buffer.alloc(16));
       const request: UpgradeRequest = {
         url: url.pathname + url.search,
         protocols: [protocols].flat().filter((protocol) => typeof protocol === "string"),
-        headers: { host: url.host, ...headers },
+        headers: { host: url.host, "sec-websocket-key": key.toString("base64"), ...headers },
       };
       connection.onOpen = () => connection.send(encodeFrame(FrameType.upgrade, "", request));
     }

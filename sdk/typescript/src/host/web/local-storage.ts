@@ -9,7 +9,11 @@ export function createLocalStorage(store: KeyValueStore): object {
   const listKeys = (): string[] =>
     store.scanPrefix(KEY_PREFIX).map(([key]) => key.slice(KEY_PREFIX.length));
   function writeItems(items: [key: unknown, value: string | null][]): true {
-    store.writeBatch(items.map(([key, value]) => [KEY_PREFIX + String(key), value]));
+    const changes = items
+      .map(([key, value]) => [KEY_PREFIX + String(key), value] as const)
+      .filter(([key, value]) => value !== (store.getText(key) ?? null));
+    if (changes.length === 0) return true;
+    store.writeBatch(changes);
     void store.sync();
     return true;
   }

@@ -1,0 +1,77 @@
+//! The TypeScript adapters, and the real defects that they find in published engines.
+
+use syncsim_core::failure::Failure;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{Oracle, Outcome};
+use syncsim_executor::{BuildTarget, Executor, PlanSource};
+
+use crate::project::{
+    Project, execute_seed, execute_source, find_failure, read_scenario, resolve_path,
+};
+
+static YJS: Project = Project::new("adapters/yjs", BuildTarget::Native);
+static YJS_13_5_10: Project = Project::new("adapters/yjs/13.5.10", BuildTarget::Native);
+static YJS_13_5_11: Project = Project::new("adapters/yjs/13.5.11", BuildTarget::Native);
+static AUTOMERGE_REPO: Project = Project::new("adapters/automerge-repo", BuildTarget::Native);
+
+fn read_shrunk_plan(path: &str) -> Plan {
+    let failure = Failure::from_json(&std::fs::read_to_string(resolve_path(path)).unwrap());
+    failure.unwrap().shrunk_failure.unwrap().plan
+}
+
+fn get_failed_oracle(executor: &mut Executor, plan: &Plan) -> Option<Oracle> {
+    match execute_source(executor, PlanSource::Plan(plan)).outcome {
+        Outcome::Pass => None,
+        Outcome::Fail(violation) => Some(violation.oracle),
+        Outcome::HarnessError(error) => panic!("{}", error.message),
+    }
+}
+
+#[test]
+fn seed_that_fails_on_yjs_13_5_10_passes_on_later_versions() {
+    let scenario = read_scenario("scenarios/small.toml");
+    let (seed, _) = find_failure(&mut YJS_13_5_10.start_executor(&[]).unwrap(), &scenario, 60);
+    for project in [&YJS_13_5_11, &YJS] {
+        let result = execute_seed(&mut project.start_executor(&[]).unwrap(), &scenario, seed.0);
+        assert_eq!(result.outcome, Outcome::Pass);
+    }
+}
+
+#[test]
+fn saved_yjs_plan_fails_on_13_5_10_only() {
+    let plan = read_shrunk_plan("adapters/yjs/failures/merge_with_gap.json");
+    let oracles = [&YJS_13_5_10, &YJS_13_5_11, &YJS]
+        .map(|project| get_failed_oracle(&mut project.start_executor(&[]).unwrap(), &plan));
+    assert_eq!(oracles, [Some(Oracle::Recovery), None, None]);
+}
+
+#[test]
+fn automerge_repo_has_repeatable_results_under_faults() {
+    let scenario = read_scenario("adapters/automerge-repo/scenario.toml");
+    let options = [
+        ("interval_millis", "30000"),
+        ("excluded_faults", "clock_jump"),
+    ];
+    let mut executor = AUTOMERGE_REPO.start_executor(&options).unwrap();
+    let results = [0, 1, 0, 1].map(|seed| execute_seed(&mut executor, &scenario, seed));
+    assert_eq!(results[..2], results[2..]);
+    assert!(results.iter().any(|result| result.outcome == Outcome::Pass));
+}
+
+#[test]
+fn saved_automerge_repo_plans_fail() {
+    let mut executor = AUTOMERGE_REPO
+        .start_executor(&[("interval_millis", "30000")])
+        .unwrap();
+    for (name, expected) in [
+        ("clock_set_back", Oracle::Convergence),
+        ("unhandled_timeout", Oracle::EngineError),
+    ] {
+        let plan = read_shrunk_plan(&format!("adapters/automerge-repo/failures/{name}.json"));
+        assert_eq!(
+            get_failed_oracle(&mut executor, &plan),
+            Some(expected),
+            "{name}"
+        );
+    }
+}
