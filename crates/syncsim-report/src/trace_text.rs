@@ -170,14 +170,33 @@ impl Display for EventText<'_> {
 impl Display for PayloadPreview<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let length = self.0.len();
-        let preview = self.0[..length.min(PAYLOAD_PREVIEW_BYTES)].escape_ascii();
         let ellipsis = if length > PAYLOAD_PREVIEW_BYTES {
             "…"
         } else {
             ""
         };
-        write!(formatter, "{length} bytes: {preview}{ellipsis}")
+        write!(formatter, "{length} bytes: ")?;
+        match decode_text_payload(self.0, PAYLOAD_PREVIEW_BYTES) {
+            Some(text) => write!(formatter, "{}{ellipsis}", escape_control_characters(text)),
+            None => write!(
+                formatter,
+                "{}{ellipsis}",
+                self.0[..length.min(PAYLOAD_PREVIEW_BYTES)].escape_ascii()
+            ),
+        }
     }
+}
+
+/// Returns the first `max_size_bytes` of `payload`, if those are text without control characters.
+pub(crate) fn decode_text_payload(payload: &[u8], max_size_bytes: usize) -> Option<&str> {
+    let prefix = &payload[..payload.len().min(max_size_bytes)];
+    let text = prefix.utf8_chunks().next()?.valid();
+    let max_cut_bytes = if prefix.len() < payload.len() {
+        char::MAX_LEN_UTF8 - 1
+    } else {
+        0
+    };
+    (prefix.len() - text.len() <= max_cut_bytes && !text.contains(char::is_control)).then_some(text)
 }
 
 /// Returns the outcome with its oracle or reason, and the trace hash.
@@ -200,10 +219,29 @@ pub fn describe_divergence_location(divergence: &Divergence) -> String {
         ..
     } = divergence;
     let handler = fmt::from_fn(|formatter| serde::Serialize::serialize(handler, formatter));
-    format!(
-        "event {event_index} at {}, in the {handler} handler of {node}",
-        format_timestamp(time.0)
-    )
+    let time = format_timestamp(time.0);
+    let location = format!("event {event_index} at {time}, in the {handler} handler of {node}");
+    // The lines of two long messages look equal if they differ only beyond the preview.
+    match divergence
+        .records
+        .each_ref()
+        .map(|record| record.as_ref().map(|record| &record.event))
+    {
+        [
+            Some(TraceEvent::MessageSent { payload: first, .. }),
+            Some(TraceEvent::MessageSent {
+                payload: second, ..
+            }),
+        ] if first != second => {
+            let offset = first
+                .iter()
+                .zip(second.iter())
+                .take_while(|(first, second)| first == second)
+                .count();
+            format!("{location}; the payloads differ from byte {offset} on")
+        }
+        _ => location,
+    }
 }
 
 /// Describes one execution's version of the first differing record.

@@ -15,7 +15,9 @@ use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
 use crate::text::format_quantity;
-use crate::trace_text::{EventText, describe_close_reason, describe_drop, get_level_name};
+use crate::trace_text::{
+    EventText, decode_text_payload, describe_close_reason, describe_drop, get_level_name,
+};
 
 const MAX_CLIENT_LANE_COUNT: usize = 7;
 /// Bounds memory for an engine that never stops sending.
@@ -355,10 +357,8 @@ fn describe_phase(name: &str) -> Option<&'static str> {
 
 /// Returns a text payload itself, and the size of a binary one.
 fn describe_payload(payload: &[u8]) -> String {
-    match str::from_utf8(payload) {
-        Ok(text) if text.len() > 3 && !text.contains(char::is_control) => {
-            text[..text.floor_char_boundary(MAX_PAYLOAD_TEXT_BYTES)].to_owned()
-        }
+    match decode_text_payload(payload, MAX_PAYLOAD_TEXT_BYTES) {
+        Some(text) if text.len() > 3 => text.to_owned(),
         _ => format_quantity(payload.len() as u64, "byte"),
     }
 }

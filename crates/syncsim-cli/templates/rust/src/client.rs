@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::{
     AcknowledgementLevel, Client, ClientConfig, ConnectionId, Context, EditId, EngineResult, Event,
-    ItemId, Node, NodeId, NotebookId, SyncScope,
+    ItemId, Node, NodeId, NotebookId,
 };
 
 use crate::journal::Journal;
@@ -173,7 +173,7 @@ impl Client<NotebookModel> for NotesClient {
             edit: edit.clone(),
         };
         self.save_record(context, Record::Local(operation.clone()))?;
-        context.sync_blocking(SyncScope::All);
+        context.sync_blocking(syncsim::SyncScope::All);
         // From here on, syncsim requires the edit to survive a crash of this device.
         context.acknowledge_edit(id, AcknowledgementLevel::Local);
         if let ConnectionState::Connected(connection) = self.connection {
