@@ -64,7 +64,12 @@ pub async fn run_campaign(arguments: RunArguments) -> CliResult<ExitStatus> {
     let (client, mut local_farm) = match connection {
         Some(connection) => (connection.client, None),
         None => {
-            let farm = LocalFarm::start(&farm_path, arguments.store_count, &arguments.workers)?;
+            let farm = LocalFarm::start(
+                &farm_path,
+                arguments.store_count,
+                &arguments.workers,
+                &input.build,
+            )?;
             (
                 farm.client
                     .clone()

@@ -5,9 +5,13 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use syncsim_executor::{Build, delete_abandoned_extractions};
 use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::config::{ClientConfig, ConfigFile, FarmDirectory, FarmOptions};
+use syncsim_farm_protocol::config::{
+    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, WorkerConfig,
+};
 use syncsim_farm_protocol::identity::TeamName;
+use syncsim_worker::BuildCache;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -42,6 +46,7 @@ impl LocalFarm {
         directory: &Path,
         store_count: Option<u64>,
         workers: &WorkerCountArguments,
+        build: &Build,
     ) -> CliResult<Self> {
         let farm = FarmDirectory::new(directory);
         let client_config_path = farm.get_client_config_path(&TeamName::default());
@@ -81,11 +86,15 @@ impl LocalFarm {
         let workers = list_worker_nodes(directory, workers)
             .into_iter()
             .map(|node| (node, None));
-        Ok(Self {
+        let local_farm = Self {
             client: FarmClient::from_config(&ClientConfig::load(&client_config_path)?)?,
             stores: NodeGroup::start(stores),
             workers: NodeGroup::start(workers),
-        })
+        };
+        // While the nodes start, this saves each worker the download from the store.
+        let cache_directory = WorkerConfig::load(&farm.get_worker_config_path())?.cache_directory;
+        BuildCache::new(cache_directory).save_build(build.get_digest(), build.get_bytes());
+        Ok(local_farm)
     }
 
     /// Completes when a node cannot be kept running.
@@ -104,7 +113,7 @@ impl LocalFarm {
 
     pub async fn stop(mut self) {
         tokio::join!(self.workers.stop(), self.stores.stop());
-        syncsim_executor::delete_abandoned_extractions();
+        delete_abandoned_extractions();
     }
 }
 

@@ -16,7 +16,7 @@ const MAX_CACHE_BYTES: u64 = 2 << 30;
 const FILE_SUFFIX: &str = ".build";
 
 #[derive(Clone)]
-pub(super) struct BuildCache {
+pub struct BuildCache {
     directory: PathBuf,
 }
 
@@ -33,7 +33,7 @@ impl BuildCache {
     }
 
     /// The returned bytes are the ones that were verified, so a later change of the file is harmless.
-    pub fn load_build(&self, manifest: &BuildManifest) -> CacheLookup {
+    pub(super) fn load_build(&self, manifest: &BuildManifest) -> CacheLookup {
         let path = self.get_path(manifest.digest);
         let Ok(metadata) = fs::metadata(&path) else {
             return CacheLookup::Miss;
@@ -51,7 +51,7 @@ impl BuildCache {
     }
 
     /// Returns an unverified chunk. The worker that receives it verifies it.
-    pub fn read_chunk(&self, build: BuildDigest, index: u32) -> io::Result<Vec<u8>> {
+    pub(super) fn read_chunk(&self, build: BuildDigest, index: u32) -> io::Result<Vec<u8>> {
         let file = File::open(self.get_path(build))?;
         let offset = u64::from(index) * BUILD_CHUNK_BYTES as u64;
         let remaining_bytes = file.metadata()?.len().saturating_sub(offset);

@@ -24,7 +24,7 @@ use syncsim_farm_protocol::message::{FarmError, Reply, Request, Response};
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 
-use self::cache::BuildCache;
+pub use self::cache::BuildCache;
 use self::chunk_server::ChunkServer;
 use self::history::HistoryFile;
 use self::metrics::WorkerMetrics;
