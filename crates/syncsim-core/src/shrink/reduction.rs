@@ -2,8 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::search::{Search, SearchResult};
+use super::search::{Search, SearchResult, Stopped};
 use crate::plan::Plan;
+
+/// If more chunks than this are all necessary, the plan cannot become readable, and smaller chunks
+/// would cost thousands of executions. The search then ends with a partial result.
+const MAX_NECESSARY_CHUNK_COUNT: usize = 128;
 
 impl Search<'_, '_> {
     /// Tries to remove all of `elements`, then each half, each quarter and so on, from the end.
@@ -16,7 +20,8 @@ impl Search<'_, '_> {
     ) -> SearchResult {
         let mut chunk_length = elements.len();
         while !elements.is_empty() && elements.len().div_ceil(chunk_length) <= max_chunk_count {
-            let mut end = elements.len();
+            let previous_length = elements.len();
+            let mut end = previous_length;
             while end > 0 {
                 let start = end.saturating_sub(chunk_length);
                 let chunk = elements[start..end].iter().copied().collect();
@@ -24,6 +29,12 @@ impl Search<'_, '_> {
                     elements.drain(start..end);
                 }
                 end = start;
+            }
+            if chunk_length > 1
+                && elements.len() == previous_length
+                && previous_length / chunk_length > MAX_NECESSARY_CHUNK_COUNT
+            {
+                return Err(Stopped);
             }
             if chunk_length == 1 {
                 break;

@@ -25,7 +25,7 @@ const THOROUGH_BUDGET_FACTOR: u64 = 5;
 const EVENT_LIMIT_FACTOR: u64 = 3;
 const BASE_EVENT_LIMIT: u64 = 20_000;
 
-/// The budget has ended, or the executor has failed.
+/// The budget has ended or would end in vain, or the executor has failed.
 pub(super) struct Stopped;
 
 pub(super) type SearchResult<T = ()> = Result<T, Stopped>;

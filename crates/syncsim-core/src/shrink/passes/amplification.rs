@@ -1,23 +1,86 @@
 //! Makes the remaining steps stronger, so that fewer of them suffice.
 //!
-//! A failure that needs a threshold, such as the log size that starts a compaction, keeps many edits
-//! that only add volume. One large edit, or one of the engine's fault points, can replace them.
+//! A failure that needs a threshold, such as the log size that starts a compaction or the capacity of
+//! a cache, keeps many edits that only add volume. One of the engine's fault points, a restart or one
+//! large edit can replace them.
 
 use super::MAX_SMALL_STEP_COUNT;
 use super::edit_values::change_edit;
 use super::steps::remove_step_chunks;
-use crate::contract::EditKind;
-use crate::plan::{Action, Plan, Step};
+use crate::contract::{EditKind, FaultKind};
+use crate::id::{NodeId, StepId};
+use crate::plan::{Action, Plan, Step, UnsyncedWrites, is_fault_allowed};
 use crate::random::Probability;
 use crate::shrink::candidate::is_edit;
 use crate::shrink::search::{Search, SearchResult};
-use crate::time::VirtualTime;
+use crate::time::{VirtualDuration, VirtualTime};
 
 const LARGE_EDIT_BYTES: [u32; 3] = [256, 2_048, 32_768];
 /// Each of this many first edits is also enlarged on its own.
 const MAX_SINGLE_EDIT_COUNT: usize = 4;
+/// The backend restarts at the end of this many longest faults.
+const MAX_RESTART_COUNT: usize = 4;
 
 pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
+    restart_backend(search)?;
+    enable_fault_points(search)?;
+    enlarge_edits(search)
+}
+
+fn try_amplification(
+    search: &mut Search<'_, '_>,
+    amplify_plan: impl FnOnce(&mut Plan),
+) -> SearchResult<bool> {
+    search.try_detour(|search| {
+        if search.try_change(amplify_plan)? {
+            let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
+            remove_step_chunks(search, if is_large { 8 } else { usize::MAX })?;
+        }
+        Ok(())
+    })
+}
+
+/// Empties the backend's caches whenever a client returns from a long fault.
+fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
+    if !is_fault_allowed(&search.contract, FaultKind::BackendCrash) {
+        return Ok(());
+    }
+    let get_period = |step: &Step| match step.action {
+        Action::JoinLate { .. } => Some((step.at.into(), step.at)),
+        _ => step
+            .action
+            .list_durations()
+            .next()
+            .map(|duration| (duration, step.at + duration)),
+    };
+    let mut periods: Vec<_> = search
+        .get_plan()
+        .steps
+        .iter()
+        .filter_map(get_period)
+        .collect();
+    periods.sort_unstable();
+    let (barrier, downtime) = (search.get_plan().barrier, VirtualDuration::ZERO);
+    let create_restart = |&(_, end): &(VirtualDuration, VirtualTime)| Step {
+        id: search.allocate_step_id(),
+        at: end.min(barrier),
+        action: Action::Crash {
+            node: NodeId::Backend,
+            trigger: None,
+            unsynced_writes: UnsyncedWrites::Keep,
+            downtime,
+        },
+    };
+    let restarts: Vec<_> = periods
+        .iter()
+        .rev()
+        .take(MAX_RESTART_COUNT)
+        .map(create_restart)
+        .collect();
+    try_amplification(search, |plan| plan.steps.extend(restarts)).map(drop)
+}
+
+fn enable_fault_points(search: &mut Search<'_, '_>) -> SearchResult {
     for name in search.contract.fault_points.clone() {
         let id = search.allocate_step_id();
         try_amplification(search, |plan| {
@@ -36,41 +99,36 @@ pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
             );
         })?;
     }
-    for size_bytes in LARGE_EDIT_BYTES {
-        let ids = search.list_step_ids(is_edit);
-        let single_edits = ids
-            .iter()
-            .take(MAX_SINGLE_EDIT_COUNT)
-            .map(std::slice::from_ref);
-        for ids in single_edits.chain([&ids[..]]) {
-            let has_text = search.contract.edit_kinds.contains(&EditKind::InsertText);
-            let enlarge_edits = |plan: &mut Plan| {
-                for step in plan.steps.iter_mut().filter(|step| ids.contains(&step.id)) {
-                    change_edit(step, |edit| {
-                        edit.size_bytes = edit.size_bytes.max(size_bytes);
-                        if has_text && ids.len() == 1 {
-                            edit.kind = EditKind::InsertText;
-                        }
-                    });
+    Ok(())
+}
+
+fn enlarge_edits(search: &mut Search<'_, '_>) -> SearchResult {
+    let ids = search.list_step_ids(is_edit);
+    let has_text = search.contract.edit_kinds.contains(&EditKind::InsertText);
+    let enlarge_selection = |plan: &mut Plan, selection: &[StepId], size_bytes: u32| {
+        for step in plan
+            .steps
+            .iter_mut()
+            .filter(|step| selection.contains(&step.id))
+        {
+            change_edit(step, |edit| {
+                edit.size_bytes = edit.size_bytes.max(size_bytes);
+                if has_text && selection.len() == 1 {
+                    edit.kind = EditKind::InsertText;
                 }
-            };
-            if try_amplification(search, enlarge_edits)? {
+            });
+        }
+    };
+    // Enlarging every edit of a large plan would cost far more than the original execution.
+    let all_edits = Some(&ids[..]).filter(|ids| ids.len() <= MAX_SMALL_STEP_COUNT);
+    for size_bytes in LARGE_EDIT_BYTES {
+        for selection in ids.chunks(1).take(MAX_SINGLE_EDIT_COUNT).chain(all_edits) {
+            if try_amplification(search, |plan| {
+                enlarge_selection(plan, selection, size_bytes)
+            })? {
                 return Ok(());
             }
         }
     }
     Ok(())
-}
-
-fn try_amplification(
-    search: &mut Search<'_, '_>,
-    amplify_plan: impl FnOnce(&mut Plan),
-) -> SearchResult<bool> {
-    search.try_detour(|search| {
-        if search.try_change(amplify_plan)? {
-            let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
-            remove_step_chunks(search, if is_large { 8 } else { usize::MAX })?;
-        }
-        Ok(())
-    })
 }

@@ -35,9 +35,13 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
     for max_chunk_count in [2, 4, 16] {
         reduce_coarsely(search, max_chunk_count)?;
     }
+    if search.get_plan().steps.len() > MAX_READABLE_STEP_COUNT {
+        witness::slice_to_concurrent_edits(search)?;
+    }
     // Removing single steps from a plan that still is large would use up the budget.
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         amplification::amplify_steps(search)?;
+        reduce_coarsely(search, 16)?;
     }
     loop {
         repeat_until_unchanged(search, reduce_finely)?;
