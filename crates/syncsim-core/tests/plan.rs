@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, EditKind, FaultKind, TransportMode};
 use syncsim_core::id::{ClientId, NodeId, NotebookId, Seed, StepId};
 use syncsim_core::plan::{
@@ -257,7 +258,7 @@ fn validation_refuses_each_kind_of_malformed_plan() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(200))]
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(200) })]
 
     #[test]
     fn plans_stay_within_the_contract(

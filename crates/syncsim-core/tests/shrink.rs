@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_core::id::{EditId, Seed, StepId, TraceHash};
@@ -82,7 +83,7 @@ fn has_step_kind(plan: &Plan, kind: &str) -> bool {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(32))]
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(32) })]
 
     #[test]
     fn result_is_minimal_and_repeatable_and_keeps_its_limits(

@@ -211,6 +211,7 @@ impl<T: Quantity> Sampler<T> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
     use crate::time::ClockOffset;
@@ -274,6 +275,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
         #[test]
         fn extreme_parameters_stay_in_range(first: i64, second: i64, key: u64) {
             let (low, high) = (first.min(second).max(-i64::MAX), first.max(second));

@@ -78,7 +78,8 @@ impl Failure {
     /// Parses a failure file and validates its scenario and its shrunk plan.
     pub fn from_json(text: &str) -> Result<Self, FailureFileError> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
-        let VersionHeader { version } = serde_json::from_str(text).map_err(convert_error)?;
+        let VersionHeader { version } =
+            serde_json::from_str(text).map_err(|error| convert_error(text, &error))?;
         if version != FAILURE_FILE_VERSION {
             let advice = if version > FAILURE_FILE_VERSION {
                 "; use a newer syncsim"
@@ -89,7 +90,8 @@ impl Failure {
                 "the failure file has version {version}, and this syncsim reads version {FAILURE_FILE_VERSION}{advice}"
             )));
         }
-        let record: FailureRecord = serde_json::from_str(text).map_err(convert_error)?;
+        let record: FailureRecord =
+            serde_json::from_str(text).map_err(|error| convert_error(text, &error))?;
         let shrunk_failure = record.shrunk_failure.map(ShrunkFailure::from);
         record
             .scenario
@@ -109,8 +111,10 @@ impl Failure {
     }
 }
 
-fn convert_error(error: serde_json::Error) -> FailureFileError {
-    FailureFileError(if error.is_eof() {
+fn convert_error(text: &str, error: &serde_json::Error) -> FailureFileError {
+    // A file that ends inside a number is a syntax error to the parser.
+    let is_unclosed = text.starts_with('{') && !text.trim_end().ends_with('}');
+    FailureFileError(if error.is_eof() || is_unclosed {
         format!("the failure file is truncated ({error}); copy or export it again")
     } else {
         format!("not a valid failure file: {error}")

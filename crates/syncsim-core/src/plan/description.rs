@@ -230,7 +230,7 @@ fn name_node(node: NodeId) -> String {
     }
 }
 
-/// Counts occurrences from the step's time on: `next`, `2nd next` and so on.
+/// Counts occurrences from the step's time on: `next`, `2nd subsequent` and so on.
 fn format_ordinal(number: u64) -> String {
     let suffix = match (number % 100, number % 10) {
         _ if number == 1 => return "next".to_owned(),
@@ -240,5 +240,5 @@ fn format_ordinal(number: u64) -> String {
         (_, 3) => "rd",
         _ => "th",
     };
-    format!("{number}{suffix} next")
+    format!("{number}{suffix} subsequent")
 }

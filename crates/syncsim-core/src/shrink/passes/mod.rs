@@ -6,6 +6,7 @@
 mod amplification;
 mod client_merging;
 mod clients;
+mod concurrent_edits;
 mod counted_faults;
 mod edit_values;
 mod explicit_faults;
@@ -29,14 +30,13 @@ use super::search::{Search, SearchResult};
 const MAX_SMALL_STEP_COUNT: usize = 128;
 /// Above this size the costly passes run even without `ShrinkOptions::is_thorough`.
 const MAX_READABLE_STEP_COUNT: usize = 12;
+/// Above this size a pass runs that may turn the failure into another one of the same kind.
+const MAX_ACCEPTABLE_STEP_COUNT: usize = 36;
 
 pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
     witness::slice_to_witness(search)?;
     for max_chunk_count in [2, 4, 16] {
         reduce_coarsely(search, max_chunk_count)?;
-    }
-    if search.get_plan().steps.len() > MAX_READABLE_STEP_COUNT {
-        witness::slice_to_concurrent_edits(search)?;
     }
     // Removing single steps from a plan that still is large would use up the budget.
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
@@ -50,6 +50,9 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
         if options.is_thorough || step_count > MAX_READABLE_STEP_COUNT {
             amplification::amplify_steps(search)?;
             step_pairs::remove_step_pairs(search)?;
+        }
+        if search.get_plan().steps.len() > MAX_ACCEPTABLE_STEP_COUNT {
+            concurrent_edits::reduce_to_concurrent_edits(search)?;
         }
         if search.get_plan().steps.len() == step_count {
             return renumbering::renumber_ids(search);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use crate::id::{ClientId, ItemId, NotebookId};
 use crate::plan::Plan;
-use crate::shrink::candidate::{is_edit, retain_clients, retain_notebooks};
+use crate::shrink::candidate::{retain_clients, retain_notebooks};
 use crate::shrink::search::{Search, SearchResult};
 
 pub(super) fn slice_to_witness(search: &mut Search<'_, '_>) -> SearchResult {
@@ -24,24 +24,6 @@ pub(super) fn slice_to_witness(search: &mut Search<'_, '_>) -> SearchResult {
     ];
     for (notebook, clients, item) in slices {
         if search.try_change(|plan| slice_plan(plan, notebook, clients, item))? {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Keeps only the witness item's edits, and makes its last updates concurrent by giving them one time.
-/// A seed may have needed many steps to create that concurrency.
-pub(super) fn slice_to_concurrent_edits(search: &mut Search<'_, '_>) -> SearchResult {
-    let (notebook, item) = (search.get_witness().notebook, search.get_witness().item);
-    for concurrent_count in [2, 4, usize::MAX].into_iter().filter(|_| item.is_some()) {
-        let is_accepted = search.try_change(|plan| {
-            slice_plan(plan, notebook, None, item);
-            plan.steps.retain(is_edit);
-            let updates = plan.steps.iter_mut().skip(1).rev().take(concurrent_count);
-            updates.for_each(|step| step.at = plan.barrier);
-        })?;
-        if is_accepted {
             break;
         }
     }
