@@ -25,6 +25,8 @@ use super::{
 use crate::id::{ClusterId, StoreId, generate_random_u64};
 use crate::identity::{Identity, TeamName};
 
+/// With rcgen's default, P-384, handshakes take most of a store node's CPU time when a fleet connects.
+static KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 
 #[derive(Clone, Debug)]
@@ -233,7 +235,7 @@ impl Authority {
     }
 
     fn create(directory: &Path, cluster_id: ClusterId) -> Result<Self, ConfigError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let parameters = Self::create_parameters(cluster_id);
         let certificate_pem = parameters.self_signed(&key)?.pem();
         write_file(
@@ -267,7 +269,7 @@ impl Authority {
         farm: &FarmAccess,
         config_path: &Path,
     ) -> Result<(), ConfigError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         let mut parameters = CertificateParams::new([identity.to_dns_name()])?;
         parameters
             .distinguished_name
