@@ -1,36 +1,36 @@
 //! Seeds are stored in blocks of small slots, so that 64 passes take one row and one disk page.
 
+use std::ops::ControlFlow;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::Checkpoints;
-use syncsim_farm_protocol::id::{ExecutionId, MachineId};
+use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange};
 use syncsim_farm_protocol::verdict::{Fingerprint, Verdict};
 
 use super::campaign::Campaign;
-use super::key;
+use super::key::{self, CampaignData};
 use super::rows::Rows;
 use crate::error::StoreError;
 
 const BLOCK_SEED_COUNT: u64 = 64;
+const INDEX_ROW_BLOCK_COUNT: u64 = 128;
 
 pub(super) fn get_block_index(seed: Seed) -> u64 {
     seed.0 / BLOCK_SEED_COUNT
 }
 
-/// Returns the campaign's seeds in a block.
-pub(super) fn list_block_seeds(
-    campaign: &Campaign,
-    block_index: u64,
-) -> impl Iterator<Item = Seed> + use<> {
-    let seeds = campaign.seeds;
-    (0..BLOCK_SEED_COUNT)
-        .filter_map(move |offset| {
-            block_index
-                .checked_mul(BLOCK_SEED_COUNT)
-                .map(|first| Seed(first + offset))
-        })
-        .filter(move |&seed| seeds.get_index(seed).is_some())
+/// Returns the campaign's seeds in a block that has at least one.
+pub(super) fn get_block_seeds(campaign: &Campaign, block_index: u64) -> SeedRange {
+    let block_first = block_index * BLOCK_SEED_COUNT;
+    let campaign_last = campaign.seeds.first.0 + (campaign.seeds.count - 1);
+    let first = block_first.max(campaign.seeds.first.0);
+    let last = (block_first + (BLOCK_SEED_COUNT - 1)).min(campaign_last);
+    SeedRange {
+        first: Seed(first),
+        count: last - first + 1,
+    }
 }
 
 /// All that is stored of a pass. Any other seed also has a [`super::seed::SeedDetail`].
@@ -72,8 +72,19 @@ impl Block {
     }
 
     fn is_decided(&self, campaign: &Campaign, block_index: u64) -> bool {
-        list_block_seeds(campaign, block_index).all(|seed| self.get_slot(seed).verdict.is_some())
+        get_block_seeds(campaign, block_index)
+            .iter()
+            .all(|seed| self.get_slot(seed).verdict.is_some())
     }
+}
+
+/// An index of these lets a new leader load its scheduler without reading decided blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum BlockState {
+    Absent,
+    Open,
+    /// Each of the campaign's seeds in the block has a verdict.
+    Decided,
 }
 
 impl Rows {
@@ -83,32 +94,51 @@ impl Rows {
         block_index: u64,
     ) -> Result<Block, StoreError> {
         let key = key::encode_block(&campaign.input_digest, block_index, campaign.get_id());
-        if block_index < campaign.open_blocks.start {
+        if campaign.overview.counts.pending_count == 0 {
             return self.get_required(&key);
         }
         Ok(self.get(&key)?.unwrap_or_default())
     }
 
-    /// Writes a block and updates the campaign's `open_blocks`.
     pub(super) fn put_block(
         &mut self,
         campaign: &mut Campaign,
         block_index: u64,
         block: &Block,
     ) -> Result<(), StoreError> {
-        let key = key::encode_block(&campaign.input_digest, block_index, campaign.get_id());
-        self.put(key, block);
-        campaign.open_blocks.end = campaign.open_blocks.end.max(block_index + 1);
-        if block_index != campaign.open_blocks.start || !block.is_decided(campaign, block_index) {
-            return Ok(());
-        }
-        campaign.open_blocks.start += 1;
-        for index in campaign.open_blocks.clone() {
-            if !self.get_block(campaign, index)?.is_decided(campaign, index) {
-                break;
-            }
-            campaign.open_blocks.start += 1;
+        let id = campaign.get_id();
+        self.put(
+            key::encode_block(&campaign.input_digest, block_index, id),
+            block,
+        );
+        campaign.block_end = campaign.block_end.max(block_index + 1);
+        let state = match block.is_decided(campaign, block_index) {
+            true => BlockState::Decided,
+            false => BlockState::Open,
+        };
+        let offset = block_index % INDEX_ROW_BLOCK_COUNT;
+        let prefix = key::encode_data(id, CampaignData::BlockStates);
+        let key = key::append_number(prefix, block_index - offset);
+        let mut states = (self.get(&key)?)
+            .unwrap_or_else(|| vec![BlockState::Absent; INDEX_ROW_BLOCK_COUNT as usize]);
+        if std::mem::replace(&mut states[offset as usize], state) != state {
+            self.put(key, &states);
         }
         Ok(())
+    }
+
+    /// Returns the index and state of each block that has a record, in order.
+    pub(super) fn list_block_states(
+        &self,
+        campaign: CampaignId,
+    ) -> Result<Vec<(u64, BlockState)>, StoreError> {
+        let prefix = key::encode_data(campaign, CampaignData::BlockStates);
+        let mut states = Vec::new();
+        self.scan(&prefix, &prefix, |row| {
+            let indexed = (key::read_last_number(row.key)..).zip(row.decode::<Vec<_>>()?);
+            states.extend(indexed.filter(|&(_, state)| state != BlockState::Absent));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(states)
     }
 }

@@ -39,8 +39,8 @@ pub(crate) struct Campaign {
     pub execution_count: u8,
     /// How many more failures get a shrink task.
     pub remaining_shrink_count: u64,
-    /// Every seed in an earlier block has a verdict, and no seed in a later block has a record.
-    pub open_blocks: Range<u64>,
+    /// No block from this index on has a record.
+    pub block_end: u64,
     pub cpu_micros: u64,
     pub decided_at_unix_millis: Option<u64>,
     pub ended_at_unix_millis: Option<u64>,
@@ -49,7 +49,6 @@ pub(crate) struct Campaign {
 impl Campaign {
     pub(super) fn new(id: CampaignId, submission: &Submission, unix_millis: u64) -> Self {
         let spec = &submission.spec;
-        let first_block = get_block_index(spec.seeds.first);
         Self {
             overview: CampaignOverview {
                 id,
@@ -70,7 +69,7 @@ impl Campaign {
             seeds: spec.seeds,
             execution_count: spec.execution_count,
             remaining_shrink_count: spec.max_shrink_count.unwrap_or(u64::MAX),
-            open_blocks: first_block..first_block,
+            block_end: get_block_index(spec.seeds.first),
             cpu_micros: 0,
             decided_at_unix_millis: None,
             ended_at_unix_millis: None,
@@ -200,7 +199,7 @@ impl Transaction<'_> {
         let garbage = Garbage {
             campaign: id,
             input_digest: campaign.input_digest,
-            blocks: get_block_index(campaign.seeds.first)..campaign.open_blocks.end,
+            blocks: get_block_index(campaign.seeds.first)..campaign.block_end,
             next_key: key::encode_data_prefix(id),
         };
         Ok(self.remove_garbage_rows(garbage)?)

@@ -28,6 +28,7 @@ pub enum CampaignData {
     Groups,
     GroupMembers,
     PendingShrinks,
+    BlockStates,
 }
 
 /// Enough of a digest to make a collision infeasible.

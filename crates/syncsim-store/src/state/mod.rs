@@ -8,6 +8,7 @@ mod build;
 pub(crate) mod campaign;
 pub(crate) mod checkpoint;
 pub(crate) mod command;
+mod coverage;
 mod group;
 mod key;
 mod query;

@@ -12,11 +12,11 @@ use syncsim_farm_protocol::message::{
     VerdictPage,
 };
 
-use super::block::{Slot, get_block_index, list_block_seeds};
+use super::block::{BlockState, Slot, get_block_index, get_block_seeds};
 use super::build::Build;
 use super::campaign::Campaign;
 use super::key::{self, CampaignData};
-use super::record::push_decided_seed;
+use super::record::push_decided_seeds;
 use super::rows::Rows;
 use super::seed::SeedDetail;
 use crate::error::StoreError;
@@ -106,7 +106,8 @@ impl Rows {
         let last = Seed(first.0 + (count - 1));
         for block_index in get_block_index(first)..=get_block_index(last) {
             let block = self.get_block(campaign, block_index)?;
-            let entries = list_block_seeds(campaign, block_index)
+            let entries = get_block_seeds(campaign, block_index)
+                .iter()
                 .filter(|seed| (first..=last).contains(seed))
                 .map(|seed| {
                     create_verdict_entry(seed, block.get_slot(seed), campaign.execution_count)
@@ -215,22 +216,18 @@ impl Rows {
         campaign: &Campaign,
         events: &mut Vec<SchedulerEvent>,
     ) -> Result<(), StoreError> {
-        let (id, seeds) = (campaign.get_id(), campaign.seeds);
-        let first_open_seed = list_block_seeds(campaign, campaign.open_blocks.start).next();
-        let count = first_open_seed.map_or(seeds.count, |seed| seed.0 - seeds.first.0);
-        if count > 0 {
-            let seeds = SeedRange { count, ..seeds };
-            events.push(SchedulerEvent::SeedsDecided {
-                campaign: id,
-                seeds,
-            });
-        }
-        for block_index in campaign.open_blocks.clone() {
+        let id = campaign.get_id();
+        for (block_index, state) in self.list_block_states(id)? {
+            let seeds = get_block_seeds(campaign, block_index);
+            if state == BlockState::Decided {
+                push_decided_seeds(events, id, seeds);
+                continue;
+            }
             let block = self.get_block(campaign, block_index)?;
-            for seed in list_block_seeds(campaign, block_index) {
+            for seed in seeds.iter() {
                 let slot = block.get_slot(seed);
                 if slot.verdict.is_some() {
-                    push_decided_seed(events, id, seed);
+                    push_decided_seeds(events, id, SeedRange::from_seed(seed));
                 } else if slot.first_result.is_some() || slot.has_detail {
                     let state = self.load_seed(id, seed, slot.clone())?;
                     events.push(SchedulerEvent::SeedProgressed {

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::Coverage;
 use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange};
 use syncsim_farm_protocol::message::{CampaignCounts, CampaignState, ShrinkState};
 use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
@@ -97,12 +96,7 @@ impl Transaction<'_> {
             return Ok(());
         }
         campaign.cpu_micros = campaign.cpu_micros.saturating_add(batch.cpu_micros);
-        if batch.coverage != Coverage::default() {
-            let key = key::encode_data(batch.campaign, CampaignData::Coverage);
-            let mut coverage: Coverage = self.rows.get_required(&key)?;
-            coverage.merge(&batch.coverage);
-            self.rows.put(key, &coverage);
-        }
+        self.rows.add_coverage(batch.campaign, batch.coverage)?;
         self.save_campaign(campaign)
     }
 
@@ -218,7 +212,7 @@ impl Transaction<'_> {
                 seed,
                 progress: state.get_progress(campaign.execution_count),
             }),
-            (None, Some(_)) => push_decided_seed(&mut self.events, id, seed),
+            (None, Some(_)) => push_decided_seeds(&mut self.events, id, SeedRange::from_seed(seed)),
             _ => campaign.overview.revision += u64::from(before.verdict != after.verdict),
         }
         if before.pending_shrink != after.pending_shrink {
@@ -321,16 +315,20 @@ impl Transaction<'_> {
 }
 
 /// Adds a `SeedsDecided` event, or extends the last one.
-pub(super) fn push_decided_seed(events: &mut Vec<SchedulerEvent>, id: CampaignId, seed: Seed) {
+pub(super) fn push_decided_seeds(
+    events: &mut Vec<SchedulerEvent>,
+    campaign: CampaignId,
+    seeds: SeedRange,
+) {
     match events.last_mut() {
-        Some(SchedulerEvent::SeedsDecided { campaign, seeds })
-            if *campaign == id && seeds.first.0.checked_add(seeds.count) == Some(seed.0) =>
+        Some(SchedulerEvent::SeedsDecided {
+            campaign: last_campaign,
+            seeds: last,
+        }) if *last_campaign == campaign
+            && last.first.0.checked_add(last.count) == Some(seeds.first.0) =>
         {
-            seeds.count += 1;
+            last.count += seeds.count;
         }
-        _ => events.push(SchedulerEvent::SeedsDecided {
-            campaign: id,
-            seeds: SeedRange::from_seed(seed),
-        }),
+        _ => events.push(SchedulerEvent::SeedsDecided { campaign, seeds }),
     }
 }

@@ -1,0 +1,65 @@
+//! A campaign's coverage counters. Engines choose their names, so their number is bounded here.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::result::Coverage;
+use syncsim_farm_protocol::id::CampaignId;
+
+use super::key::{self, CampaignData};
+use super::rows::Rows;
+use crate::error::StoreError;
+
+/// The most bytes of names of one kind of counter.
+const MAX_NAME_BYTES: usize = 64 << 10;
+/// Counters with further names are added up under this one.
+const OVERFLOW_NAME: &str = "(other)";
+
+fn bound_new_names(totals: &BTreeMap<String, u64>, counts: &mut BTreeMap<String, u64>) {
+    let mut name_bytes: usize = totals.keys().map(String::len).sum();
+    let is_excess = |name: &String, _: &mut u64| {
+        if totals.contains_key(name) {
+            return false;
+        }
+        name_bytes += name.len();
+        name_bytes > MAX_NAME_BYTES
+    };
+    let excess = counts.extract_if(.., is_excess).map(|(_, count)| count);
+    if let Some(count) = excess.reduce(u64::saturating_add) {
+        let total = counts.entry(OVERFLOW_NAME.to_owned()).or_default();
+        *total = total.saturating_add(count);
+    }
+}
+
+impl Rows {
+    pub(super) fn add_coverage(
+        &mut self,
+        campaign: CampaignId,
+        mut coverage: Coverage,
+    ) -> Result<(), StoreError> {
+        if coverage == Coverage::default() {
+            return Ok(());
+        }
+        let key = key::encode_data(campaign, CampaignData::Coverage);
+        let mut totals: Coverage = self.get_required(&key)?;
+        bound_new_names(&totals.fault_counts, &mut coverage.fault_counts);
+        bound_new_names(&totals.sometimes_counts, &mut coverage.sometimes_counts);
+        bound_new_names(&totals.timer_counts, &mut coverage.timer_counts);
+        totals.merge(&coverage);
+        self.put(key, &totals);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn known_names_keep_counting_after_the_limit() {
+        let long_name = "x".repeat(MAX_NAME_BYTES);
+        let totals = BTreeMap::from([(long_name.clone(), 1)]);
+        let mut counts = BTreeMap::from([("a".into(), 2), ("b".into(), 3), (long_name.clone(), 4)]);
+        bound_new_names(&totals, &mut counts);
+        assert_eq!(counts, [(OVERFLOW_NAME.into(), 5), (long_name, 4)].into());
+    }
+}
