@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
+use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
 
 use crate::Build;
@@ -95,7 +95,9 @@ impl Tables {
             ))
         };
         let mut functions: Vec<_> = (file.symbols())
-            .filter(|symbol| symbol.kind() == SymbolKind::Text && symbol.size() > 0)
+            .filter(|symbol| symbol.kind() == SymbolKind::Text)
+            // Mach-O symbols have no size.
+            .filter(|symbol| symbol.size() > 0 || file.format() == BinaryFormat::MachO)
             .filter_map(|symbol| Some((symbol.address(), symbol.name().ok()?.to_owned())))
             .collect();
         functions.sort();

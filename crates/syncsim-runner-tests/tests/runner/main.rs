@@ -1,4 +1,5 @@
 //! Tests of the executor on real runner processes.
+#![cfg(target_os = "linux")]
 
 mod builds;
 mod containment;

@@ -36,6 +36,7 @@ static RUST_ARENA: Arena = Arena::new();
 pub static C_ARENA: Arena = Arena::new();
 // SAFETY: `Arena::grow` hands out each part of its own mapping once.
 static mut RUST_HEAP: Heap = unsafe { Heap::new(|byte_count| RUST_ARENA.grow(byte_count)) };
+#[cfg(target_env = "gnu")]
 // SAFETY: as above.
 static mut C_HEAP: Heap = unsafe { Heap::new(|byte_count| C_ARENA.grow(byte_count)) };
 
@@ -151,7 +152,7 @@ unsafe fn get_rust_heap() -> &'static mut Heap {
 ///
 /// As for `get_rust_heap`.
 #[inline]
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[cfg(target_env = "gnu")]
 pub unsafe fn get_c_heap() -> &'static mut Heap {
     // SAFETY: as in `get_rust_heap`.
     unsafe { (&raw mut C_HEAP).as_mut().unwrap_unchecked() }

@@ -3,8 +3,12 @@
 mod allocator;
 mod crash;
 mod debugger;
+mod interception;
 #[cfg(target_os = "linux")]
 #[path = "linux/mod.rs"]
+mod platform;
+#[cfg(target_os = "macos")]
+#[path = "macos.rs"]
 mod platform;
 mod process;
 mod self_test;

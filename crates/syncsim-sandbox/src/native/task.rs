@@ -12,7 +12,7 @@ use syncsim_core::runner::protocol::TaskSettings;
 use syncsim_core::runner::termination::TerminationCause;
 
 use super::shared::get_shared_state;
-use super::{allocator, check_status, crash, platform, terminate_task};
+use super::{allocator, check_status, crash, interception, platform, terminate_task};
 
 /// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
 const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
@@ -35,7 +35,7 @@ pub fn enter_task(level: ContainmentLevel, settings: &TaskSettings, body: &dyn F
         platform::trap_cycle_counter();
     }
     if is_contained {
-        platform::enable_overrides();
+        interception::enable_overrides();
         // SAFETY: the memory is mapped, and the overrides trap the creation of a thread.
         unsafe { allocator::select_engine_heap() };
     }

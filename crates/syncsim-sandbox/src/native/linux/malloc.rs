@@ -10,8 +10,8 @@ use std::alloc::Layout;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
-use super::overrides::find_original;
 use crate::native::allocator::{C_ARENA, get_c_heap, is_engine_heap_selected};
+use crate::native::interception::find_original;
 
 /// Each block is preceded by the layout of its allocation, which starts one alignment earlier.
 const MIN_ALIGNMENT: usize = size_of::<Layout>();

@@ -21,7 +21,6 @@ use syncsim_core::runner::termination::TerminationCause;
 pub use self::affinity::CorePin;
 pub use self::filter::install_system_call_filter;
 pub use self::image::find_file_address;
-pub use self::policy::enable_overrides;
 use self::registers::call_kernel;
 use super::self_test::{Probe, has_finished, require};
 use super::{check_status, terminate_task};

@@ -9,16 +9,17 @@ pub use std::ffi::{c_char, c_int, c_long, c_uint, c_void};
 
 #[cfg(target_env = "gnu")]
 pub use super::malloc::*;
-use super::policy::{answer_overridden_call, is_contained, trap_operation};
+use super::policy::answer_overridden_call;
+use crate::native::interception::define_trap;
 
-/// Defines each listed symbol in the runner, as a call to the function of that name here.
+/// Defines the symbols of this module in the runner.
 #[doc(hidden)]
 #[macro_export]
 macro_rules! define_overrides {
     () => {
         use $crate::overrides::{c_char, c_int, c_long, c_uint, c_void};
 
-        $crate::define_overrides! {
+        $crate::export_overrides! {
             fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize;
             fn getentropy(buffer: *mut c_void, length: usize) -> c_int;
             fn clock_gettime(clock: c_int, time: *mut c_void) -> c_int;
@@ -39,7 +40,7 @@ macro_rules! define_overrides {
             fn syscall(number: c_long, first: usize, second: usize, third: usize, fourth: usize, fifth: usize, sixth: usize) -> c_long;
         }
         #[cfg(target_env = "gnu")]
-        $crate::define_overrides! {
+        $crate::export_overrides! {
             fn malloc(size: usize) -> *mut c_void;
             fn calloc(count: usize, size: usize) -> *mut c_void;
             fn realloc(block: *mut c_void, size: usize) -> *mut c_void;
@@ -50,13 +51,6 @@ macro_rules! define_overrides {
             fn malloc_usable_size(block: *mut c_void) -> usize;
         }
     };
-    ($(fn $name:ident($($parameter:ident: $kind:ty),*) -> $output:ty;)+) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($parameter: $kind),*) -> $output {
-            // SAFETY: the callee has the contract of the libc function that this one replaces.
-            unsafe { $crate::overrides::$name($($parameter),*) }
-        }
-    )+};
 }
 
 /// Passes a system call to the policy, and converts its result to libc's convention.
@@ -76,14 +70,6 @@ fn set_errno(value: c_long) -> c_long {
     // SAFETY: `__errno_location` returns the calling thread's variable.
     unsafe { *libc::__errno_location() = -value as c_int };
     -1
-}
-
-/// Returns the definition of `name` that the override hides.
-pub(super) fn find_original(name: &std::ffi::CStr) -> *mut c_void {
-    // SAFETY: `name` is a C string.
-    let symbol = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) };
-    assert!(!symbol.is_null(), "a runner must link libc dynamically");
-    symbol
 }
 
 pub unsafe fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize {
@@ -155,22 +141,6 @@ pub unsafe fn clock_nanosleep(
             .raw_os_error()
             .unwrap_or(libc::EINVAL),
     }
-}
-
-/// Defines a function that a contained task may not call. Its arguments are all pointers.
-macro_rules! define_trap {
-    ($name:ident($($parameter:ident),*), $symbol:literal, $operation:literal) => {
-        pub unsafe fn $name($($parameter: usize),*) -> c_int {
-            if is_contained() {
-                trap_operation($operation);
-            }
-            // SAFETY: libc's function has this calling convention and this function's contract.
-            unsafe {
-                type Original = unsafe extern "C" fn($($parameter: usize),*) -> c_int;
-                std::mem::transmute::<*mut c_void, Original>(find_original($symbol))($($parameter),*)
-            }
-        }
-    };
 }
 
 // The filter would trap these too, but libc's `clone` has no unwind tables for a backtrace.

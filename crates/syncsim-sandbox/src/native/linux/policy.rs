@@ -4,13 +4,12 @@
 
 use std::ffi::{CStr, c_int, c_long};
 use std::ptr::with_exposed_provenance_mut;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use syncsim_core::runner::termination::TerminationCause;
 
 use super::registers::{Arguments, call_kernel};
 use crate::native::crash::describe_signal;
+use crate::native::interception::{answer_entropy, is_contained, trap_operation};
 use crate::native::{get_progress, terminate_task};
 
 /// What opening `/dev/urandom` returns. The server keeps `/dev/null` open under this number.
@@ -18,20 +17,6 @@ pub const ENTROPY_DESCRIPTOR: c_int = 63;
 pub const FUTEX_OPERATION_MASK: c_int = 0x7f;
 /// Above the kernel's highest ID, so that no signal to it can reach a real process.
 const SIMULATED_PROCESS_ID: c_long = 0x3fff_0000;
-
-static IS_CONTAINED: AtomicBool = AtomicBool::new(false);
-
-pub fn enable_overrides() {
-    IS_CONTAINED.store(true, Relaxed);
-}
-
-pub fn is_contained() -> bool {
-    IS_CONTAINED.load(Relaxed)
-}
-
-pub fn trap_operation(operation: &str) -> ! {
-    terminate_task(|| TerminationCause::Trap(operation.into()))
-}
 
 /// Performs a call that a libc override intercepted. An error is `-errno`.
 ///
@@ -87,8 +72,8 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
     // SAFETY: each pointer is used as the kernel would use it for that call.
     unsafe {
         Some(match number {
-            libc::SYS_getrandom => answer_entropy(first, second),
-            libc::SYS_read if is_entropy_descriptor => answer_entropy(second, third),
+            libc::SYS_getrandom => answer_entropy(first, second) as c_long,
+            libc::SYS_read if is_entropy_descriptor => answer_entropy(second, third) as c_long,
             libc::SYS_close if is_entropy_descriptor => 0,
             libc::SYS_clock_gettime => write_time(second, read_clock(first as c_int), 1_000),
             libc::SYS_gettimeofday => write_time(first, get_progress().answer_wall_clock(), 1),
@@ -103,18 +88,6 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             _ => return None,
         })
     }
-}
-
-unsafe fn answer_entropy(address: usize, byte_count: usize) -> c_long {
-    if byte_count > 0 {
-        let start = with_exposed_provenance_mut::<u8>(address);
-        // SAFETY: the caller passes a writable buffer, which is initialized before it is borrowed.
-        unsafe {
-            start.write_bytes(0, byte_count);
-            get_progress().answer_entropy(std::slice::from_raw_parts_mut(start, byte_count));
-        }
-    }
-    byte_count as c_long
 }
 
 fn read_clock(clock: libc::clockid_t) -> u64 {

@@ -1,0 +1,80 @@
+//! What the libc overrides of every platform have in common.
+
+use std::ffi::{CStr, c_void};
+use std::ptr::with_exposed_provenance_mut;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::{get_progress, terminate_task};
+
+static IS_CONTAINED: AtomicBool = AtomicBool::new(false);
+
+pub fn enable_overrides() {
+    IS_CONTAINED.store(true, Relaxed);
+}
+
+pub fn is_contained() -> bool {
+    IS_CONTAINED.load(Relaxed)
+}
+
+pub fn trap_operation(operation: &str) -> ! {
+    terminate_task(|| TerminationCause::Trap(operation.into()))
+}
+
+/// Fills a buffer from the simulation and returns its length.
+///
+/// # Safety
+///
+/// The buffer must be writable.
+pub unsafe fn answer_entropy(address: usize, byte_count: usize) -> usize {
+    if byte_count > 0 {
+        let start = with_exposed_provenance_mut::<u8>(address);
+        // SAFETY: the caller passes a writable buffer, which is initialized before it is borrowed.
+        unsafe {
+            start.write_bytes(0, byte_count);
+            get_progress().answer_entropy(std::slice::from_raw_parts_mut(start, byte_count));
+        }
+    }
+    byte_count
+}
+
+/// Returns the definition of `name` that the override hides.
+pub fn find_original(name: &CStr) -> *mut c_void {
+    // SAFETY: `name` is a C string.
+    let symbol = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) };
+    assert!(!symbol.is_null(), "a runner must link libc dynamically");
+    symbol
+}
+
+/// Defines a function that a contained task may not call. Its arguments are all pointers.
+macro_rules! define_trap {
+    ($name:ident($($parameter:ident),*), $symbol:literal, $operation:literal) => {
+        pub unsafe fn $name($($parameter: usize),*) -> c_int {
+            if $crate::native::interception::is_contained() {
+                $crate::native::interception::trap_operation($operation);
+            }
+            // SAFETY: libc's function has this calling convention and this function's contract.
+            unsafe {
+                type Original = unsafe extern "C" fn($($parameter: usize),*) -> c_int;
+                std::mem::transmute::<*mut c_void, Original>($crate::native::interception::find_original($symbol))($($parameter),*)
+            }
+        }
+    };
+}
+
+pub(crate) use define_trap;
+
+/// Defines each listed symbol in the runner, as a call to the override of that name.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! export_overrides {
+    ($(fn $name:ident($($parameter:ident: $kind:ty),*) -> $output:ty;)+) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($parameter: $kind),*) -> $output {
+            // SAFETY: the callee has the contract of the libc function that this one replaces.
+            unsafe { $crate::overrides::$name($($parameter),*) }
+        }
+    )+};
+}
