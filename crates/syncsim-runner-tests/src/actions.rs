@@ -66,7 +66,7 @@ pub fn perform_action(action: &str) -> String {
         "open_socket" => format!("{:?}", std::net::UdpSocket::bind("127.0.0.1:0")),
         "stat_file" => format!("{:?}", std::fs::metadata("/")),
         "spawn_process" => format!("{:?}", std::process::Command::new("/bin/true").status()),
-        _ => perform_libc_action(action),
+        _ => perform_platform_action(action),
     }
 }
 
@@ -79,7 +79,7 @@ fn recurse_forever(depth: u64) -> u64 {
 }
 
 #[cfg(unix)]
-fn perform_libc_action(action: &str) -> String {
+fn perform_platform_action(action: &str) -> String {
     // SAFETY: every call has valid arguments, and every block is used within its size.
     unsafe {
         match action {
@@ -116,7 +116,12 @@ fn perform_libc_action(action: &str) -> String {
     }
 }
 
-#[cfg(not(unix))]
-fn perform_libc_action(action: &str) -> String {
-    panic!("unknown action {action}")
+#[cfg(target_family = "wasm")]
+fn perform_platform_action(action: &str) -> String {
+    #[link(wasm_import_module = "javascript")]
+    unsafe extern "C" {
+        safe fn date_now() -> f64;
+    }
+    assert_eq!(action, "call_import");
+    date_now().to_string()
 }

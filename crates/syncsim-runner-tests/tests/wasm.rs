@@ -1,7 +1,5 @@
 //! Tests of the executor on the wasm build of the misbehaving runner.
 
-#[expect(dead_code, reason = "the native tests use the rest")]
-#[expect(dead_code, reason = "the native tests use the rest")]
 #[path = "runner/fixture.rs"]
 mod fixture;
 
@@ -93,16 +91,16 @@ fn exhausted_fuel_is_an_engine_error() {
 }
 
 #[test]
-fn system_clock_is_trapped_at_its_source_line() {
-    let error = get_harness_error(execute_every_way(
-        &mut start_wasm_executor("action=read_clocks"),
-        1,
-    ));
-    assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
-    assert!(
-        error.message.contains(&find_action_line("SystemTime::now")),
-        "{error:?}"
-    );
+fn host_access_is_trapped_at_its_source_line() {
+    for (action, code) in [
+        ("read_clocks", "SystemTime::now"),
+        ("call_import", "date_now().to_string"),
+    ] {
+        let mut executor = start_wasm_executor(&format!("action={action}"));
+        let error = get_harness_error(execute_every_way(&mut executor, 1));
+        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        assert!(error.message.contains(&find_action_line(code)), "{error:?}");
+    }
 }
 
 #[test]

@@ -33,8 +33,8 @@ const LINUX_FLAGS: &[&str] = &[
     "-Crelocation-model=static",
     "-Clink-arg=-Wl,--compress-debug-sections=zlib",
 ];
-const GETRANDOM_BACKEND: &str =
-    r#"--config=target.wasm32-unknown-unknown.rustflags=['--cfg=getrandom_backend="custom"']"#;
+/// Makes the `getrandom` crate call the runner instead of JavaScript.
+const GETRANDOM_FLAG: &str = r#"--cfg=getrandom_backend="custom""#;
 
 #[derive(Deserialize)]
 struct Metadata {
@@ -80,7 +80,14 @@ pub fn build_cargo_project(
         });
     let mut advice = String::new();
     if target == BuildTarget::Wasm {
-        command.args(["--target", WASM_TARGET, GETRANDOM_BACKEND]);
+        command.args(["--target", WASM_TARGET]);
+        // Cargo ignores configured flags when the variable is set.
+        match std::env::var("RUSTFLAGS") {
+            Ok(flags) => command.env("RUSTFLAGS", format!("{flags} {GETRANDOM_FLAG}")),
+            Err(_) => command.arg(format!(
+                "--config=target.{WASM_TARGET}.rustflags=['{GETRANDOM_FLAG}']"
+            )),
+        };
         advice = format!(
             "; if the target is missing, run `rustup target add {WASM_TARGET}` or set \
              {WASM_TOOLCHAIN_VARIABLE} to the `bin` directory of a toolchain that has it"

@@ -8,7 +8,8 @@ use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::protocol::decode_value;
 use syncsim_core::runner::termination::{Termination, TerminationCause};
 use wasmtime::{
-    Engine, Linker, Memory, Store, StoreLimits, StoreLimitsBuilder, Trap, WasmBacktrace, format_err,
+    ExternType, Linker, Memory, Module, Store, StoreLimits, StoreLimitsBuilder, Trap,
+    WasmBacktrace, format_err,
 };
 
 use super::module::{LinkedModule, MAX_BACKTRACE_LENGTH};
@@ -121,8 +122,27 @@ fn enter_handler(mut caller: Caller<'_>) -> wasmtime::Result<()> {
     }
 }
 
-pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<InstanceState>> {
-    let mut linker = Linker::new(engine);
+/// Links the runner's own imports. Any other, such as one from JavaScript, traps when it is called.
+pub fn create_linker(module: &Module) -> wasmtime::Result<Linker<InstanceState>> {
+    let mut linker = Linker::<InstanceState>::new(module.engine());
+    for import in module
+        .imports()
+        .filter(|import| import.module() != IMPORT_MODULE)
+    {
+        if let ExternType::Func(signature) = import.ty() {
+            let operation = format!("called the host function `{:.200}`", import.name());
+            linker.func_new(
+                import.module(),
+                import.name(),
+                signature,
+                move |mut caller, _, _| {
+                    caller
+                        .data_mut()
+                        .terminate(TerminationCause::Trap(operation.clone()))
+                },
+            )?;
+        }
+    }
     linker
         .func_wrap(IMPORT_MODULE, "read_input", read_input)?
         .func_wrap(IMPORT_MODULE, "write_output", write_output)?

@@ -56,17 +56,14 @@ fn compile_module(runner: &[u8]) -> Result<LinkedModule, ExecutorError> {
         .map_err(|error| IncompatibleHost(format!("this host cannot run wasm: {error:#}")))?;
     let module = Module::new(engine, runner)
         .map_err(|error| InvalidInput(format!("invalid wasm runner: {error:#}")))?;
-    let instantiator = create_linker(engine).and_then(|linker| linker.instantiate_pre(&module));
+    let instantiator = create_linker(&module).and_then(|linker| linker.instantiate_pre(&module));
     let file = object::File::parse(runner).expect("the build has inspected its runner");
     let code_range = file
         .section_by_name("<code>")
         .and_then(|section| section.file_range());
     Ok(LinkedModule {
-        instantiator: instantiator.map_err(|error| {
-            InvalidInput(format!(
-                "a wasm runner can import nothing from JavaScript or WASI: {error:#}"
-            ))
-        })?,
+        instantiator: instantiator
+            .map_err(|error| InvalidInput(format!("cannot link the wasm runner: {error:#}")))?,
         code_offset: code_range.map_or(0, |(offset, _)| offset),
     })
 }
