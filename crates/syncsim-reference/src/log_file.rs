@@ -11,7 +11,7 @@ use crate::engine::{fault_point, sometimes};
 const HEADER_BYTES: usize = 12;
 /// A file is compacted when it has grown to this multiple of its snapshot, which bounds the total
 /// size of all snapshots by a multiple of the data.
-const COMPACTION_GROWTH_FACTOR: usize = 3;
+const COMPACTION_GROWTH_FACTOR: usize = 7;
 /// No smaller file is compacted. The value is low so that short scenarios reach compaction.
 const MIN_COMPACTION_BYTES: usize = 384;
 /// Most records fit in a buffer of this size.

@@ -143,7 +143,7 @@ impl Document {
             counter: note.counter,
             // Concurrent moves can form a cycle, which every replica breaks at the same note.
             parent: resolve_parent(id, |id| self.get_stored_parent(id)),
-            body: note.body.read_string(),
+            body: note.body.get_content().into(),
         })
     }
 

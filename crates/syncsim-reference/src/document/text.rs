@@ -9,44 +9,32 @@ use crate::operation::{OperationId, TextAnchor, TextRange};
 /// Bytes that one operation inserted and that are still adjacent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Span {
-    range: TextRange,
-    /// Where the inserted text starts in `Text::content`, or `DELETED`.
-    content_offset: u32,
+    insertion: OperationId,
+    /// The offset of the first byte in the inserted text.
+    start: u32,
+    /// 0 once the span is deleted. It stays, because concurrent insertions may be anchored in it.
+    visible_length: u32,
+    end: u32,
 }
 
-/// Marks a deleted span. It stays, because concurrent insertions may be anchored in it.
-const DELETED: u32 = u32::MAX;
-
-impl Span {
-    fn get_visible_length(&self) -> u32 {
-        match self.content_offset {
-            DELETED => 0,
-            _ => self.range.end - self.range.start,
-        }
-    }
+/// A span's index, and the number of visible bytes before it.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    index: usize,
+    offset: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Text {
     /// In document order.
     spans: Vec<Span>,
-    /// All inserted text, in order of arrival.
+    /// The visible text.
     content: String,
 }
 
 impl Text {
-    pub fn read_string(&self) -> String {
-        let mut text = String::with_capacity(self.content.len());
-        for span in self
-            .spans
-            .iter()
-            .filter(|span| span.content_offset != DELETED)
-        {
-            let start = span.content_offset + span.range.start;
-            let end = span.content_offset + span.range.end;
-            text.push_str(&self.content[start as usize..end as usize]);
-        }
-        text
+    pub fn get_content(&self) -> &str {
+        &self.content
     }
 
     /// Returns the anchor of an insertion at the visible byte `offset`.
@@ -63,13 +51,13 @@ impl Text {
         let mut ranges = Vec::new();
         let mut span_start = 0;
         for span in &self.spans {
-            let span_end = span_start + span.get_visible_length() as usize;
+            let span_end = span_start + span.visible_length as usize;
             let (start, end) = (offsets.start.max(span_start), offsets.end.min(span_end));
             if start < end {
                 ranges.push(TextRange {
-                    insertion: span.range.insertion,
-                    start: span.range.start + (start - span_start) as u32,
-                    end: span.range.start + (end - span_start) as u32,
+                    insertion: span.insertion,
+                    start: span.start + (start - span_start) as u32,
+                    end: span.start + (end - span_start) as u32,
                 });
             }
             if span_end >= offsets.end {
@@ -82,64 +70,89 @@ impl Text {
 
     /// Does nothing if `anchor` is unknown.
     pub fn insert_text(&mut self, id: OperationId, anchor: Option<TextAnchor>, text: &str) {
-        let Some(mut index) = anchor.map_or(Some(0), |anchor| self.split_at_anchor(anchor)) else {
+        let Some(mut position) = self.split_at_anchor(anchor) else {
             return;
         };
         // Concurrent insertions at one anchor are ordered by descending ID. Whatever was inserted
         // into one of them has a greater ID still, so it is skipped too.
-        while (self.spans.get(index)).is_some_and(|span| span.range.insertion > id) {
-            index += 1;
+        while (self.spans.get(position.index)).is_some_and(|span| span.insertion > id) {
+            position = self.skip_span(position);
         }
+        let length = text.len() as u32;
         let span = Span {
-            range: TextRange {
-                insertion: id,
-                start: 0,
-                end: text.len() as u32,
-            },
-            content_offset: self.content.len() as u32,
+            insertion: id,
+            start: 0,
+            end: length,
+            visible_length: length,
         };
-        self.spans.insert(index, span);
-        self.content.push_str(text);
+        self.spans.insert(position.index, span);
+        self.content.insert_str(position.offset, text);
     }
 
     /// Deletes `range`, which concurrent edits may have split into several spans.
     pub fn delete_range(&mut self, range: TextRange) {
-        let (mut index, mut start) = (0, range.start);
+        let (mut position, mut start) = (Position::default(), range.start);
         while start < range.end {
-            let Some(found) = self.find_span(index, range.insertion, start) else {
+            let Some(found) = self.find_span(position, range.insertion, start) else {
                 return;
             };
-            index = found + usize::from(self.split_span(found, start));
-            self.split_span(index, range.end);
-            self.spans[index].content_offset = DELETED;
-            start = self.spans[index].range.end;
+            position = self.split_span(found, start);
+            self.split_span(position, range.end);
+            let span = &mut self.spans[position.index];
+            let length = std::mem::take(&mut span.visible_length) as usize;
+            self.content
+                .drain(position.offset..position.offset + length);
+            start = span.end;
         }
     }
 
-    /// Makes `anchor` a boundary between spans, and returns the index of the span after it.
-    fn split_at_anchor(&mut self, anchor: TextAnchor) -> Option<usize> {
-        let index = self.find_span(0, anchor.insertion, anchor.offset.checked_sub(1)?)?;
-        self.split_span(index, anchor.offset);
-        Some(index + 1)
+    /// Makes `anchor` a boundary between spans, and returns the position after it.
+    fn split_at_anchor(&mut self, anchor: Option<TextAnchor>) -> Option<Position> {
+        let Some(TextAnchor { insertion, offset }) = anchor else {
+            return Some(Position::default());
+        };
+        let position = self.find_span(Position::default(), insertion, offset.checked_sub(1)?)?;
+        Some(self.split_span(position, offset))
     }
 
-    /// Returns the index, from `first_index` on, of the span that holds one byte of `insertion`.
-    fn find_span(&self, first_index: usize, insertion: OperationId, offset: u32) -> Option<usize> {
-        let position = self.spans[first_index..]
-            .iter()
-            .position(|span| span.range.insertion == insertion && offset < span.range.end)?;
-        Some(first_index + position)
-    }
-
-    /// Splits the span at `index` if `offset` lies inside it, and returns whether it did.
-    fn split_span(&mut self, index: usize, offset: u32) -> bool {
-        let first = &mut self.spans[index];
-        if offset <= first.range.start || offset >= first.range.end {
-            return false;
+    /// Finds, from `position` on, the span that holds the byte at `offset` of `insertion`.
+    fn find_span(
+        &self,
+        mut position: Position,
+        insertion: OperationId,
+        offset: u32,
+    ) -> Option<Position> {
+        for span in &self.spans[position.index..] {
+            if span.insertion == insertion && offset < span.end {
+                return Some(position);
+            }
+            position.index += 1;
+            position.offset += span.visible_length as usize;
         }
-        let mut second = *first;
-        (first.range.end, second.range.start) = (offset, offset);
-        self.spans.insert(index + 1, second);
-        true
+        None
+    }
+
+    /// Makes `offset` of its insertion a boundary in or next to the span at `position`, and returns
+    /// the position after that boundary.
+    fn split_span(&mut self, position: Position, offset: u32) -> Position {
+        let first = &mut self.spans[position.index];
+        if offset <= first.start {
+            return position;
+        }
+        if offset < first.end {
+            let mut second = *first;
+            (first.end, second.start) = (offset, offset);
+            first.visible_length = first.visible_length.min(offset - first.start);
+            second.visible_length -= first.visible_length;
+            self.spans.insert(position.index + 1, second);
+        }
+        self.skip_span(position)
+    }
+
+    fn skip_span(&self, position: Position) -> Position {
+        Position {
+            index: position.index + 1,
+            offset: position.offset + self.spans[position.index].visible_length as usize,
+        }
     }
 }
