@@ -95,6 +95,7 @@ impl LogFile {
         snapshot: &impl Serialize,
     ) -> EngineResult<()> {
         let bytes = encode_record(snapshot, self.length)?;
+        context.log(format_args!("compacting the log file"));
         let temporary_name = format!("{}.tmp", self.name);
         let file = context.open_file(&temporary_name);
         if !context.read_file(file).is_empty() {

@@ -37,17 +37,22 @@ pub enum BackendMessage<'a> {
     /// The sum of the heads of the client's notebooks. No cursor exceeds its head, so the client is
     /// up to date exactly if its cursors have the same sum.
     Heartbeat { head_sum: u64 },
-    Update {
-        notebook: NotebookId,
-        /// `None` in a broadcast.
-        request_id: Option<u32>,
-        head: u64,
-        #[serde(borrow)]
-        content: Content<'a>,
-    },
+    #[serde(borrow)]
+    Update(Update<'a>),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// A response or a broadcast.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Update<'a> {
+    pub notebook: NotebookId,
+    /// `None` in a broadcast.
+    pub request_id: Option<u32>,
+    pub head: u64,
+    #[serde(borrow)]
+    pub content: Content<'a>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Content<'a> {
     #[serde(borrow)]
     Page(Page<'a>),

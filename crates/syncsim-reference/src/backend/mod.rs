@@ -13,7 +13,9 @@ use syncsim::{
 use self::notebook_log::NotebookLog;
 use crate::defects::{Bug, Defects};
 use crate::engine::fault_point;
-use crate::protocol::{BackendMessage, ClientMessage, Content, Encoder, MAX_PAGE_LENGTH, Request};
+use crate::protocol::{
+    BackendMessage, ClientMessage, Content, Encoder, MAX_PAGE_LENGTH, Request, Update,
+};
 
 struct Notebook {
     id: NotebookId,
@@ -154,12 +156,15 @@ impl ReferenceBackend {
         let notebook = &mut self.notebooks[requester.notebook_index];
         let page = notebook.log.commit_operations(commit.head);
         (self.defects).leak_into_commit(context, notebook.id, page, requester.connection)?;
-        let broadcast = self.encoder.encode_message(&BackendMessage::Update {
-            notebook: notebook.id,
-            request_id: None,
-            head: commit.head,
-            content: Content::Page(page),
-        })?;
+        context.log(format_args!("committed {}..{}", page.start, page.end));
+        let broadcast = self
+            .encoder
+            .encode_message(&BackendMessage::Update(Update {
+                notebook: notebook.id,
+                request_id: None,
+                head: commit.head,
+                content: Content::Page(page),
+            }))?;
         for member in &notebook.members {
             let session = &mut self.sessions[member.0 as usize];
             session.head_sum += page.end - page.start;
@@ -179,12 +184,14 @@ impl ReferenceBackend {
         let notebook = &self.notebooks[requester.notebook_index];
         let is_short = context.should_inject_fault(fault_point::SHORT_PAGE);
         let max_length = if is_short { 1 } else { MAX_PAGE_LENGTH as u64 };
-        let response = self.encoder.encode_message(&BackendMessage::Update {
-            notebook: notebook.id,
-            request_id: Some(requester.request_id),
-            head: notebook.log.get_head(),
-            content: (notebook.log).read_content(context, requester.cursor, max_length)?,
-        })?;
+        let response = self
+            .encoder
+            .encode_message(&BackendMessage::Update(Update {
+                notebook: notebook.id,
+                request_id: Some(requester.request_id),
+                head: notebook.log.get_head(),
+                content: (notebook.log).read_content(context, requester.cursor, max_length)?,
+            }))?;
         context.send(requester.connection, response);
         Ok(())
     }

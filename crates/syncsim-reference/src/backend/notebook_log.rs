@@ -89,6 +89,7 @@ impl NotebookLog {
         if end == start {
             return Ok(None);
         }
+        context.log(format_args!("appended {start}..{end}"));
         let record = Record::Operations(self.history.get_page(start, end).operations);
         self.log_file.append_record(context, &record)?;
         Ok(Some((self.log_file.start_sync(context), end)))

@@ -13,7 +13,16 @@ use super::ReferenceClient;
 use super::replica::Replica;
 use crate::defects::{Bug, Defects};
 use crate::operation::{Change, Operation, OperationReader};
-use crate::protocol::{BackendMessage, Content, Page};
+use crate::protocol::{BackendMessage, Content, Page, Snapshot, Update};
+
+/// The bugs that inspect every page, which slows the client down.
+const PAGE_BUGS: [Bug; 5] = [
+    Bug::ArrivalOrderTiebreak,
+    Bug::EchoResurrectsNote,
+    Bug::RetryLoop,
+    Bug::SkippedBatchItem,
+    Bug::TimestampCursor,
+];
 
 /// The reference client, with the defects that the engine options select.
 pub struct InjectingClient {
@@ -74,15 +83,53 @@ impl InjectingClient {
     }
 
     fn handle_message(&mut self, context: &mut Context<'_>, payload: &[u8]) -> EngineResult<()> {
-        let BackendMessage::Update {
-            notebook,
-            request_id,
-            head,
-            content: Content::Page(page),
-        } = postcard::from_bytes(payload)?
-        else {
+        let BackendMessage::Update(update) = postcard::from_bytes(payload)? else {
             return self.client.handle_message(context, payload);
         };
+        match update.content {
+            Content::Page(page) if PAGE_BUGS.iter().any(|&bug| self.defects.has_bug(bug)) => {
+                self.handle_page(context, update, page)
+            }
+            Content::Page(_) => self.client.handle_message(context, payload),
+            Content::Snapshot(snapshot) => {
+                if self.defects.has_bug(Bug::LateSnapshotDropsEdit) {
+                    self.drop_unsynced_edits(update, &postcard::from_bytes(snapshot)?)?;
+                }
+                self.client.handle_message(context, payload)
+            }
+        }
+    }
+
+    /// Removes the edits that are being synced from the outbox, if `update` arrives late.
+    fn drop_unsynced_edits(&mut self, update: Update<'_>, snapshot: &Snapshot) -> EngineResult<()> {
+        let index = self.client.find_index(update.notebook)?;
+        let subscription = &mut self.client.subscriptions[index];
+        if update.request_id != Some(subscription.request_id)
+            && subscription.retry_count > 0
+            && snapshot.position > subscription.replica.get_cursor()
+        {
+            for (_, edit) in &self.client.unsynced_edits {
+                subscription
+                    .replica
+                    .state
+                    .outbox
+                    .retain(|entry| entry.edit != *edit);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_page(
+        &mut self,
+        context: &mut Context<'_>,
+        update: Update<'_>,
+        page: Page<'_>,
+    ) -> EngineResult<()> {
+        let Update {
+            notebook,
+            request_id,
+            ..
+        } = update;
         let index = self.client.find_index(notebook)?;
         let subscription = &mut self.client.subscriptions[index];
         if self.defects.has_bug(Bug::RetryLoop)
@@ -98,12 +145,8 @@ impl InjectingClient {
         }
         let operations =
             &rewrite_operations(context, replica, self.defects, page, request_id.is_some())?;
-        let message = postcard::to_stdvec(&BackendMessage::Update {
-            notebook,
-            request_id,
-            head,
-            content: Content::Page(Page { operations, ..page }),
-        })?;
+        let content = Content::Page(Page { operations, ..page });
+        let message = postcard::to_stdvec(&BackendMessage::Update(Update { content, ..update }))?;
         self.client.handle_message(context, &message)?;
 
         let subscription = &mut self.client.subscriptions[index];

@@ -90,16 +90,9 @@ impl ReferenceClient {
                 context.assert_sometimes(sometimes::HEARTBEAT_FINDS_GAP, true);
                 self.start_requests(context)
             }
-            BackendMessage::Update {
-                notebook,
-                request_id,
-                head,
-                content,
-            } => {
-                let index = self.find_index(notebook)?;
-                let connection = &mut self.connection;
-                self.subscriptions[index]
-                    .handle_update(context, connection, request_id, head, content)
+            BackendMessage::Update(update) => {
+                let index = self.find_index(update.notebook)?;
+                self.subscriptions[index].handle_update(context, &mut self.connection, update)
             }
         }
     }

@@ -15,8 +15,8 @@ use crate::protocol::{Page, Snapshot};
 
 /// A local operation that has not yet come back in the backend's log.
 #[derive(Clone, Serialize, Deserialize)]
-struct OutboxEntry {
-    edit: EditId,
+pub struct OutboxEntry {
+    pub edit: EditId,
     id: OperationId,
     #[serde(with = "serde_bytes")]
     encoded: Vec<u8>,
@@ -25,9 +25,9 @@ struct OutboxEntry {
 /// The state that the log file stores. `document` holds the backend's log up to `position`, and the
 /// operations of `outbox`.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct State {
+pub struct State {
     position: u64,
-    outbox: VecDeque<OutboxEntry>,
+    pub outbox: VecDeque<OutboxEntry>,
     document: Document,
 }
 
@@ -81,7 +81,7 @@ pub struct Replica {
     log_file: LogFile,
     /// The length of the part of the log file that `state` reflects.
     merged_bytes: usize,
-    state: State,
+    pub state: State,
     defects: Defects,
 }
 
@@ -164,6 +164,7 @@ impl Replica {
         let operations = reader.get_remainder();
         self.log_file
             .append_record(context, &Record::Remote(operations))?;
+        context.log(format_args!("received {}..{}", self.cursor, page.end));
         self.cursor = page.end;
         if self.has_unconfirmed_operations() {
             self.acknowledge_confirmed_edits(context)?;
@@ -182,6 +183,7 @@ impl Replica {
             return Ok(());
         }
         (self.cursor, self.state.position) = (snapshot.position, snapshot.position);
+        context.log(format_args!("received snapshot at {}", self.cursor));
         self.state.document = snapshot.document;
         for entry in std::mem::take(&mut self.state.outbox) {
             if snapshot.versions.contains(entry.id) {

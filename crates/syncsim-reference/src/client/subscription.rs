@@ -8,7 +8,7 @@ use super::connection::Connection;
 use super::replica::Replica;
 use crate::defects::{Bug, Defects};
 use crate::engine::sometimes;
-use crate::protocol::{ClientMessage, Content, MAX_PAGE_LENGTH, Page, Request};
+use crate::protocol::{ClientMessage, Content, MAX_PAGE_LENGTH, Page, Request, Update};
 
 /// Its token is the notebook's ID.
 pub const RETRY_TIMER: &str = "retry";
@@ -31,7 +31,7 @@ pub struct Subscription {
     /// every page would push the same unconfirmed operations again.
     is_behind: bool,
     /// The ID of the latest request.
-    request_id: u32,
+    pub request_id: u32,
     /// It is set while that request is outstanding.
     pub retry_timer: Option<TimerId>,
     pub retry_count: u32,
@@ -75,6 +75,7 @@ impl Subscription {
         connection: &mut Connection,
     ) -> EngineResult<()> {
         self.retry_count += 1;
+        context.log(format_args!("retry {}", self.retry_count));
         self.send_request(context, connection)
     }
 
@@ -90,11 +91,9 @@ impl Subscription {
         &mut self,
         context: &mut Context<'_>,
         connection: &mut Connection,
-        request_id: Option<u32>,
-        head: u64,
-        content: Content<'_>,
+        update: Update<'_>,
     ) -> EngineResult<()> {
-        match content {
+        match update.content {
             Content::Page(page) if self.pending_pages.contains_key(&page.start) => return Ok(()),
             Content::Page(page) if page.start > self.replica.get_cursor() => {
                 self.defer_page(context, page);
@@ -107,11 +106,11 @@ impl Subscription {
 
         // Only the first response to the latest request leads to another request. Otherwise every
         // duplicate would start an exchange of its own.
-        if request_id != Some(self.request_id) || self.retry_timer.is_none() {
+        if update.request_id != Some(self.request_id) || self.retry_timer.is_none() {
             return Ok(());
         }
         self.finish_request(context);
-        self.is_behind = self.replica.get_cursor() < head;
+        self.is_behind = self.replica.get_cursor() < update.head;
         context.assert_sometimes(sometimes::CATCH_UP_PAGED, self.is_behind);
         if self.is_behind || self.replica.has_unconfirmed_operations() {
             self.start_request(context, connection)?;
@@ -127,11 +126,21 @@ impl Subscription {
         let delay = connection.compute_backoff(self.retry_count);
         self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
         let max_count = if self.is_behind { 0 } else { MAX_PAGE_LENGTH };
+        let (cursor, operations) = (
+            self.replica.get_cursor(),
+            self.replica.encode_outbox(max_count),
+        );
+        let verb = if operations.is_empty() {
+            "pull"
+        } else {
+            "push and pull"
+        };
+        context.log(format_args!("{verb} from {cursor}"));
         let request = Request {
             notebook: self.notebook,
             id: self.request_id,
-            cursor: self.replica.get_cursor(),
-            operations: &self.replica.encode_outbox(max_count),
+            cursor,
+            operations: &operations,
         };
         connection.send_message(context, &ClientMessage::Request(request))
     }
@@ -139,6 +148,7 @@ impl Subscription {
     /// If the predecessor was lost and not merely delayed, the next heartbeat reveals the gap.
     fn defer_page(&mut self, context: &mut Context<'_>, page: Page<'_>) {
         context.assert_sometimes(sometimes::PAGE_REORDERED, true);
+        context.log(format_args!("deferred {}..{}", page.start, page.end));
         if self.pending_pages.len() < MAX_PENDING_PAGE_COUNT {
             let (end, operations) = (page.end, page.operations.to_vec());
             (self.pending_pages).insert(page.start, PendingPage { end, operations });

@@ -20,6 +20,9 @@ pub enum Bug {
     DuplicateApplied,
     /// The echo of a note's creation undoes its local deletion, on all clients.
     EchoResurrectsNote,
+    /// A client discards an edit that is being synced when, during the retries of a request, a
+    /// snapshot arrives late in response to an earlier one. This interleaving is rare.
+    LateSnapshotDropsEdit,
     /// Clients do not break the cycle that concurrent moves form.
     MoveCycle,
     /// When a gap closes, a client applies only the first of the pages that waited for it.

@@ -1,0 +1,137 @@
+//! The correct engine passes, and each bug fails its oracle.
+
+use syncsim::{Engine, EngineOptions, Seed};
+use syncsim_core::plan::{Plan, generate_plan};
+use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::NullObserver;
+use syncsim_reference::{Bug, Leak, ReferenceEngine};
+
+const MAX_SEED_COUNT: u64 = 3_000;
+
+fn create_engine(key: &str, value: impl ToString) -> ReferenceEngine {
+    let options = EngineOptions::from([(key.into(), value.to_string())]);
+    ReferenceEngine::configure(&options).unwrap()
+}
+
+/// Returns the plans of the `quick` preset, from seed 0 on.
+fn generate_plans(seed_count: u64) -> impl Iterator<Item = Plan> {
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let contract = ReferenceEngine::default().get_contract();
+    (0..seed_count).map(move |seed| generate_plan(&scenario, &contract, Seed(seed)).unwrap())
+}
+
+fn execute(engine: &ReferenceEngine, plan: &Plan) -> ExecutionResult {
+    execute_plan(engine, plan, Box::new(NullObserver))
+}
+
+fn get_failed_oracle(engine: &ReferenceEngine, plan: &Plan) -> Option<Oracle> {
+    match execute(engine, plan).outcome {
+        Outcome::Pass => None,
+        Outcome::Fail(violation) => Some(violation.oracle),
+        Outcome::HarnessError(error) => panic!("seed {}: {error:?}", plan.seed),
+    }
+}
+
+fn get_expected_oracle(bug: Bug) -> Oracle {
+    match bug {
+        Bug::BackendAckBeforeWrite | Bug::RetryAfterClose => Oracle::EngineError,
+        Bug::RetryLoop => Oracle::Settlement,
+        Bug::ArrivalOrderTiebreak
+        | Bug::PendingUpdateStuck
+        | Bug::SkippedBatchItem
+        | Bug::StaleConnectionState
+        | Bug::TimestampCursor => Oracle::Convergence,
+        Bug::AckBeforeSync
+        | Bug::CompactionDeletesSnapshot
+        | Bug::LateSnapshotDropsEdit
+        | Bug::Utf16Index => Oracle::Durability,
+        Bug::DuplicateApplied | Bug::EchoResurrectsNote | Bug::MoveCycle => Oracle::Model,
+        Bug::BatchAcknowledgedOnce => Oracle::Acknowledgement,
+        Bug::SnapshotOmitsGap => Oracle::Recovery,
+    }
+}
+
+#[test]
+fn correct_engine_passes_and_reaches_all_that_it_declares() {
+    let (engine, mut coverage) = (ReferenceEngine::default(), Coverage::default());
+    for plan in generate_plans(300) {
+        let result = execute(&engine, &plan);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
+        coverage.merge(&result.coverage);
+    }
+    let contract = engine.get_contract();
+    for name in contract.sometimes_assertions {
+        assert!(
+            coverage.sometimes_counts[&name] > 0,
+            "never reached: {name}"
+        );
+    }
+    for name in contract.fault_points {
+        assert!(
+            coverage
+                .fault_counts
+                .contains_key(&format!("fault_point:{name}")),
+            "never fired: {name}"
+        );
+    }
+}
+
+#[test]
+fn each_common_bug_fails_its_oracle() {
+    for &bug in Bug::ALL
+        .iter()
+        .filter(|&&bug| bug != Bug::LateSnapshotDropsEdit)
+    {
+        let (engine, expected) = (create_engine("bug", bug), get_expected_oracle(bug));
+        let plan = generate_plans(MAX_SEED_COUNT)
+            .find(|plan| get_failed_oracle(&engine, plan) == Some(expected))
+            .unwrap_or_else(|| panic!("{bug} never failed {expected}"));
+        assert_eq!(
+            get_failed_oracle(&ReferenceEngine::default(), &plan),
+            None,
+            "{bug}"
+        );
+    }
+}
+
+#[test]
+fn some_bugs_fail_no_other_oracle() {
+    let bugs = [
+        Bug::RetryAfterClose,
+        Bug::RetryLoop,
+        Bug::ArrivalOrderTiebreak,
+        Bug::MoveCycle,
+        Bug::BatchAcknowledgedOnce,
+    ];
+    for bug in bugs {
+        let engine = create_engine("bug", bug);
+        for plan in generate_plans(40) {
+            let oracle = get_failed_oracle(&engine, &plan);
+            assert!(
+                oracle.is_none_or(|oracle| oracle == get_expected_oracle(bug)),
+                "{bug}: {oracle:?}"
+            );
+        }
+    }
+}
+
+/// Nothing is contained here. A plan that depends on timing makes the verdict depend on the leak.
+#[test]
+fn each_leak_changes_an_outcome() {
+    // An address repeats within one process, and the rare leak fires once in 20,000 executions.
+    let leaks = Leak::ALL
+        .iter()
+        .filter(|leak| ![Leak::Address, Leak::RareUncontained].contains(leak));
+    for leak in leaks {
+        let options = [
+            ("bug".into(), Bug::SkippedBatchItem.to_string()),
+            ("leak".into(), leak.to_string()),
+        ];
+        let engine = ReferenceEngine::configure(&options.into()).unwrap();
+        let has_differed = generate_plans(MAX_SEED_COUNT)
+            .any(|plan| get_failed_oracle(&engine, &plan) != get_failed_oracle(&engine, &plan));
+        assert!(has_differed, "{leak} never changed an outcome");
+    }
+}
