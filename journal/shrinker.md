@@ -1,0 +1,60 @@
+# The order and the passes of the shrinker
+
+## Problem
+
+A failing plan has 5,000 edits, 200 clients and thousands of faults, and the aim is a median of at most 12
+steps for at most 10 executions' worth of CPU time. Plain halving cannot do that: with four necessary steps
+its first levels alone cost about 12 full executions (calculated), because each candidate is still large.
+
+Figures here are from `scripts/benchmark-detection shrinking` on seeds from 0, on a shared machine. The
+figures in docs/bug-detection.md are from other seeds.
+
+## What was chosen
+
+**Smallest candidate first.** A candidate's cost follows its size, so a slice to two clients and one item
+costs almost nothing even when it passes. The slices grow only if the small ones pass. Then every
+dimension (barrier, notebooks, clients, idle time, fault kinds, items, steps) gets 2, 4 and 16 chunks
+before any gets more. On full_scale.toml, `ack_before_sync` shrank to a median of 3 steps in 51 candidates
+and 0.9 executions' worth of CPU time, of which most is the first execution of the original.
+
+**A bound on each candidate.** Removing a suspension from a 100-day plan adds months of heartbeats. A
+candidate therefore gets three times the best plan's events. The result has the original limit again.
+
+**Keys, then positions.** Fired faults become steps that select a message by its causal path, which other
+removals do not change. Once the plan is small they become "the next message", so that times can be rounded.
+
+## What failed first, and what each fix gained
+
+| Observation | Fix | Gain |
+| --- | --- | --- |
+| 10 of 40 shrunk plans of `retry_after_close` had no edit, so on the correct engine they were a harness error, not a pass. | A candidate keeps one edit. | 24 of 24 pass. |
+| `snapshot_omits_gap` on `release`: p95 of 1,092 steps at 276 executions' cost, 5 of 24 partial. A client must be 1,024 operations behind to get a snapshot, so every edit was necessary. | First guess: enable the engine's fault points before removing single steps. | None: the seed examined stayed at 1,164 steps. The threshold was a cache in memory, not the compaction. |
+| The same. | Add a backend restart where a client returns, and keep it if more steps go. Stop when 128 chunks are all necessary. | p95 of 12 steps, maximum 20, none partial, p95 cost 77. |
+| A crash after the "3rd next acknowledgement" kept two edits that only used up the count. | Move a counted fault to a later step with a lower count. | Not measured by itself. |
+| Concurrent titles kept whichever fault had made them concurrent: 148 of 175 failures were in the main group. | Remove a fault and give the last edits one time. | 168 of 175. |
+| 1 of 184 `arrival_order_tiebreak` plans stayed at 110 steps. Its title edits reached their item only by fallback. | Slice to the item's edits and make them simultaneous. | None at first (103 steps), because the slice went by stated targets. It now also takes the edits of the witness's kind. |
+
+The benchmark first ran the engine in its own process. A fork costs more than a whole small candidate, so
+that understated the cost: on `quick` the median was 10 original executions in-process and about 50 with
+forks (on six of the bugs). The benchmark now uses the real executor.
+
+## How strictly to keep the witness
+
+A frequent bug could capture the failures of a rare one with the same failure kind. Three acceptance rules,
+on `quick`: sizes over 180 failures of six bugs, and 1,000 seeds with `arrival_order_tiebreak` and
+`skipped_batch_item` together.
+
+| A candidate's violation names | Steps: median / p95 | Median candidates | Plans that show the rarer bug |
+| --- | --- | --- | --- |
+| any edit, but the previous witness stays in the plan (chosen) | 4 / 10 | 99 | 41 |
+| an edit of the same kind | 4 / 11 | 116 | 37 |
+| the same edit | 5 / 12 | 135 | 37 |
+
+The stricter rules protected nothing, and cost size and time. A violation names the first difference that
+the oracle finds, which changes often while the cause stays the same.
+
+## Rejected: searching small random plans
+
+Generating small plans from the remaining ingredients would escape most local minima. But it would find the
+easiest bug with that failure kind, not the seed's bug, and so hide the rare one. For the same reason the
+pass that makes all edits of an item simultaneous runs only above 36 steps.
