@@ -52,7 +52,12 @@ fn create_configs(
 ) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     // ring lacks post-quantum key exchange, but builds with nothing more than a C compiler.
     #[allow(deprecated)]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The default prefers P-384, whose key exchange costs more than the rest of a handshake.
+    provider
+        .kx_groups
+        .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    let provider = Arc::new(provider);
     let mut roots = RootCertStore::empty();
     roots.add(authority)?;
     let roots = Arc::new(roots);
