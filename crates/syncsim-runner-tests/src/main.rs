@@ -1,4 +1,5 @@
-//! The reference engine, except that client 1 performs the option `action` whenever it starts.
+//! The reference engine, except that one client performs the option `action` whenever it starts.
+//! The option `client` selects it; the default is client 1.
 
 mod actions;
 
@@ -11,6 +12,7 @@ use syncsim_reference::ReferenceEngine;
 struct MisbehavingEngine {
     inner: ReferenceEngine,
     action: Option<String>,
+    client: ClientId,
 }
 
 impl Engine for MisbehavingEngine {
@@ -25,6 +27,11 @@ impl Engine for MisbehavingEngine {
         }
         Ok(Self {
             action: options.remove("action"),
+            client: ClientId(
+                options
+                    .remove("client")
+                    .map_or(Ok(1), |text| text.parse())?,
+            ),
             inner: ReferenceEngine::configure(&options)?,
         })
     }
@@ -38,7 +45,9 @@ impl Engine for MisbehavingEngine {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<Self::Client> {
-        if let (Some(action), ClientId(1)) = (&self.action, config.client) {
+        if let Some(action) = &self.action
+            && config.client == self.client
+        {
             // Only a trace formats this, which must not change what the action observes.
             let allocating_text = std::fmt::from_fn(|formatter| {
                 formatter.write_str(format!("about to {action}").leak())

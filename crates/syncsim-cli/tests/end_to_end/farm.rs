@@ -8,7 +8,7 @@ use crate::workspace::{FAILING_RUN, Workspace, assert_contains, send_signal, wai
 const SPEC: &str = "--scenario small.toml --seed-count 6 --engine-option bug=duplicate_applied";
 
 /// Stops the farm in the directory `farm`, also if the test panics.
-struct FarmGuard<'a>(&'a Workspace);
+pub struct FarmGuard<'a>(pub &'a Workspace);
 
 impl Drop for FarmGuard<'_> {
     fn drop(&mut self) {

@@ -1,11 +1,15 @@
 //! Chooses the work for a worker: fair shares among teams, and affinity to builds.
 //!
 //! Each lease goes to the team that holds the fewest, and within a team to the oldest campaign.
+//! Among teams that hold equally many, it goes to the one that has used the least time recently, or
+//! a team with millisecond leases would get one for each second of another team.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm_protocol::message::{BuildOffer, BuildState, ExchangeResponse, HeldBuild, Lease};
+use syncsim_farm_protocol::record::TaskKind;
 use tokio::time::Instant;
 
 use super::build_holders::SETTLING_TIME;
@@ -19,6 +23,7 @@ const MAX_PREPARING_BUILD_COUNT: usize = 2;
 /// How many campaigns of one team can have leases. The others wait their turn, so that a flood of
 /// campaigns does not make each assignment slower.
 const MAX_RUNNING_CAMPAIGN_COUNT: usize = 128;
+const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(100);
 
 impl Scheduler {
     /// Grants leases and offers builds to the worker, up to the capacity in its latest request.
@@ -119,7 +124,7 @@ impl Scheduler {
                 .map(|(_, campaign)| campaign.lease_count)
                 .sum();
             let candidates = campaigns.filter(|(_, campaign)| campaign.count_unleased_tasks() > 0);
-            ranked.extend(candidates.map(|(id, _)| (lease_count, team.last_grant, id)));
+            ranked.extend(candidates.map(|(id, _)| (lease_count, team.recent_usage, id)));
         }
         ranked.sort_unstable();
         ranked.into_iter().map(|(_, _, id)| id).collect()
@@ -149,7 +154,15 @@ impl Scheduler {
         };
         self.grant_count += 1;
         if let Some(team) = self.teams.get_mut(&campaign.definition.team) {
-            team.last_grant = self.grant_count;
+            let task_duration = campaign
+                .timing
+                .get_mean()
+                .filter(|_| task.get_kind() == TaskKind::Execute);
+            let task_count = (run.indexes.end - run.indexes.start) as u32;
+            let duration = task_duration
+                .unwrap_or(UNMEASURED_TASK_DURATION)
+                .saturating_mul(task_count);
+            team.recent_usage = team.recent_usage.saturating_add(duration);
         }
         let lease = Lease {
             id: LeaseId(self.first_lease_id.wrapping_add(self.grant_count)),

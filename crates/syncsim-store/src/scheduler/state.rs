@@ -43,8 +43,8 @@ pub(super) struct Scheduler {
 #[derive(Default)]
 pub(super) struct Team {
     pub campaigns: BTreeSet<CampaignId>,
-    /// The value of `grant_count` at the team's latest lease.
-    pub last_grant: u64,
+    /// The expected duration of the team's recent leases. It decays with each tick.
+    pub recent_usage: Duration,
 }
 
 pub(super) struct Worker {

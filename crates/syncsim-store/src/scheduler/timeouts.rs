@@ -12,12 +12,17 @@ use super::state::{Scheduler, is_waiting};
 
 /// A longer gap between ticks means that the leader was stalled, not that the workers were silent.
 const MAX_TICK_GAP: Duration = Duration::from_secs(1);
+/// The time constant of a team's recent usage, in ticks.
+const USAGE_DECAY_TICK_COUNT: u32 = 128;
 
 impl Scheduler {
     /// Returns the failed attempts of the workers that were lost while they ran a task alone.
     pub(super) fn advance_time(&mut self, now: Instant) -> Vec<RecordBatch> {
         let was_stalled = now > self.last_tick_at + MAX_TICK_GAP;
         self.last_tick_at = now;
+        for team in self.teams.values_mut() {
+            team.recent_usage -= team.recent_usage / USAGE_DECAY_TICK_COUNT;
+        }
         let mut lost_workers = Vec::new();
         for (&id, worker) in &mut self.workers {
             if worker

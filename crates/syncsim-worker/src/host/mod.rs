@@ -7,6 +7,8 @@ mod history;
 mod metrics;
 mod native_backend;
 mod slot;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::io;
@@ -79,7 +81,11 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         background_tasks.spawn(serve_router(
             listener,
             tls,
-            create_router(farm.cluster_id, &backend),
+            create_router(
+                farm.cluster_id,
+                backend.chunk_server.clone(),
+                backend.metrics.clone(),
+            ),
         ));
     }
 
@@ -126,8 +132,11 @@ fn create_backend(
     })
 }
 
-fn create_router(cluster_id: ClusterId, backend: &NativeBackend) -> axum::Router {
-    let (chunk_server, metrics) = (backend.chunk_server.clone(), backend.metrics.clone());
+fn create_router(
+    cluster_id: ClusterId,
+    chunk_server: ChunkServer,
+    metrics: WorkerMetrics,
+) -> axum::Router {
     let handle_request = move |_, request| {
         let chunk_server = chunk_server.clone();
         async move {

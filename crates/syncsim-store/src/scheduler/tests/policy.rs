@@ -129,6 +129,34 @@ fn teams_share_workers_equally_however_many_campaigns_they_have() {
 }
 
 #[test]
+fn team_with_tiny_campaigns_gets_as_much_time_as_one_with_long_leases() {
+    let mut fixture = Fixture::new();
+    let large = fixture.add_campaign("large", "build", MANY_SEEDS);
+    for _ in 0..100 {
+        fixture.add_campaign(
+            "tiny",
+            "build",
+            SeedRange {
+                first: Seed(0),
+                count: 2,
+            },
+        );
+    }
+    let mut workers = [create_worker(1)];
+    let mut execution_counts = [0, 0];
+    for lease in (0..300)
+        .flat_map(|_| fixture.run_round(&mut workers))
+        .collect::<Vec<_>>()
+    {
+        execution_counts[usize::from(lease.campaign == large)] += lease.seeds.count;
+    }
+    assert!(
+        execution_counts[0].abs_diff(execution_counts[1]) < 50,
+        "{execution_counts:?}"
+    );
+}
+
+#[test]
 fn prefetching_does_not_starve_a_campaign_of_long_seeds() {
     let mut fixture = Fixture::new();
     fixture.add_campaign("short", "build", MANY_SEEDS);

@@ -1,0 +1,99 @@
+//! Worker processes that are paused, or whose cache is corrupt.
+
+use std::collections::BTreeSet;
+
+use rustix::process::Signal;
+
+use crate::farm::FarmGuard;
+use crate::workspace::{
+    BackgroundCommand, RUN, Workspace, assert_contains, parse_json_lines, send_signal, wait_until,
+};
+
+const SUBMIT: &str = "campaign submit --farm farm --scenario small.toml";
+
+fn start_store(workspace: &Workspace) -> FarmGuard<'_> {
+    let guard = FarmGuard(workspace);
+    workspace.run_command("farm init farm --store-count 1", 0);
+    workspace.run_command("farm up farm --no-workers", 0);
+    guard
+}
+
+fn start_worker(workspace: &Workspace, name: &str) -> BackgroundCommand {
+    workspace.start_command(&format!(
+        "worker --config farm/worker/worker.toml --jobs 1 --machine-name {name} \
+         --cache-directory {name} --history-file {name}.jsonl"
+    ))
+}
+
+/// Returns the IDs of the results that the worker's history shows as confirmed.
+fn read_confirmed_executions(workspace: &Workspace, name: &str) -> BTreeSet<String> {
+    let history = parse_json_lines(&workspace.read_text(&format!("{name}.jsonl")));
+    let confirmed = history
+        .windows(2)
+        .filter(|pair| pair[1]["event"] == "confirmed");
+    confirmed
+        .inspect(|pair| assert_eq!(pair[0]["sequence"], pair[1]["sequence"]))
+        .flat_map(|pair| pair[0]["batches"].as_array().unwrap())
+        .flat_map(|batch| batch["results"].as_array().unwrap())
+        .map(|result| result["execution_id"].to_string())
+        .collect()
+}
+
+#[test]
+fn paused_worker_changes_no_verdict_and_works_again_when_resumed() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let paused = start_worker(&workspace, "paused");
+    let campaign = workspace
+        .run_command(&format!("{SUBMIT} --seed-count 1000"), 0)
+        .stdout;
+    workspace.wait_for_verdicts("farm");
+    send_signal(paused.get_process_id(), Signal::STOP);
+    let other = start_worker(&workspace, "other");
+    workspace.run_command(&format!("campaign wait {campaign} --farm farm"), 0);
+    drop(other);
+
+    send_signal(paused.get_process_id(), Signal::CONT);
+    workspace.run_command("run --farm farm --scenario small.toml --seed-count 5", 0);
+    workspace.run_command(
+        &format!("campaign export {campaign} --farm farm --output-directory out"),
+        0,
+    );
+    workspace.run_command(
+        &format!("{RUN} --seed-count 1000 --output-directory undisturbed"),
+        0,
+    );
+    assert!(workspace.read_verdicts("out") == workspace.read_verdicts("undisturbed"));
+}
+
+#[test]
+fn corrupt_cached_build_is_downloaded_again() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let run = "run --farm farm --scenario small.toml --seed-count 5 --output-directory";
+    let worker = start_worker(&workspace, "worker");
+    workspace.run_command(&format!("{run} first"), 0);
+    wait_until(|| (read_confirmed_executions(&workspace, "worker").len() == 10).then_some(()));
+    drop(worker);
+
+    let path = workspace
+        .get_path("worker")
+        .join(&workspace.list_directory("worker")[0]);
+    let content = std::fs::read(&path).unwrap();
+    let mut corrupt_content = content.clone();
+    corrupt_content[content.len() / 2] ^= 1;
+    std::fs::write(&path, corrupt_content).unwrap();
+
+    let mut worker = start_worker(&workspace, "worker");
+    workspace.run_command(&format!("{run} second"), 0);
+    send_signal(worker.get_process_id(), Signal::TERM);
+    assert_contains(
+        &worker.wait_for_exit(Some(0)),
+        "the cached build is corrupt",
+    );
+    assert!(std::fs::read(&path).unwrap() == content);
+    assert_eq!(
+        workspace.read_verdicts("first"),
+        workspace.read_verdicts("second")
+    );
+}
