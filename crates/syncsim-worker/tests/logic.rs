@@ -213,6 +213,7 @@ fn create_lease(id: u64, first: u64, count: u64) -> Lease {
             count,
         },
         task: Task::Execute { is_first: true },
+        attempt_count: 0,
         timeout_count: 0,
         is_isolated: false,
     }
@@ -293,8 +294,9 @@ async fn isolated_lease_starts_alone_and_only_after_its_announcement_is_answered
 }
 
 #[tokio::test(start_paused = true)]
-async fn timeouts_at_one_limit_share_an_id_and_each_timeout_doubles_the_limit() {
+async fn concurrent_attempts_share_an_id_and_each_timeout_doubles_the_limit() {
     let leases = [(1, 0), (2, 0), (3, 2)].map(|(id, timeout_count)| Lease {
+        attempt_count: timeout_count,
         timeout_count,
         ..create_lease(id, TIMEOUT_SEED, 1)
     });

@@ -165,6 +165,8 @@ pub struct Lease {
     /// Exactly one seed for a shrink task or an isolated lease.
     pub seeds: SeedRange,
     pub task: Task,
+    /// The failed attempts that were saved when the lease was granted.
+    pub attempt_count: u8,
     /// The CPU timeout is the campaign's, doubled this many times.
     pub timeout_count: u8,
     /// The worker runs this lease while it runs nothing else, so that its loss counts as an attempt.

@@ -169,7 +169,8 @@ impl Scheduler {
             campaign: id,
             seeds: campaign.get_seeds(&run.indexes),
             task,
-            timeout_count: run.class.timeout_count,
+            attempt_count: run.class.attempts.total_count,
+            timeout_count: run.class.attempts.cpu_timeout_count,
             is_isolated: run.class.is_isolated(),
         };
         if !worker.state.known_campaigns.contains(&id) {

@@ -110,7 +110,7 @@ impl Campaign {
         self.executions
             .update_tasks(indexes, exclusion, now, |task| {
                 task.missing_count = progress.missing_result_count.max(1);
-                task.class.timeout_count = progress.attempts.cpu_timeout_count;
+                task.class.attempts = progress.attempts;
                 task.has_first_execution |= progress.result_machine.is_some();
             });
     }
@@ -129,7 +129,7 @@ impl Campaign {
         }
         self.shrinks
             .update_tasks(indexes, Exclusion::default(), now, |task| {
-                task.class.timeout_count = shrink.attempts.cpu_timeout_count;
+                task.class.attempts = shrink.attempts;
             });
     }
 

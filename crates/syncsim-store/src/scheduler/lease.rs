@@ -119,7 +119,7 @@ impl ActiveLease {
         let is_eligible = self.hedging == Hedging::Allowed
             && matches!(self.lease.task, Task::Execute { .. })
             && !self.lease.is_isolated
-            && self.lease.timeout_count == 0
+            && self.lease.attempt_count == 0
             && campaign.count_unleased_executions() == 0;
         let Some(mean) = campaign.timing.get_mean().filter(|_| is_eligible) else {
             return false;

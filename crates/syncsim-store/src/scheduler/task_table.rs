@@ -11,6 +11,8 @@ use std::time::Duration;
 use syncsim_farm_protocol::id::{MachineId, WorkerId};
 use tokio::time::Instant;
 
+use super::event::AttemptCounts;
+
 /// How long a task waits for a machine other than the one that last had it.
 const MACHINE_PREFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this many lost workers a task gets a lease of its own, so that it separates from the
@@ -22,7 +24,7 @@ const ISOLATION_LOSS_COUNT: u8 = 3;
 /// What all tasks of one lease have in common.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct TaskClass {
-    pub timeout_count: u8,
+    pub attempts: AttemptCounts,
     pub loss_count: u8,
     /// Whether the task goes to the front of the queue.
     pub is_urgent: bool,
@@ -35,7 +37,7 @@ impl TaskClass {
 
     /// A seed that is suspected of being slow or fatal must not delay or lose others.
     fn needs_own_lease(self) -> bool {
-        self.loss_count >= SEPARATION_LOSS_COUNT || self.timeout_count > 0
+        self.loss_count >= SEPARATION_LOSS_COUNT || self.attempts.total_count > 0
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
-use syncsim_executor::Build;
+use syncsim_executor::{Build, Executor};
 use syncsim_farm_protocol::client::{BoxFuture, FarmClient};
 use syncsim_farm_protocol::http::TlsContext;
 use syncsim_farm_protocol::message::{BuildKey, BuildOffer};
@@ -25,7 +25,14 @@ pub(super) struct NativeBackend {
     pub metrics: WorkerMetrics,
     pub history: Option<HistoryFile>,
     pub slots: Vec<Slot>,
-    pub builds: Mutex<BTreeMap<BuildKey, Build>>,
+    pub builds: Mutex<BTreeMap<BuildKey, ReadyBuild>>,
+}
+
+pub(super) struct ReadyBuild {
+    build: Build,
+    /// The executor that tested the build. While it lives, a slot that returns to the build need not
+    /// extract or compile it again.
+    _executor: Executor,
 }
 
 impl NativeBackend {
@@ -58,7 +65,8 @@ impl NativeBackend {
                 cache.save_build(offer.manifest.digest, &content);
             }
             let build = Build::from_bytes(content).map_err(|error| error.to_string())?;
-            start_executor(&build, &offer.environment).map(|_| build)
+            start_executor(&build, &offer.environment)
+                .map(|_executor| ReadyBuild { build, _executor })
         };
         let build = run_blocking(start_build).await??;
         let total_seconds = started_at.elapsed().as_secs_f64();
@@ -67,7 +75,7 @@ impl NativeBackend {
         Ok(())
     }
 
-    fn lock_builds(&self) -> MutexGuard<'_, BTreeMap<BuildKey, Build>> {
+    fn lock_builds(&self) -> MutexGuard<'_, BTreeMap<BuildKey, ReadyBuild>> {
         self.builds.lock().expect("no holder of the lock panics")
     }
 }
@@ -86,7 +94,10 @@ impl Backend for NativeBackend {
     }
 
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
-        let build = self.lock_builds().get(&BuildKey::from(&*job.spec)).cloned();
+        let build = self
+            .lock_builds()
+            .get(&BuildKey::from(&*job.spec))
+            .map(|ready| ready.build.clone());
         let build = build.expect("a job starts only while its build is ready");
         let output = self.slots[job.slot_index].run_job(job, build);
         Box::pin(async {

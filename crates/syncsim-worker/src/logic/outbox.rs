@@ -83,7 +83,7 @@ impl Outbox {
                 add_result(batch, lease, seed, execution_id, *report)
             }
             TaskOutcome::Attempt(Attempt::Failed(attempt)) => {
-                add_attempt(batch, lease, seed, execution_id, attempt)
+                add_attempt(batch, lease, seed, attempt)
             }
             TaskOutcome::Shrink(result) => add_shrink(batch, lease, seed, execution_id, result),
         };
@@ -188,18 +188,15 @@ fn add_attempt(
     batch: &mut RecordBatch,
     lease: &Lease,
     seed: Seed,
-    mut execution_id: ExecutionId,
     FailedAttempt {
         cause, mut message, ..
     }: FailedAttempt,
 ) -> usize {
     let task = lease.task.get_kind();
-    // Concurrent executions that exceed the same limit are one attempt. With a shared ID they count
-    // once, so a seed is always tried with 1, 2 and 4 times the limit, however it was scheduled.
-    if cause == AttemptFailureCause::CpuTimeout {
-        execution_id =
-            ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.timeout_count));
-    }
+    // Concurrent executions that fail together, at one limit or in one outage, are one attempt. With
+    // a shared ID they count once, so an attempt counts only if it began after the previous one ended.
+    let execution_id =
+        ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.attempt_count));
     let text_bytes = truncate_text(&mut message, MAX_TEXT_BYTES);
     batch.attempts.push(AttemptRecord {
         seed,
@@ -235,7 +232,7 @@ fn add_shrink(
             message,
             cpu_micros: 0,
         };
-        return add_attempt(batch, lease, seed, execution_id, attempt);
+        return add_attempt(batch, lease, seed, attempt);
     }
     batch.shrinks.push(ShrinkRecord {
         seed,
