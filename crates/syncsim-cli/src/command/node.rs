@@ -70,15 +70,17 @@ fn prepare_process(arguments: &NodeArguments) -> CliResult<Option<ProcessIdFile>
         .transpose()
 }
 
-/// Libraries log only warnings unless `level` is `debug` or `trace`: openraft's `info` is per request.
+/// Libraries log only warnings unless `level` is `debug` or `trace`, and openraft nothing: it
+/// warns of every request to a dead peer, and the store reports the changes itself.
 fn install_logger(level: LevelFilter) {
-    let library_level = if level >= LevelFilter::DEBUG {
-        level
+    let (library_level, raft_level) = if level >= LevelFilter::DEBUG {
+        (level, level)
     } else {
-        level.min(LevelFilter::WARN)
+        (level.min(LevelFilter::WARN), LevelFilter::OFF)
     };
     let targets = Targets::new()
         .with_target("syncsim", level)
+        .with_target("openraft", raft_level)
         .with_default(library_level);
     let layer = tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)

@@ -5,6 +5,7 @@ pub(crate) mod handler;
 pub(crate) mod message;
 pub(crate) mod transfer;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -88,6 +89,7 @@ pub(crate) struct Peers {
     log: Log,
     fatal_error: Arc<FatalError>,
     boot: Mutex<BootState>,
+    unreachable_ids: Mutex<BTreeSet<StoreId>>,
 }
 
 impl Peers {
@@ -113,6 +115,7 @@ impl Peers {
             transport,
             log,
             fatal_error,
+            unreachable_ids: Mutex::default(),
             boot: Mutex::new(BootState {
                 own_id: boot_id,
                 vector,
@@ -234,9 +237,27 @@ impl Peers {
     ) -> Result<PeerResponse, PeerError> {
         let duration = request.get_timeout();
         let call = self.call_without_timeout(target, channel, request);
-        timeout(duration, call)
-            .await
-            .map_err(|_| PeerError::Timeout)?
+        let result = (timeout(duration, call).await).unwrap_or(Err(PeerError::Timeout));
+        if channel == PeerChannel::Control {
+            self.log_reachability(target, result.as_ref().err());
+        }
+        result
+    }
+
+    /// Logs only changes, because a dead peer fails several requests a second.
+    fn log_reachability(&self, target: StoreId, error: Option<&PeerError>) {
+        let mut unreachable_ids = self.unreachable_ids.lock().unwrap();
+        match error {
+            Some(error @ (PeerError::Transport(_) | PeerError::Timeout)) => {
+                if unreachable_ids.insert(target) {
+                    tracing::warn!("store node {target} is unreachable: {error}");
+                }
+            }
+            _ if unreachable_ids.remove(&target) => {
+                tracing::info!("store node {target} is reachable")
+            }
+            _ => {}
+        }
     }
 
     pub async fn get_status(&self, target: StoreId) -> Result<PeerStatus, PeerError> {
