@@ -10,7 +10,7 @@ use crate::{Replica, ReplicaId};
 
 /// The smallest number of stored entries that are replaced by a snapshot. It is low so that small
 /// scenarios save and load snapshots too.
-const MIN_COMPACTION_COUNT: u64 = 32;
+const MIN_COMPACTION_COUNT: u64 = 8;
 
 pub struct Document<R> {
     pub replica: R,

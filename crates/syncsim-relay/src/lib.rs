@@ -40,8 +40,13 @@ pub struct ReplicaId(pub u64);
 
 impl ReplicaId {
     /// Returns a random ID below 2^53, which every library accepts.
+    ///
+    /// Libraries break ties by ID. Its high bits come from the node, so that the order of two
+    /// clients stays the same when the shrinker deletes a restart.
     pub fn generate(context: &mut Context<'_>) -> Self {
-        Self(context.generate_random_u64() >> 11)
+        const RANDOM_BIT_COUNT: u32 = 47;
+        let rank = u64::from(context.get_node_id().to_number()) % (1 << (53 - RANDOM_BIT_COUNT));
+        Self(rank << RANDOM_BIT_COUNT | context.generate_random_u64() >> (64 - RANDOM_BIT_COUNT))
     }
 }
 

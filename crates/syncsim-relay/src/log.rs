@@ -7,8 +7,9 @@ use syncsim::{Context, EngineResult, NotebookId};
 use crate::message::{Sequence, Snapshot, Table, Update};
 use crate::{Replica, ReplicaId};
 
-/// The smallest number of entries for which a new client gets a snapshot.
-const MIN_SNAPSHOT_COUNT: usize = 16;
+/// The smallest number of entries for which a new client gets a snapshot. It is low because a
+/// plan that needs a snapshot to fail cannot shrink below this many edits.
+const MIN_SNAPSHOT_COUNT: usize = 4;
 
 pub struct Log {
     notebook: NotebookId,
