@@ -43,6 +43,7 @@ pub fn perform_action(action: &str) -> String {
             String::new()
         }
         "read_clocks" => format!("{:?} {:?}", SystemTime::now(), Instant::now()),
+        "count_cores" => format!("{:?}", std::thread::available_parallelism()),
         "read_urandom" => {
             let mut bytes = [0; 20];
             let result =

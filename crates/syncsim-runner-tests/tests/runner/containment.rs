@@ -68,6 +68,16 @@ fn answered_calls_are_counted() {
 }
 
 #[test]
+fn a_contained_engine_sees_one_core() {
+    for level in [Full, Reduced] {
+        let mut executor = start_executor("action=count_cores", level);
+        let (result, log) = trace_source(&mut executor, get_source(1));
+        assert_eq!(result.outcome, Outcome::Pass);
+        assert!(log.iter().any(|line| line == "observed Ok(1)"), "{log:?}");
+    }
+}
+
+#[test]
 fn entropy_depends_on_the_seed() {
     let mut executor = start_executor("action=read_urandom", Full);
     let [first, second] = [1, 2].map(|seed| {

@@ -26,6 +26,7 @@ macro_rules! define_overrides {
             fn gettimeofday(time: *mut c_void, zone: *mut c_void) -> c_int;
             fn time(output: *mut i64) -> i64;
             fn getpid() -> c_int;
+            fn sched_getaffinity(process: c_int, length: usize, mask: *mut c_void) -> c_int;
             fn open(path: *const c_char, flags: c_int, mode: c_uint) -> c_int;
             fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> c_int;
             fn read(descriptor: c_int, buffer: *mut c_void, length: usize) -> isize;
@@ -104,6 +105,12 @@ pub unsafe fn time(output: *mut i64) -> i64 {
 
 pub unsafe fn getpid() -> c_int {
     call_policy!(libc::SYS_getpid) as c_int
+}
+
+pub unsafe fn sched_getaffinity(process: c_int, length: usize, mask: *mut c_void) -> c_int {
+    // SAFETY: `mask` has `length` writable bytes, of which the kernel may fill only a prefix.
+    unsafe { mask.write_bytes(0, length) };
+    call_policy!(libc::SYS_sched_getaffinity, process, length, mask).min(0) as c_int
 }
 
 pub use self::open as open64;

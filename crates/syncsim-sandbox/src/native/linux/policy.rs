@@ -79,6 +79,7 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             libc::SYS_gettimeofday => write_time(first, get_progress().answer_wall_clock(), 1),
             libc::SYS_clock_getres => write_time(second, 1, 1_000),
             libc::SYS_getpid | libc::SYS_gettid => SIMULATED_PROCESS_ID,
+            libc::SYS_sched_getaffinity if first == 0 => answer_affinity(third, second),
             libc::SYS_openat => open_file(second),
             #[cfg(target_arch = "x86_64")]
             libc::SYS_open => open_file(first),
@@ -88,6 +89,20 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             _ => return None,
         })
     }
+}
+
+/// A task has one core. Caches and concurrent maps size their shards by that number.
+unsafe fn answer_affinity(address: usize, byte_count: usize) -> c_long {
+    if byte_count == 0 {
+        return -c_long::from(libc::EINVAL);
+    }
+    let mask = with_exposed_provenance_mut::<u8>(address);
+    // SAFETY: the caller passes a writable buffer of `byte_count` bytes.
+    unsafe {
+        mask.write_bytes(0, byte_count);
+        mask.write(1);
+    }
+    byte_count as c_long
 }
 
 fn read_clock(clock: libc::clockid_t) -> u64 {
@@ -118,6 +133,10 @@ unsafe fn open_file(path_address: usize) -> c_long {
     if path == c"/dev/urandom" || path == c"/dev/random" {
         return ENTROPY_DESCRIPTOR.into();
     }
+    // `available_parallelism` looks for a CPU quota here, and without one asks for the affinity.
+    if path == c"/proc/self/cgroup" {
+        return -c_long::from(libc::ENOENT);
+    }
     terminate_task(|| {
         TerminationCause::Trap(format!(
             "opened the file \"{:.1000}\"",
@@ -146,9 +165,7 @@ fn describe_call(number: c_long) -> String {
         libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_faccessat | libc::SYS_getcwd => {
             "accessed the file system"
         }
-        libc::SYS_sched_getaffinity | libc::SYS_sysinfo | libc::SYS_uname => {
-            "read a property of the host"
-        }
+        libc::SYS_sysinfo | libc::SYS_uname => "read a property of the host",
         _ => "called the operating system",
     };
     format!("{operation} (system call {number})")
