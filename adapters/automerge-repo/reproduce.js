@@ -14,12 +14,15 @@ import {
 import { WebSocketServer } from "ws";
 
 /** @typedef {import("@automerge/automerge-repo").DocHandle<{ value: number }>} Handle */
+/** @typedef {ConstructorParameters<typeof WebSocketServerAdapter>[0]} ServerParameter */
 
 const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
 await once(server, "listening");
 const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-// @ts-expect-error The adapter is typed against the CommonJS declarations of `ws`.
-const serverAdapter = new WebSocketServerAdapter(server);
+// The adapter is typed against the CommonJS declarations of `ws`, which differ from the ESM ones.
+const serverAdapter = new WebSocketServerAdapter(
+  /** @type {ServerParameter} */ (/** @type {unknown} */ (server)),
+);
 // A server that answers requests and announces no document.
 new Repo({ network: [serverAdapter], sharePolicy: () => Promise.resolve(false) });
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use syncsim::runner::{abandon_execution, report_containment_trap};
+use syncsim::runner::{abandon_execution, report_unsupported_call};
 use syncsim_core::engine::{EngineError, EngineResult};
 use syncsim_core::id::EditId;
 
@@ -162,7 +162,7 @@ fn convert_failure(failure: Failure) -> EngineError {
         message = message + "\n" + &line;
     }
     if failure.is_unsupported {
-        report_containment_trap(&format!("raised {message}"));
+        report_unsupported_call(&message);
     }
     EngineError::with_kind(failure.kind, message)
 }

@@ -162,6 +162,20 @@ fn example_of_the_manual_passes() {
 }
 
 #[test]
+fn other_node_version_is_an_incompatible_host() {
+    let mut bytes = SDK_TEST.get_build().get_bytes().to_vec();
+    // The major version is the last argument of the command.
+    let prefix = br#""host.cjs",""#;
+    let index = memchr::memmem::find(&bytes, prefix).unwrap() + prefix.len();
+    bytes[index..index + 2].copy_from_slice(b"99");
+    let build = Build::from_bytes(bytes).unwrap();
+    let Err(ExecutorError::IncompatibleHost(message)) = start_executor(&build, &[]) else {
+        panic!("the build for Node 99 was not refused as incompatible");
+    };
+    assert_contains(&message, "needs Node 99");
+}
+
+#[test]
 fn invalid_project_is_invalid_input() {
     let directory = tempfile::tempdir().unwrap();
     create_project(directory.path());

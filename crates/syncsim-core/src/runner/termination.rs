@@ -40,6 +40,8 @@ pub enum TerminationCause {
     Hang,
     /// Containment stopped an operation, which the text describes: `spawned a thread`.
     Trap(String),
+    /// The SDK of a child process stopped a call. The text has a summary line and the child's stack.
+    UnsupportedCall(String),
     MemoryLimit,
     /// The text says which timeout expired.
     Timeout(String),
@@ -143,6 +145,12 @@ impl Termination {
             TerminationCause::Trap(operation) => {
                 let mut message = format!("the engine {operation}{source_line} {handler}");
                 message.extend(frames.iter().map(|frame| format!("\n  {frame}")));
+                harness_error(HarnessErrorReason::Nondeterminism, message)
+            }
+            TerminationCause::UnsupportedCall(text) => {
+                let mut lines = text.lines();
+                let mut message = format!("{} ({handler})", lines.next().unwrap_or_default());
+                message.extend(lines.map(|line| format!("\n  {line}")));
                 harness_error(HarnessErrorReason::Nondeterminism, message)
             }
             TerminationCause::MemoryLimit => harness_error(

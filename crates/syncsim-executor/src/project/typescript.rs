@@ -18,21 +18,18 @@ const LOCK_FILE: &str = include_str!("../../../../sdk/typescript/package-lock.js
 
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];
-/// A flag is passed only if the pinned Node version has it. journal/typescript-start-up.md has the
-/// measurements.
-const NODE_FLAGS: [&str; 5] = [
+/// Every Node version must accept these, so that the host can report a wrong version.
+const NODE_COMMAND: [&str; 4] = [
+    "node",
     // `Buffer.allocUnsafe` must not return uninitialized memory.
     "--zero-fill-buffers",
     // The runner enforces the memory limit. Node's default depends on the machine's memory.
     "--max-old-space-size=65536",
-    // Most executions are short, and the optimizing compilers share the engine's one core.
-    "--interrupt-budget=2000000",
-    "--wasm-tiering-budget=1000000000",
-    "--wasm-lazy-validation",
+    "host.cjs",
 ];
 
 pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError> {
-    let major_version = check_node_version(&read_node_output(&["--version"])?)?;
+    let major_version = check_node_version(&read_node_version()?)?;
     let report = |error| InvalidInput(format!("cannot write to {}: {error}", directory.display()));
     let (sdk_directory, _lock) = lock_sdk_directory(directory).map_err(report)?;
     write_sdk_files(&sdk_directory).map_err(report)?;
@@ -44,15 +41,8 @@ pub fn build_typescript_project(directory: &Path) -> Result<Build, ExecutorError
         .map_err(|error| Host(format!("cannot create a temporary directory: {error}")))?;
     let bundler = sdk_directory.join("bundler/bundle.js");
     run_tool(Command::new("node").args([&bundler, directory, output_directory.path()]))?;
-
-    let help = read_node_output(&["--help"])? + &read_node_output(&["--v8-options"])?;
-    let is_known = |flag: &&str| {
-        let name = flag.split('=').next();
-        help.split_whitespace().any(|word| Some(word) == name)
-    };
-    let mut command = vec!["node".to_owned()];
-    command.extend(NODE_FLAGS.into_iter().filter(is_known).map(String::from));
-    command.extend(["host.cjs".to_owned(), major_version.to_string()]);
+    let mut command = Vec::from(NODE_COMMAND.map(String::from));
+    command.push(major_version.to_string());
     create_stdio_build(&command, output_directory.path(), &[String::new()])
 }
 
@@ -120,9 +110,9 @@ fn has_missing_dependency(directory: &Path) -> Result<bool, ExecutorError> {
     Ok(dependencies.is_some_and(|packages| !packages.keys().all(is_installed)))
 }
 
-fn read_node_output(arguments: &[&str]) -> Result<String, ExecutorError> {
+fn read_node_version() -> Result<String, ExecutorError> {
     let output = Command::new("node")
-        .args(arguments)
+        .arg("--version")
         .output()
         .map_err(|error| {
             InvalidInput(format!(

@@ -145,14 +145,13 @@ pub fn abandon_execution(message: &str) -> ! {
     terminate_task(|| TerminationCause::Killed(format!("{message:.4000}")))
 }
 
+/// Ends the execution with the harness error `nondeterminism`, for a call in a child process that
+/// cannot be simulated. The lines of `text` after the first are that process's stack.
+pub fn report_unsupported_call(text: &str) -> ! {
+    terminate_task(|| TerminationCause::UnsupportedCall(format!("{text:.4000}")))
+}
+
 /// Ends the execution with the harness error `memory_limit`.
 pub fn report_memory_limit() -> ! {
     terminate_task(|| TerminationCause::MemoryLimit)
-}
-
-/// Ends the execution with the harness error `nondeterminism`.
-///
-/// `operation` completes the sentence "the engine ...", as `opened a socket` does.
-pub fn report_containment_trap(operation: &str) -> ! {
-    terminate_task(|| TerminationCause::Trap(format!("{operation:.4000}")))
 }

@@ -1,5 +1,7 @@
 /** The child process of a TypeScript build. It hosts all nodes of one execution. */
 
+import { setFlagsFromString } from "node:v8";
+
 import type { NodeId } from "../node.js";
 import { readMessage, writeResponse } from "./channel.js";
 import { Definition } from "./definition.js";
@@ -35,7 +37,18 @@ function checkNodeVersion(expectedMajorVersion: string | undefined): void {
   process.exit(INCOMPATIBLE_HOST_STATUS);
 }
 
+/**
+ * Most executions are short, and V8's optimizing compilers share the engine's one core, so they
+ * wait for hotter code. journal/typescript-execution-cost.md has the measurements.
+ */
+function delayOptimization(): void {
+  setFlagsFromString("--wasm-tiering-budget=1000000000");
+  // Later versions have a cheaper middle tier, and not this flag.
+  if (process.versions.node.startsWith("20.")) setFlagsFromString("--interrupt-budget=2000000");
+}
+
 checkNodeVersion(process.argv[2]);
+delayOptimization();
 Error.stackTraceLimit = 30;
 prepareSharedGlobals();
 process.on("uncaughtException", (error) => getActiveRuntime().reportUncaught("error", error));

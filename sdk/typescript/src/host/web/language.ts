@@ -96,6 +96,8 @@ export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void 
   global.Math.random = () => runtime.random.generateFloat();
   const rejectWait = (): never => runtime.rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
   Object.assign(global.Atomics, { wait: rejectWait, waitAsync: rejectWait });
+  // Only recent versions have it. Without it, libraries load a polyfill, which reads `Date`.
+  Reflect.deleteProperty(global, "Temporal");
   Object.assign(global, {
     WeakRef: StrongWeakRef,
     FinalizationRegistry: InertFinalizationRegistry,

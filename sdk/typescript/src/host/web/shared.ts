@@ -11,18 +11,17 @@ import { replaceWallClock } from "./clocks.js";
 const BINARY_CLASSES = [
   ...["ArrayBuffer", "SharedArrayBuffer", "DataView", "Buffer", "Float32Array", "Float64Array"],
   ...["Int8Array", "Int16Array", "Int32Array", "BigInt64Array", "Uint8Array", "Uint8ClampedArray"],
-  ...["Uint16Array", "Uint32Array", "BigUint64Array"],
+  ...["Uint16Array", "Uint32Array", "BigUint64Array", "Float16Array"],
 ];
 const EAGER_GLOBALS = ["TextEncoder", "TextDecoder", "URL", "URLSearchParams", "queueMicrotask"];
+const FETCH_CLASSES = ["Headers", "Request", "Response", "FormData"];
 /** Node loads these on first use, which takes up to 20 ms. */
 const LAZY_GLOBALS = [
   ...["atob", "btoa", "DOMException", "Event", "EventTarget", "CustomEvent", "AbortController"],
-  ...["AbortSignal", "Headers", "Request", "Response", "FormData", "Blob", "File", "CryptoKey"],
+  ...["AbortSignal", ...FETCH_CLASSES, "Blob", "File", "CryptoKey"],
   ...["ReadableStream", "WritableStream", "TransformStream", "TextEncoderStream"],
   ...["TextDecoderStream", "ByteLengthQueuingStrategy", "CountQueuingStrategy"],
 ];
-
-type Methods = Record<string, (this: unknown, ...parameters: unknown[]) => Promise<unknown>>;
 
 function patchAbortSignal(): void {
   AbortSignal.timeout = (millis) => {
@@ -51,14 +50,30 @@ function patchJsonMethod(prototype: Request | Response): void {
   });
 }
 
-/** `text` is built on `arrayBuffer`, which may complete in a later turn of the event loop. */
+/** Node's readers of a `Blob` may complete in a later turn of the event loop. */
 function patchBlob(): void {
-  const prototype = Blob.prototype as unknown as Methods;
-  const readBytes = prototype.arrayBuffer;
-  if (!readBytes) return;
-  prototype.arrayBuffer = function () {
-    return getActiveRuntime().sequenceOperation(readBytes.call(this));
+  const readBuffer = Reflect.get(Blob.prototype, "arrayBuffer");
+  const readBytes = async (blob: Blob) =>
+    new Uint8Array(await getActiveRuntime().sequenceOperation(readBuffer.call(blob)));
+  const methods: Record<string, (this: Blob) => unknown> = {
+    arrayBuffer() {
+      return readBytes(this).then((bytes) => bytes.buffer);
+    },
+    bytes() {
+      return readBytes(this);
+    },
+    text() {
+      return readBytes(this).then((bytes) => new TextDecoder().decode(bytes));
+    },
+    stream() {
+      const pull = async (controller: ReadableStreamDefaultController): Promise<void> => {
+        controller.enqueue(await readBytes(this));
+        controller.close();
+      };
+      return new ReadableStream({ pull });
+    },
   };
+  Object.assign(Blob.prototype, methods);
 }
 
 /** Node's constructor takes the default of `lastModified` from the real clock. */
@@ -70,8 +85,8 @@ function patchFile(): void {
   };
 }
 
-/** A multipart body takes its boundary from `randomInt`. */
-function patchFormData(): void {
+/** A multipart body takes its boundary from `randomInt`, which Node looks up when it loads `fetch`. */
+function patchRandomInt(): void {
   const randomInt = (minimum: number, maximum: number): number =>
     minimum + Math.floor(Math.random() * (maximum - minimum));
   Object.assign(process.getBuiltinModule("node:crypto"), { randomInt });
@@ -80,13 +95,13 @@ function patchFormData(): void {
 const pendingPatches = new Map<string, () => void>([
   ["AbortSignal", patchAbortSignal],
   ["File", patchFile],
-  ["FormData", patchFormData],
   ["Request", () => patchJsonMethod(Request.prototype)],
   ["Response", () => patchJsonMethod(Response.prototype)],
 ]);
 
 /** Returns the global `name` of Node, with its nondeterministic methods replaced. */
 export function loadSharedGlobal(name: string): unknown {
+  if (FETCH_CLASSES.includes(name)) patchRandomInt();
   pendingPatches.get(name)?.();
   pendingPatches.delete(name);
   return Reflect.get(globalThis, name);
