@@ -1,0 +1,29 @@
+# Distributing builds
+
+## Problem
+
+A 50 MB build on 1,000 workers is 50 GB. From five store nodes at 1 Gbit/s each that takes 80 s
+(calculated), which is more than the whole campaign should, and it shares the links with replication.
+
+## Options
+
+| Option | Calculated time at 1 Gbit/s | Notes |
+| --- | --- | --- |
+| Direct download | 80 s | Kept as `scheduler.chunk_tree_fanout = 0`, and as every worker's last resort. |
+| A tree of whole files, fan-out 3 | 7 s | Each of 6 levels waits for the whole file. |
+| **A tree of 512 KiB chunks, fan-out 3** | 1.3 s | Levels overlap, so the time is one worker's upload of three copies. |
+| A chain | 0.4 s + 1,000 hops of 4 ms | One slow worker stalls all behind it. |
+| A swarm with rarest-first exchange | About 0.5 s | Needs chunk maps and many more TLS handshakes, to gain under a second. |
+
+## Decisions
+
+- The leader places workers in the tree in the order of their offers and sends each its list of ancestors.
+  Changing parent therefore needs no request to the leader, and works during an election.
+- Leases are granted only after a worker reports the build as started. Granting them with the offer would
+  save one round trip, but a slow download would hold seeds that others could run.
+- With one timeout for "no chunk", a dead worker makes its whole subtree time out together and climb to the
+  store nodes. So a parent that is itself waiting answers "ask again" every 2 s. Its children leave after
+  6 s of silence, but only after 20 s of such answers, by which time it has found another parent.
+- Chunks are forwarded as received, so only the store nodes compress. Each worker verifies a chunk before
+  it forwards it, and the whole file before it runs it.
+- The worker runs the bytes that it verified, not the cached file, so the cache needs no fsync and no lock.

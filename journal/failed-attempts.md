@@ -1,0 +1,54 @@
+# Failed attempts: when a lost execution counts against a seed
+
+## Problem
+
+Two requirements pull against each other. A seed that hangs or kills its machine must end with a verdict,
+or the campaign never completes. A correct engine must never get one from worker faults alone. The verdict
+function ends a seed after three counted attempts, so everything depends on what is counted.
+
+## Concurrent executions
+
+The scheduler leases both executions of a seed at once, so that 32 seeds of a slow engine use 64 workers
+and not 32. That breaks the simple rule "each failed execution is an attempt":
+
+- A seed that needs three times the CPU limit times out twice at 1x. Its reruns get 2x and 4x. The 2x run
+  times out first, and the seed is exhausted while the 4x run would have finished. With one worker the
+  same seed passes. The verdict would depend on the fleet size, and a hedge would make it worse.
+- A signal to all processes of a fleet kills both executions, so two such signals exhaust a correct seed.
+
+Neither was seen in a run; both came from reading the rule against the scheduler.
+
+| Option | Result |
+| --- | --- |
+| Start the second execution only after the first is saved | Fixes both, but not hedges, and doubles the wall time of a campaign with fewer seeds than workers. |
+| The store compares each attempt's limit with the saved ones | Fixes timeouts only, and adds a rule to the replicated state machine. |
+| Timeouts at one limit share an execution ID | The first version. It reuses the duplicate check, but left the second case open. |
+| **All attempts leased at one saved attempt count share an ID** | Chosen. An attempt counts only if it was leased after the previous one was saved. |
+
+The ID for count `n` cannot already be saved while the count is `n`, because saving it raises the count
+past `n`. So the duplicate check never stops a seed from reaching three.
+
+## Lost workers
+
+A lost worker held up to thousands of seeds, and at most one is to blame. The scheduler keeps a loss count
+for each seed, in memory: after one loss the seed is leased as usual, after two it gets its own lease, and
+after three it runs alone on its worker. Only a loss in that state is an attempt.
+
+Isolating after the first loss was the first plan. An ordinary preemption of one 32-slot worker with
+millisecond seeds would then send up to 64,000 seeds through a path that drains a worker for each.
+Leases that are lost together raise the count once, for the same reason as above.
+
+The design first called for a committed "attempt started" record before an isolated run. It is not needed
+for safety. The worker announces the start, waits for the answer, and runs; if it then goes silent, the
+leader commits the failed attempt. A leader change in between forgets an attempt, which costs one more
+run, and never invents one. That saves a record type and a commit. The price is that a seed which also
+takes down the leader each time is never counted, so store nodes should not share machines with workers
+that run such an engine.
+
+## Faults of the host
+
+When the runner process dies, the executor cannot say whether the seed or the host is at fault. Reporting
+an attempt would let one broken worker exhaust seeds at the speed of its failures. Only releasing the lease
+would retry forever a seed that kills its runner. The worker tries three new runners, each of which must
+pass its self-test. If one does not start, the worker rejects the build for 10 s and reports nothing about
+the seed. If all start and die on this seed, that is one attempt.
