@@ -163,16 +163,26 @@ fn example_of_the_manual_passes() {
 
 #[test]
 fn other_node_version_is_an_incompatible_host() {
-    let mut bytes = SDK_TEST.get_build().get_bytes().to_vec();
-    // The major version is the last argument of the command.
-    let prefix = br#""host.cjs",""#;
-    let index = memchr::memmem::find(&bytes, prefix).unwrap() + prefix.len();
-    bytes[index..index + 2].copy_from_slice(b"99");
-    let build = Build::from_bytes(bytes).unwrap();
-    let Err(ExecutorError::IncompatibleHost(message)) = start_executor(&build, &[]) else {
-        panic!("the build for Node 99 was not refused as incompatible");
-    };
-    assert_contains(&message, "needs Node 99");
+    // This `node` tells the build that it is version 99, and otherwise runs the real one.
+    let script =
+        "#!/bin/sh\n[ $1 = --version ] && exec echo v99.0.0\nPATH=${PATH#*:} exec node \"$@\"";
+    let directory = tempfile::tempdir().unwrap();
+    create_project(directory.path());
+    let mut install = Command::new("sh");
+    install.args(["-c", "printf %s \"$0\" > node && chmod +x node", script]);
+    assert!(install.current_dir(&directory).status().unwrap().success());
+    let path = format!(
+        "{}:{}",
+        directory.path().display(),
+        std::env::var("PATH").unwrap()
+    );
+    let mut command = Command::new(env!("CARGO_BIN_EXE_syncsim"));
+    command
+        .args(["check", "--engine=."])
+        .current_dir(&directory);
+    let output = command.env("PATH", path).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "needs Node 99");
+    assert_eq!(output.status.code(), Some(3));
 }
 
 #[test]
