@@ -297,7 +297,7 @@ fn rewrite_operations(
             operation.id.timestamp = operation.id.timestamp.max(latest_timestamp + 1);
         }
         latest_timestamp = latest_timestamp.max(operation.id.timestamp);
-        postcard::to_io(&operation, &mut operations)?;
+        operations.extend(operation.encode());
         position += 1;
     }
     Ok(operations)

@@ -65,7 +65,7 @@ impl State {
     }
 
     fn merge_local(&mut self, entry: OutboxEntry) -> EngineResult<()> {
-        let operation = postcard::from_bytes(&entry.encoded)?;
+        let operation = Operation::decode(&entry.encoded)?;
         self.document.apply_operation(&operation);
         self.outbox.push_back(entry);
         Ok(())
@@ -143,7 +143,7 @@ impl Replica {
         let entry = OutboxEntry {
             edit,
             id: operation.id,
-            encoded: postcard::to_stdvec(operation)?,
+            encoded: operation.encode(),
         };
         self.log_file
             .append_record(context, &Record::Local(entry))?;

@@ -25,7 +25,7 @@ struct TestReplica {
 impl TestReplica {
     fn apply_encoded(&mut self, encoded: &[u8]) {
         if !self.applied.iter().any(|other| other == encoded) {
-            (self.document).apply_operation(&postcard::from_bytes(encoded).unwrap());
+            (self.document).apply_operation(&Operation::decode(encoded).unwrap());
             self.applied.push(encoded.to_vec());
         }
     }
@@ -35,7 +35,7 @@ impl TestReplica {
         let expected = edit.apply_to(self.document.read_note(NOTE));
         let author = AuthorId([author as u8; 8]);
         let operation = self.document.create_operation(author, edit).unwrap();
-        self.apply_encoded(&postcard::to_stdvec(&operation).unwrap());
+        self.apply_encoded(&operation.encode());
         assert_eq!(self.document.read_note(NOTE), expected);
     }
 
