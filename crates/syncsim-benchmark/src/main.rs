@@ -1,6 +1,7 @@
 //! Measures how quickly syncsim finds and shrinks the reference engine's bugs.
 
 mod detection;
+mod generation;
 mod grouping;
 mod runner;
 mod shrinking;
@@ -48,6 +49,8 @@ enum Benchmark {
     Shrinking,
     /// One campaign with all of `--bugs`: the rank of each bug's first failure group.
     Grouping,
+    /// The time that generating one plan takes.
+    Generation,
     /// The correct engine, which must pass every seed.
     FalseAlarms,
 }
@@ -72,6 +75,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         Benchmark::Ablation => detection::print_detection_table(&arguments, &scenario, true),
         Benchmark::Shrinking => shrinking::print_shrinking_table(&arguments, &scenario),
         Benchmark::Grouping => grouping::print_groups(&arguments, &scenario),
+        Benchmark::Generation => generation::print_generation_time(&arguments, &scenario),
         Benchmark::FalseAlarms => detection::print_false_alarms(&arguments, &scenario),
     };
     Ok(if is_success {

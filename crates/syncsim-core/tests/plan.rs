@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
+use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, EditKind, FaultKind, TransportMode};
 use syncsim_core::id::{ClientId, NodeId, NotebookId, Seed, StepId};
@@ -11,6 +12,22 @@ use syncsim_core::plan::{
 };
 use syncsim_core::scenario::Scenario;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
+
+const EXTREME_NUMBERS: [&str; 5] = [
+    "0",
+    "1",
+    "-500000",
+    "300",
+    "{ log_normal = { median = 1, p99 = 100 } }",
+];
+const EXTREME_DURATIONS: [&str; 6] = [
+    "'0s'",
+    "'1ms'",
+    "'1d'",
+    "'3650d'",
+    "{ log_normal = { median = '1us', p99 = '1d' } }",
+    "{ log_normal = { median = '1ms', p99 = '3650d' } }",
+];
 
 fn load_scenario(name: &str) -> Scenario {
     match name {
@@ -282,5 +299,27 @@ proptest! {
         prop_assert!(generated.is_subset(&contract.survived_faults));
         prop_assert!(generated.is_disjoint(&disabled.fault_kinds));
         prop_assert_eq!(contract.survived_faults.union(&disabled.fault_kinds).count(), FaultKind::ALL.len());
+    }
+
+    #[test]
+    fn extreme_values_are_refused_or_give_a_valid_plan(
+        seed: u64,
+        replacements in proptest::collection::vec(any::<(Index, Index)>(), 1..12),
+    ) {
+        let mut lines: Vec<_> = Scenario::get_preset_text("quick").unwrap().lines().map(str::to_owned).collect();
+        let mut scenario = load_scenario("quick");
+        for (line_index, value_index) in replacements {
+            let (mut changed_lines, index) = (lines.clone(), line_index.index(lines.len()));
+            let Some((key, value)) = lines[index].split_once(" = ") else { continue };
+            let values: &[_] = if value.contains('"') { &EXTREME_DURATIONS } else { &EXTREME_NUMBERS };
+            changed_lines[index] = format!("{key} = {}", value_index.get(values));
+            if let Ok(changed_scenario) = Scenario::parse(&changed_lines.join("\n")) {
+                (lines, scenario) = (changed_lines, changed_scenario);
+            }
+        }
+        match generate_plan(&scenario, &Contract::default(), Seed(seed)) {
+            Ok(plan) => prop_assert_eq!(plan.validate(), Ok(())),
+            Err(error) => prop_assert!(error.0.contains("more than 4000000 steps"), "{}", error),
+        }
     }
 }

@@ -1,10 +1,11 @@
 //! Collects a stream of failures into groups, and orders the groups so that distinct bugs are first.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use syncsim_core::failure::{Failure, FailureGroupKey};
 use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
 
 use crate::summary::MAX_LISTED_SEED_COUNT;
 
@@ -12,6 +13,8 @@ use crate::summary::MAX_LISTED_SEED_COUNT;
 const DIVERSE_GROUP_COUNT: usize = 100;
 /// The distance of groups with disjoint step kinds.
 const MAX_STEP_KIND_DISTANCE: usize = 1_000;
+/// A step kind is essential to a failure kind if this share of its shrunk failures has it.
+const ESSENTIAL_PERCENT: u64 = 75;
 
 #[derive(Clone, Debug)]
 pub struct CollectedGroup {
@@ -31,14 +34,7 @@ pub struct FailureGrouper {
 
 impl FailureGrouper {
     pub fn add_failure(&mut self, failure: &Failure) {
-        let key = match &failure.shrunk_failure {
-            Some(shrunk_failure) => shrunk_failure.get_group_key(),
-            None => FailureGroupKey {
-                oracle: failure.violation.oracle,
-                kind: failure.violation.kind.clone(),
-                step_kinds: BTreeSet::new(),
-            },
-        };
+        let key = failure.get_group_key();
         let group = self
             .groups
             .entry(key)
@@ -85,6 +81,7 @@ pub fn order_groups<G>(
         let (key, failure_count) = get_key_and_count(group);
         (key.step_kinds.is_empty(), Reverse(failure_count))
     });
+    let essential_kinds = find_essential_kinds(groups.iter().map(&get_key_and_count));
     let mut remaining: Vec<(G, usize)> = groups
         .into_iter()
         .map(|group| (group, usize::MAX))
@@ -98,7 +95,8 @@ pub fn order_groups<G>(
         let (chosen, _) = remaining.remove(index);
         for (group, distance) in &mut remaining {
             let chosen_key = get_key_and_count(&chosen).0;
-            *distance = compute_distance(chosen_key, get_key_and_count(group).0).min(*distance);
+            *distance = compute_distance(chosen_key, get_key_and_count(group).0, &essential_kinds)
+                .min(*distance);
         }
         ordered.push(chosen);
     }
@@ -106,10 +104,49 @@ pub fn order_groups<G>(
     ordered
 }
 
-/// Another oracle or failure kind is farthest. Otherwise the distance is the fraction of the smaller
-/// set of step kinds that the other lacks, so a plan with merely additional steps is at distance 0.
-fn compute_distance(first: &FailureGroupKey, second: &FailureGroupKey) -> usize {
+type EssentialKinds = BTreeMap<(Oracle, String), Vec<String>>;
+
+/// Returns, for each oracle and failure kind, the step kinds that most of its shrunk failures have.
+fn find_essential_kinds<'a>(
+    groups: impl Iterator<Item = (&'a FailureGroupKey, u64)>,
+) -> EssentialKinds {
+    let mut counts = BTreeMap::<_, (u64, BTreeMap<&String, u64>)>::new();
+    for (key, failure_count) in groups.filter(|(key, _)| !key.step_kinds.is_empty()) {
+        let (total_count, step_kind_counts) =
+            counts.entry((key.oracle, key.kind.clone())).or_default();
+        *total_count += failure_count;
+        for step_kind in &key.step_kinds {
+            *step_kind_counts.entry(step_kind).or_default() += failure_count;
+        }
+    }
+    let select_kinds =
+        |(failure_kind, (total_count, mut counts)): (_, (u64, BTreeMap<&String, u64>))| {
+            counts.retain(|_, count| *count * 100 >= total_count * ESSENTIAL_PERCENT);
+            (failure_kind, counts.into_keys().cloned().collect())
+        };
+    counts.into_iter().map(select_kinds).collect()
+}
+
+/// Another oracle or failure kind is farthest. Next is a group that differs in an essential step kind,
+/// because a failure without what the frequent bug needs has another cause. Otherwise the distance is
+/// the fraction of the smaller set of step kinds that the other lacks, so a plan with merely
+/// additional steps is at distance 0.
+fn compute_distance(
+    first: &FailureGroupKey,
+    second: &FailureGroupKey,
+    essential_kinds: &EssentialKinds,
+) -> usize {
     if (first.oracle, &first.kind) != (second.oracle, &second.kind) {
+        return MAX_STEP_KIND_DISTANCE + 2;
+    }
+    let mut kinds = essential_kinds
+        .get(&(first.oracle, first.kind.clone()))
+        .into_iter()
+        .flatten();
+    let is_shrunk = !first.step_kinds.is_empty() && !second.step_kinds.is_empty();
+    if is_shrunk
+        && kinds.any(|kind| first.step_kinds.contains(kind) != second.step_kinds.contains(kind))
+    {
         return MAX_STEP_KIND_DISTANCE + 1;
     }
     let smaller_count = first.step_kinds.len().min(second.step_kinds.len());
@@ -121,8 +158,6 @@ fn compute_distance(first: &FailureGroupKey, second: &FailureGroupKey) -> usize 
 
 #[cfg(test)]
 mod tests {
-    use syncsim_core::result::Oracle;
-
     use super::*;
 
     fn create_key(oracle: Oracle, step_kinds: &[&str]) -> FailureGroupKey {
@@ -151,5 +186,19 @@ mod tests {
             .collect();
         assert_eq!(counts[..5], [5_000, 1, 2, 600, 599]);
         assert_eq!(counts.len(), 503);
+    }
+
+    #[test]
+    fn group_without_an_essential_step_kind_is_second() {
+        let groups = [
+            (&["edit", "crash", "reset"][..], 900),
+            (&["edit", "crash", "delay"], 400),
+            (&["edit", "crash", "drop"], 300),
+            (&["edit", "reset", "delay", "drop"], 1),
+        ];
+        let groups =
+            groups.map(|(step_kinds, count)| (create_key(Oracle::Durability, step_kinds), count));
+        let ordered = order_groups(groups.into(), |(key, failure_count)| (key, *failure_count));
+        assert_eq!(ordered[1].1, 1);
     }
 }

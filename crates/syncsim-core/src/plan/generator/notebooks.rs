@@ -55,7 +55,8 @@ impl Notebooks {
             author_weights: WeightedIndex::from_zipf(exponent, client_count as usize),
         };
         // Log-normal counts can exceed their parameters, which is all that validation bounds.
-        let mut membership_budget = MAX_MEMBERSHIP_COUNT as u32 - client_count;
+        let reserved_count = if features.is_swarm() { client_count } else { 0 };
+        let mut membership_budget = MAX_MEMBERSHIP_COUNT as u32 - reserved_count;
         for (index, tier) in scenario.notebooks.iter().enumerate() {
             let key = key.derive(index as u64);
             let member_count = tier

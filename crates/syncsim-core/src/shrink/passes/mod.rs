@@ -6,7 +6,6 @@
 mod amplification;
 mod client_merging;
 mod clients;
-mod concurrent_edits;
 mod counted_faults;
 mod edit_values;
 mod explicit_faults;
@@ -16,6 +15,7 @@ mod message_selectors;
 mod notebooks;
 mod renumbering;
 mod single_fault;
+mod single_item;
 mod step_pairs;
 mod steps;
 mod time_gaps;
@@ -52,7 +52,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
             step_pairs::remove_step_pairs(search)?;
         }
         if search.get_plan().steps.len() > MAX_ACCEPTABLE_STEP_COUNT {
-            concurrent_edits::reduce_to_concurrent_edits(search)?;
+            single_item::reduce_to_single_item(search)?;
         }
         if search.get_plan().steps.len() == step_count {
             return renumbering::renumber_ids(search);

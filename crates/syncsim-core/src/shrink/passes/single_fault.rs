@@ -6,7 +6,7 @@ use super::MAX_SMALL_STEP_COUNT;
 use super::explicit_faults::create_fault_step;
 use crate::contract::FaultKind;
 use crate::distribution::Distribution;
-use crate::plan::{Action, MessageFault, NetworkCondition, Step, is_fault_allowed};
+use crate::plan::{Action, MessageFault, NetworkCondition, Plan, Step, is_fault_allowed};
 use crate::shrink::search::{Search, SearchResult};
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::FiredFault;
@@ -32,6 +32,15 @@ pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchRe
     if fault_count < 2 || base_plan.steps.len() > MAX_SMALL_STEP_COUNT {
         return Ok(());
     }
+    try_single_faults(search, base_plan).map(drop)
+}
+
+/// Tries `base_plan`, which has no network fault, with each fault at each of its last messages.
+pub(super) fn try_single_faults(
+    search: &mut Search<'_, '_>,
+    base_plan: Plan,
+) -> SearchResult<bool> {
+    let mut observed_plan = base_plan.clone();
     // A latency condition makes the simulator report every message.
     let condition =
         NetworkCondition::Latency(Distribution::Constant(crate::simulator::PROMPT_LATENCY));
@@ -41,7 +50,7 @@ pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchRe
         duration: None,
         condition,
     };
-    base_plan.steps.insert(
+    observed_plan.steps.insert(
         0,
         Step {
             id: search.allocate_step_id(),
@@ -49,7 +58,7 @@ pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchRe
             action,
         },
     );
-    let messages = search.list_fired_faults(base_plan)?;
+    let messages = search.list_fired_faults(observed_plan)?;
     let faults = [
         (FaultKind::MessageLoss, MessageFault::Drop),
         (FaultKind::MessageReordering, MessageFault::Delay(DELAYS[0])),
@@ -66,13 +75,16 @@ pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchRe
         for message in messages.iter().rev().take(MAX_MESSAGE_COUNT) {
             let step = create_fault_step(search, &FiredFault { fault, ..*message });
             let is_accepted = search.try_change(|plan| {
-                plan.steps.retain(|step| !is_network_fault(step));
-                plan.steps.push(step);
+                plan.clone_from(&base_plan);
+                plan.steps.push(Step {
+                    at: step.at.min(plan.barrier),
+                    ..step
+                });
             })?;
             if is_accepted {
-                return Ok(());
+                return Ok(true);
             }
         }
     }
-    Ok(())
+    Ok(false)
 }
