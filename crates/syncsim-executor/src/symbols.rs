@@ -10,8 +10,10 @@ use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCau
 use crate::Build;
 
 const MAX_FRAME_COUNT: usize = 24;
-/// Parts of the paths and names of functions that are syncsim's.
-const HARNESS_PATTERNS: [&str; 6] = [
+/// Parts of the paths and names of functions that are syncsim's, or switch to its stack.
+const HARNESS_PATTERNS: [&str; 8] = [
+    "/psm-",
+    "psm::",
     "syncsim-core/src/",
     "syncsim-sandbox/src/",
     "syncsim/src/runner/",
@@ -63,6 +65,15 @@ impl Symbolizer {
             .filter(|(origin, _)| matches!(origin, Origin::Dependency | Origin::Engine))
             .map(|(_, frame)| frame)
             .collect();
+        if frames
+            .iter()
+            .any(|frame| frame.is_engine_code && frame.location.is_some())
+        {
+            // Only the engine's own package has line tables, so the rest are its dependencies.
+            frames
+                .iter_mut()
+                .for_each(|frame| frame.is_engine_code &= frame.location.is_some());
+        }
         if termination.cause == TerminationCause::StackOverflow {
             // Where the stack ends depends on tracing and on libc, but the recursion does not.
             frames.sort();

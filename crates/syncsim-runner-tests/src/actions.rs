@@ -111,6 +111,11 @@ fn perform_platform_action(action: &str) -> String {
                 while std::arch::x86_64::_rdrand64_step(&mut value) == 0 {}
                 value.to_string()
             }
+            "read_local_time" => {
+                let mut local_time: libc::tm = std::mem::zeroed();
+                libc::localtime_r(&0, &mut local_time);
+                format!("hour {}", local_time.tm_hour)
+            }
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
             _ => panic!("unknown action {action}"),
         }

@@ -157,3 +157,13 @@ fn levels_of_other_kinds_of_build_are_refused() {
         );
     }
 }
+
+#[test]
+fn local_time_is_utc() {
+    let (result, log) = trace_source(
+        &mut start_executor("action=read_local_time", Full),
+        get_source(1),
+    );
+    assert_eq!(result.outcome, Outcome::Pass);
+    assert!(log.contains(&"observed hour 0".into()), "{log:?}");
+}

@@ -81,19 +81,32 @@ fn hash_seed_check_separates_order_dependent_failures() {
 
 #[test]
 fn debugging_command_stops_at_the_event_and_gives_the_same_hash() {
-    let mut executor = start_executor("leak=hash_order,address", Full);
+    let mut executor = start_executor("leak=hash_order,address action=panic", Full);
+    let event_index = execute_source(&mut executor, get_source(1)).event_count - 1;
+    let mut executor = start_executor("leak=hash_order,address action=read_clocks", Full);
     let result = execute_source(&mut executor, get_source(1));
     let directory = tempfile::tempdir().unwrap();
     let command = executor
-        .prepare_debugging(get_source(1), 25, directory.path())
+        .prepare_debugging(get_source(1), event_index, directory.path())
         .unwrap();
+    let breakpoint = format!("tbreak {}", find_action_line("SystemTime::now"));
     let output = Command::new("gdb")
-        .args(["--batch", "--nx", "-ex", "run", "-ex", "continue", "--args"])
+        .args(["--batch", "--nx"])
+        .args(
+            ["run", &breakpoint, "continue", "continue"]
+                .map(|command| ["-ex", command])
+                .concat(),
+        )
+        .arg("--args")
         .args(&command)
         .output()
         .expect("this test needs gdb");
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(text.matches("received signal SIGTRAP").count(), 1, "{text}");
-    assert!(text.contains("event 25 is next"), "{text}");
+    assert!(
+        text.contains("is next: the start handler of client 1"),
+        "{text}"
+    );
+    assert!(text.contains("\"read_clocks\" =>"), "{text}");
     assert!(text.contains(&result.trace_hash.to_string()), "{text}");
 }

@@ -122,6 +122,8 @@ fn other_leaks_are_trapped_at_their_source_line() {
         let location = format!("leak.rs:{} ", find_line(LEAK_SOURCE, code));
         assert!(first_line.contains(operation), "{}", error.message);
         assert!(first_line.contains(&location), "{}", error.message);
+        let last_line = error.message.lines().last().unwrap();
+        assert!(last_line.contains("start_client"), "{}", error.message);
     }
 }
 

@@ -78,9 +78,14 @@ pub fn fix_environment(level: ContainmentLevel) -> io::Result<()> {
     let is_kept = |name: &[u8]| {
         is_sdk && (matches!(name, b"PATH" | b"HOME") || name.starts_with(b"SYNCSIM_"))
     };
+    // `UTC0` is a POSIX rule, which needs no time zone database.
+    let time_zone = if is_sdk { "UTC" } else { "UTC0" };
     let kept: Vec<_> = std::env::vars_os()
         .filter(|(name, _)| is_kept(name.as_encoded_bytes()))
-        .chain([("TZ".into(), "UTC".into()), ("LC_ALL".into(), "C".into())])
+        .chain([
+            ("TZ".into(), time_zone.into()),
+            ("LC_ALL".into(), "C".into()),
+        ])
         .collect();
     // SAFETY: no other thread can read the environment.
     unsafe {

@@ -134,7 +134,8 @@ unsafe fn open_file(path_address: usize) -> c_long {
         return ENTROPY_DESCRIPTOR.into();
     }
     // `available_parallelism` looks for a CPU quota here, and without one asks for the affinity.
-    if path == c"/proc/self/cgroup" {
+    // Time libraries look for a file named after `TZ`, and without one parse it as a rule.
+    if path == c"/proc/self/cgroup" || path.to_bytes().ends_with(b"/zoneinfo/UTC0") {
         return -c_long::from(libc::ENOENT);
     }
     terminate_task(|| {
