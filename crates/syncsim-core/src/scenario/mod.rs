@@ -68,6 +68,14 @@ impl Scenario {
         let convert_error =
             |error: toml::de::Error| ScenarioError::new(text, error.span(), error.message());
         let document = DeTable::parse(text).map_err(convert_error)?;
+        // Every key has a default, so a truncated file would otherwise pass as a fault-free scenario.
+        if document.get_ref().is_empty() {
+            return Err(ScenarioError::new(
+                text,
+                None,
+                "the scenario is empty; it needs at least one key, such as `version = 1`",
+            ));
+        }
         let document = DeValue::Table(document.into_inner());
         let locate_error = |error: limits::InvalidValue| {
             ScenarioError::new(
