@@ -31,7 +31,7 @@ pub struct Summary {
     pub fail_count: u64,
     pub harness_error_count: u64,
     pub pending_count: u64,
-    /// The seeds that were executed twice with equal results.
+    /// The seeds whose verdict rests on at least two executions.
     pub verified_count: u64,
     pub shrunk_count: u64,
     /// The time from submission to the last verdict; `None` while seeds are pending.

@@ -35,7 +35,7 @@ pub struct CampaignWatcher {
 
 impl CampaignWatcher {
     pub fn new(client: FarmClient, campaign: CampaignId) -> Self {
-        let style = ProgressStyle::with_template("{bar:20.cyan/dim} {wide_msg}")
+        let style = ProgressStyle::with_template("{bar:14.cyan/dim} {wide_msg}")
             .expect("the template is valid");
         Self {
             client,

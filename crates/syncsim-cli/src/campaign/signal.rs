@@ -1,8 +1,11 @@
 //! The signals that ask a command to stop.
 
+use std::time::{Duration, Instant};
+
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::error::{CliError, CliResult};
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::terminal::print_error;
 
 /// Once it is installed, SIGINT and SIGTERM no longer end the process by themselves.
 pub struct SignalListener {
@@ -31,11 +34,22 @@ impl SignalListener {
         }
     }
 
+    /// From now on a signal ends the process at once, also while its main thread is blocked.
+    pub fn exit_on_signal(mut self, activity: &'static str) {
+        tokio::spawn(async move {
+            let name = self.wait_for_signal().await;
+            print_error(&CliError::Incomplete(format!(
+                "interrupted by {name} {activity}"
+            )));
+            std::process::exit(ExitStatus::Incomplete as i32);
+        });
+    }
+
     /// Completes with the reason when a signal arrives or `timeout`, which began at `start`, ends.
     pub async fn wait_for_interruption(
         &mut self,
-        start: std::time::Instant,
-        timeout: Option<std::time::Duration>,
+        start: Instant,
+        timeout: Option<Duration>,
     ) -> String {
         let deadline = start + timeout.unwrap_or_default();
         tokio::select! {

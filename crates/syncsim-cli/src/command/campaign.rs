@@ -173,6 +173,7 @@ async fn export_results(
     should_overwrite: bool,
 ) -> CliResult<ExitStatus> {
     let FarmConnection { client, config } = connect(&target.client)?;
+    SignalListener::install()?.exit_on_signal("during the export");
     let status = client.get_campaign(target.campaign).await?;
     let input = CampaignInput::download(&client, status.spec).await?;
     let record = CampaignRecord::new(
@@ -182,7 +183,7 @@ async fn export_results(
         Some(target.campaign),
     );
     let directory = OutputDirectory::claim(path, record, should_overwrite)?;
-    directory.save_inputs(input.spec.build, input.build.get_bytes(), &input.scenario)?;
+    directory.save_inputs(&input.build, &input.scenario)?;
     let summary = export_campaign(&client, target.campaign, &input, &directory).await?;
     print_summary(&summary, &directory.path, target.client.json)
 }

@@ -23,7 +23,7 @@ const CLIENT_THREAD_COUNT: usize = 2;
 
 pub fn run_command(command: Command) -> CliResult<ExitStatus> {
     match command {
-        Command::Run(arguments) => block_on(CLIENT_THREAD_COUNT, run::run_campaign(arguments)),
+        Command::Run(arguments) => block_on(CLIENT_THREAD_COUNT, run::run_campaign(&arguments)),
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Shrink(arguments) => shrink::run_shrink(&arguments),
         Command::Trace(arguments) => trace::run_trace(&arguments),

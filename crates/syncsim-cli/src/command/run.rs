@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::message::CampaignStatus;
+use syncsim_farm_protocol::client::{ClientError, FarmClient};
+use syncsim_farm_protocol::message::{CampaignState, CampaignStatus, FarmError};
 use syncsim_report::summary::Summary;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
@@ -23,23 +23,25 @@ use crate::terminal::{print_diagnostic, print_warning, quote_path};
 /// How long the export after an interruption retries the farm.
 const INTERRUPTED_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct CampaignRun {
+struct CampaignRun<'a> {
+    arguments: &'a RunArguments,
+    start: Instant,
     input: CampaignInput,
     directory: OutputDirectory,
     client: FarmClient,
 }
 
-pub async fn run_campaign(arguments: RunArguments) -> CliResult<ExitStatus> {
+pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let start = Instant::now();
-    let connection = arguments
-        .farm
-        .as_deref()
+    let farm_config = arguments.farm.as_deref();
+    let connection = farm_config
         .map(|path| FarmConnection::open(path, None))
         .transpose()?;
-    let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     let cluster_id = connection
         .as_ref()
         .map(|connection| connection.config.farm.cluster_id);
+    let remote_client = connection.map(|connection| connection.client);
+    let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
     let directory = OutputDirectory::claim(
         arguments.output_directory.as_deref(),
@@ -47,166 +49,203 @@ pub async fn run_campaign(arguments: RunArguments) -> CliResult<ExitStatus> {
         arguments.overwrite,
     )?;
     input.spec.name.clone_from(&directory.record.name);
-    let farm_path = directory.path.join(FARM_DIRECTORY_NAME);
-    // A shared farm is asked again, because it may have revised a verdict since the export.
-    if let Some(summary) = directory
-        .load_complete_summary()
-        .filter(|_| connection.is_none())
-    {
-        remove_path(&farm_path)?;
-        print_diagnostic(format_args!(
-            "{} already holds this campaign's results; pass --overwrite to run it again.\n",
-            directory.path.display()
-        ));
-        return print_summary(&summary, &directory.path, arguments.json);
-    }
-    let mut signals = SignalListener::install()?;
-    let (client, mut local_farm) = match connection {
-        Some(connection) => (connection.client, None),
-        None => {
-            let farm = LocalFarm::start(
+    let output_path = directory.path.clone();
+    let farm_path = output_path.join(FARM_DIRECTORY_NAME);
+    let create_run = |input, directory, client| CampaignRun {
+        arguments,
+        start,
+        input,
+        directory,
+        client,
+    };
+    let (summary, _directory) = match (
+        load_current_summary(&directory, remote_client.as_ref()).await?,
+        remote_client,
+    ) {
+        (Some(summary), _) => {
+            let path = output_path.display();
+            print_diagnostic(format_args!(
+                "{path} already holds this campaign's results; pass --overwrite to run it again.\n"
+            ));
+            (summary, directory)
+        }
+        (None, Some(client)) => {
+            create_run(input, directory, client)
+                .run_and_export(None)
+                .await?
+        }
+        (None, None) => {
+            let mut farm = LocalFarm::start(
                 &farm_path,
                 arguments.store_count,
                 &arguments.workers,
                 &input.build,
             )?;
-            (
-                farm.client
-                    .clone()
-                    .with_retry_timeout(WAITING_RETRY_TIMEOUT),
-                Some(farm),
-            )
+            let client = farm
+                .client
+                .clone()
+                .with_retry_timeout(WAITING_RETRY_TIMEOUT);
+            let result = create_run(input, directory, client)
+                .run_and_export(Some(&mut farm))
+                .await;
+            farm.stop().await;
+            result?
         }
     };
-    let mut run = CampaignRun {
-        input,
-        directory,
-        client,
-    };
-    let result = run
-        .run_and_export(local_farm.as_mut(), &mut signals, start, arguments.timeout)
-        .await;
-    if let Some(farm) = local_farm {
-        farm.stop().await;
-    }
-    let summary = result?;
     if summary.complete {
         // The results are durable, and the directory is often published: it must not keep private keys.
         remove_path(&farm_path)?;
     }
-    print_summary(&summary, &run.directory.path, arguments.json)
+    print_summary(&summary, &output_path, arguments.json)
 }
 
-impl CampaignRun {
+/// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
+async fn load_current_summary(
+    directory: &OutputDirectory,
+    remote_client: Option<&FarmClient>,
+) -> CliResult<Option<Summary>> {
+    let Some(summary) = directory.load_complete_summary() else {
+        return Ok(None);
+    };
+    let status = match remote_client {
+        Some(client) => find_saved_campaign(client, directory).await?,
+        None => None,
+    };
+    Ok(status
+        .is_none_or(|status| status.overview.revision == summary.revision)
+        .then_some(summary))
+}
+
+/// Returns `None` if the directory's campaign was never confirmed, or was deleted from the farm.
+async fn find_saved_campaign(
+    client: &FarmClient,
+    directory: &OutputDirectory,
+) -> CliResult<Option<CampaignStatus>> {
+    let Some(campaign) = directory.record.campaign_id else {
+        return Ok(None);
+    };
+    match client.get_campaign(campaign).await {
+        Err(ClientError::Farm(FarmError::NotFound(_))) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+impl CampaignRun<'_> {
+    /// Returns the directory too, so that it stays locked.
     async fn run_and_export(
-        &mut self,
+        mut self,
         mut local_farm: Option<&mut LocalFarm>,
-        signals: &mut SignalListener,
-        start: Instant,
-        timeout: Option<Duration>,
-    ) -> CliResult<Summary> {
-        let is_local = local_farm.is_some();
-        let interruption = tokio::select! {
-            result = self.submit_and_wait(is_local) => result.map(|()| None)?,
+    ) -> CliResult<(Summary, OutputDirectory)> {
+        let mut signals = SignalListener::install()?;
+        let (start, timeout) = (self.start, self.arguments.timeout);
+        // A local farm confirms within moments, and after that even a timeout leaves a summary.
+        let submission_timeout = timeout.filter(|_| local_farm.is_none());
+        let status = tokio::select! {
+            status = self.submit_or_resume() => status?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
-            reason = signals.wait_for_interruption(start, timeout) => Some(reason),
+            reason = signals.wait_for_interruption(start, submission_timeout) => {
+                return Err(CliError::Incomplete(format!("{reason} before the farm confirmed the campaign")));
+            }
         };
+        let campaign = status.overview.id;
+        self.client = self.client.with_retry_timeout(WAITING_RETRY_TIMEOUT);
+        tokio::select! {
+            result = self.follow_campaign(status) => result?,
+            error = wait_for_farm_error(&mut local_farm) => return Err(error),
+            reason = signals.wait_for_interruption(start, timeout) => {
+                self.client = self.client.with_retry_timeout(INTERRUPTED_RETRY_TIMEOUT);
+                self.report_interruption(&reason);
+            }
+        }
         if let Some(farm) = &mut local_farm {
             farm.stop_workers().await;
         }
-        let Some(campaign) = self.directory.record.campaign_id else {
-            let reason = interruption.unwrap_or_default();
-            return Err(CliError::Incomplete(format!(
-                "{reason} before the farm confirmed the campaign"
-            )));
+        signals.exit_on_signal("during the export");
+        let summary = tokio::select! {
+            summary = export_campaign(&self.client, campaign, &self.input, &self.directory) => summary?,
+            error = wait_for_farm_error(&mut local_farm) => return Err(error),
         };
-        let mut client = self.client.clone();
-        if let Some(reason) = interruption {
-            client = client.with_retry_timeout(INTERRUPTED_RETRY_TIMEOUT);
-            let remote_note = if is_local {
-                String::new()
-            } else {
-                format!(" Campaign {campaign} keeps running on the farm until it is canceled.")
-            };
-            print_warning(format_args!(
-                "{reason}. The same command resumes the campaign.{remote_note}"
-            ));
-        }
-        tokio::select! {
-            summary = export_campaign(&client, campaign, &self.input, &self.directory) => summary,
-            error = wait_for_farm_error(&mut local_farm) => Err(error),
-            name = signals.wait_for_signal() => {
-                Err(CliError::Incomplete(format!("interrupted by {name} during the export; the same command resumes it")))
-            }
-        }
+        Ok((summary, self.directory))
     }
 
-    async fn submit_and_wait(&mut self, is_local: bool) -> CliResult<()> {
-        let CampaignInput {
-            spec,
-            build,
-            scenario,
-            ..
-        } = &self.input;
-        self.directory
-            .save_inputs(spec.build, build.get_bytes(), scenario)?;
-        let mut status = self
-            .input
-            .submit(&self.client, &self.directory.record.idempotency_key)
-            .await?;
-        let campaign = status.overview.id;
-        self.directory.save_campaign_id(campaign)?;
-        self.announce_campaign(&status, is_local);
-        self.client = self
-            .client
-            .clone()
-            .with_retry_timeout(WAITING_RETRY_TIMEOUT);
-        let mut watcher = CampaignWatcher::new(self.client.clone(), campaign);
+    async fn submit_or_resume(&mut self) -> CliResult<CampaignStatus> {
+        let (input, directory) = (&self.input, &mut self.directory);
+        directory.save_inputs(&input.build, &input.scenario)?;
+        let status = match find_saved_campaign(&self.client, directory).await? {
+            Some(status) => status,
+            None => {
+                input
+                    .submit(&self.client, &directory.record.idempotency_key)
+                    .await?
+            }
+        };
+        directory.save_campaign_id(status.overview.id)?;
+        self.announce_campaign(&status);
+        Ok(status)
+    }
+
+    /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind.
+    async fn follow_campaign(&self, mut status: CampaignStatus) -> CliResult<()> {
+        let (client, campaign) = (&self.client, status.overview.id);
+        let mut watcher = CampaignWatcher::new(client.clone(), campaign);
         while !status.overview.state.has_ended() {
             for group in watcher.take_new_groups(&status) {
-                export_single_failure(
-                    &self.client,
-                    campaign,
-                    group.example_seed,
-                    &self.input,
-                    &self.directory,
-                )
-                .await?;
-                let path = quote_path(&self.directory.get_failure_path(group.example_seed));
+                let seed = group.example_seed;
+                export_single_failure(client, campaign, seed, &self.input, &self.directory).await?;
+                let path = quote_path(&self.directory.get_failure_path(seed));
                 watcher.print_message(&format!(
                     "Found {}\n  syncsim replay {path}",
                     describe_group(group)
                 ));
             }
-            if is_local {
+            if self.arguments.farm.is_none() {
                 check_workers_accept_build(&status)?;
             }
             status = watcher.poll_status().await?;
         }
+        if status.overview.state == CampaignState::Canceled {
+            print_warning(format_args!(
+                "campaign {campaign} was canceled; pass --overwrite to run it anew"
+            ));
+        }
         Ok(())
     }
 
-    fn announce_campaign(&self, status: &CampaignStatus, is_local: bool) {
+    fn announce_campaign(&self, status: &CampaignStatus) {
         let (spec, counts) = (&self.input.spec, status.overview.counts);
         let (verb, progress) = match counts.seed_count - counts.pending_count {
             0 => ("Running", String::new()),
-            verdict_count => (
+            count => (
                 "Resuming",
-                format!(", {} with a saved verdict", format_count(verdict_count)),
+                format!(", {} with a saved verdict", format_count(count)),
             ),
         };
-        let farm = if is_local {
-            String::new()
-        } else {
-            format!(" as campaign {}", status.overview.id)
-        };
+        let campaign = self
+            .arguments
+            .farm
+            .as_ref()
+            .map(|_| format!(" as campaign {}", status.overview.id));
         print_diagnostic(format_args!(
-            "{verb} {}{farm}: {} from {}{progress}; output in {}",
+            "{verb} {}{}: {} from {}{progress}; output in {}",
             escape_control_characters(&spec.name),
+            campaign.unwrap_or_default(),
             format_quantity(spec.seeds.count, "seed"),
             spec.seeds.first,
             self.directory.path.display(),
         ));
+    }
+
+    fn report_interruption(&self, reason: &str) {
+        let exception = if self.arguments.overwrite {
+            " without --overwrite"
+        } else {
+            ""
+        };
+        let mut message = format!("{reason}. The same command{exception} resumes the campaign.");
+        if self.arguments.farm.is_some() {
+            message += " It keeps running on the farm until it is canceled.";
+        }
+        print_warning(message);
     }
 }
 
@@ -219,16 +258,13 @@ async fn wait_for_farm_error(local_farm: &mut Option<&mut LocalFarm>) -> CliErro
 
 /// No other worker will join a local farm, so waiting for one is pointless.
 fn check_workers_accept_build(status: &CampaignStatus) -> CliResult<()> {
-    match &status.scheduling {
-        Some(scheduling)
-            if scheduling.rejecting_worker_count > 0
-                && scheduling.ready_worker_count + scheduling.preparing_worker_count == 0 =>
-        {
-            let reason = scheduling.rejection_reason.as_deref().unwrap_or_default();
-            Err(CliError::Incomplete(format!(
-                "the local workers cannot run the build: {reason}"
-            )))
-        }
-        _ => Ok(()),
+    let scheduling = status.scheduling.clone().unwrap_or_default();
+    let usable_worker_count = scheduling.ready_worker_count + scheduling.preparing_worker_count;
+    if scheduling.rejecting_worker_count == 0 || usable_worker_count > 0 {
+        return Ok(());
     }
+    let reason = scheduling.rejection_reason.unwrap_or_default();
+    Err(CliError::Incomplete(format!(
+        "the local workers cannot run the build: {reason}"
+    )))
 }

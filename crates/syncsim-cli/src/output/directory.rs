@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{BuildDigest, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
+use syncsim_executor::Build;
 use syncsim_farm_protocol::id::{CampaignId, ClusterId, Digest, generate_random_u64};
 use syncsim_farm_protocol::message::{CampaignSpec, Environment};
 use syncsim_report::summary::{SUMMARY_VERSION, Summary};
@@ -253,13 +254,8 @@ impl OutputDirectory {
     }
 
     /// Saves what replaying a seed needs.
-    pub fn save_inputs(
-        &self,
-        digest: BuildDigest,
-        build_bytes: &[u8],
-        scenario: &Scenario,
-    ) -> CliResult<()> {
-        write_file_atomically(&self.get_build_path(digest), build_bytes)?;
+    pub fn save_inputs(&self, build: &Build, scenario: &Scenario) -> CliResult<()> {
+        write_file_atomically(&self.get_build_path(build.get_digest()), build.get_bytes())?;
         write_file_atomically(
             &self.path.join(SCENARIO_FILE_NAME),
             scenario.to_toml().as_bytes(),

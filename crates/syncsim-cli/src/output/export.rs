@@ -17,7 +17,9 @@ use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 
 use super::directory::*;
-use super::file::{AtomicFile, remove_path, sync_path, write_file_atomically, write_json_file};
+use super::file::{
+    AtomicFile, remove_path, run_on_sync_threads, sync_path, write_file_atomically, write_json_file,
+};
 use super::groups::GroupAnalyzer;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::verdicts::{VerdictTally, write_verdicts};
@@ -150,11 +152,8 @@ async fn write_failures(
                 .is_some_and(|index| verdicts.has_verdict[index as usize])
         });
         let write_entry = |entry| write_failure_file(entry, input, directory);
-        let failures: Vec<Option<Failure>> = page
-            .entries
-            .par_iter()
-            .map(write_entry)
-            .collect::<CliResult<_>>()?;
+        let write_entries = || page.entries.par_iter().map(write_entry).collect();
+        let failures: Vec<Option<Failure>> = run_on_sync_threads::<CliResult<_>>(write_entries)?;
         for failure in failures.iter().flatten() {
             tally.shrunk_count += u64::from(failure.shrunk_failure.is_some());
             tally.failures.add_failure(failure);

@@ -4,9 +4,11 @@ use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 use walkdir::{DirEntry, WalkDir};
@@ -17,6 +19,23 @@ use crate::error::{CliError, CliResult};
 pub const TEMPORARY_FILE_PREFIX: &str = ".syncsim-partial-";
 const LOCK_RETRY_COUNT: u32 = 50;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// Concurrent syncs share the file system's journal commits, however few cores there are.
+const SYNC_THREAD_COUNT: usize = 32;
+
+/// Runs `operation` so that its parallel iterators use threads for waiting on the disk.
+pub fn run_on_sync_threads<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+        ThreadPoolBuilder::new()
+            .num_threads(SYNC_THREAD_COUNT)
+            .build()
+            .ok()
+    });
+    match &*POOL {
+        Some(pool) => pool.install(operation),
+        None => operation(),
+    }
+}
 
 /// A file that replaces `path` as a whole when it is committed, and vanishes if it is dropped.
 pub struct AtomicFile {
@@ -93,14 +112,14 @@ pub fn sync_path(path: &Path) -> CliResult<()> {
         .map_err(CliError::from_io("sync", path))
 }
 
-/// Makes every file and directory below `path` durable. Parallel syncs share the journal's commits.
+/// Makes every file and directory below `path` durable.
 pub fn sync_tree(path: &Path) -> CliResult<()> {
     let paths: Vec<PathBuf> = WalkDir::new(path)
         .into_iter()
         .flatten()
         .map(DirEntry::into_path)
         .collect();
-    paths.par_iter().try_for_each(|path| sync_path(path))
+    run_on_sync_threads(|| paths.par_iter().try_for_each(|path| sync_path(path)))
 }
 
 /// Removes a file, a symbolic link or a directory tree, if it exists.

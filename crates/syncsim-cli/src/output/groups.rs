@@ -2,7 +2,9 @@
 //!
 //! None of this changes a verdict. If the build does not run here, the report says so instead.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use syncsim_core::failure::{Failure, ShrinkStatus};
@@ -22,10 +24,13 @@ use crate::terminal::quote_path;
 
 /// Bounds the size of the page and the time of the export. Later groups have only a replay command.
 const MAX_DETAILED_GROUP_COUNT: usize = 200;
+/// After this time no further group is executed, so that a slow engine cannot hold back its results.
+const ANALYSIS_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct GroupAnalyzer<'a> {
     input: &'a CampaignInput,
     directory: &'a OutputDirectory,
+    start: Instant,
     engine: OnceLock<Result<Engine, String>>,
 }
 
@@ -34,11 +39,17 @@ impl<'a> GroupAnalyzer<'a> {
         Self {
             input,
             directory,
+            start: Instant::now(),
             engine: OnceLock::new(),
         }
     }
 
     fn get_engine(&self) -> Result<&Engine, String> {
+        if self.start.elapsed() > ANALYSIS_TIMEOUT {
+            return Err(format!(
+                "the groups before it took more than {ANALYSIS_TIMEOUT:?}"
+            ));
+        }
         let start_engine = || {
             let containment_level = Some(self.input.spec.environment.containment_level);
             Engine::start(self.input.build.clone(), containment_level)
@@ -54,15 +65,18 @@ impl<'a> GroupAnalyzer<'a> {
         &self,
         groups: Vec<CollectedGroup>,
     ) -> (Vec<FailureGroup>, Vec<FailureGroupDetail>) {
-        let detailed_groups = groups.par_iter().take(MAX_DETAILED_GROUP_COUNT);
-        let (details, checks): (Vec<_>, Vec<_>) = detailed_groups
-            .map(|group| {
-                (
-                    self.create_detail(&group.smallest_failure),
-                    self.check_hash_seeds(&group.smallest_failure),
-                )
-            })
-            .unzip();
+        // Unlike `par_iter`, the bridge starts the groups in order, so a timeout spares the first ones.
+        let detailed_groups = groups
+            .iter()
+            .take(MAX_DETAILED_GROUP_COUNT)
+            .enumerate()
+            .par_bridge();
+        let analyze_failure =
+            |failure| (self.create_detail(failure), self.check_hash_seeds(failure));
+        let analyses: BTreeMap<usize, _> = detailed_groups
+            .map(|(index, group)| (index, analyze_failure(&group.smallest_failure)))
+            .collect();
+        let (details, checks): (Vec<_>, Vec<_>) = analyses.into_values().unzip();
         let checks = checks.into_iter().chain(std::iter::repeat(None));
         let groups = groups
             .into_iter()

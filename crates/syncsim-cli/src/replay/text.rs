@@ -83,7 +83,7 @@ fn format_heading(replay: &Replay<'_>) -> String {
             format_quantity(shrunk.plan.clients.len() as u64, "client"),
         ),
         (None, Some(result)) => format!(
-            "whole plan of {} and {}",
+            "whole plan ({} executed, {})",
             format_quantity(result.edit_count.into(), "edit"),
             format_quantity(result.client_count.into(), "client"),
         ),

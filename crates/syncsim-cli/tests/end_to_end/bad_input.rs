@@ -15,6 +15,7 @@ fn invalid_arguments_name_their_value() {
         scenario.replace("reorder_probability = 0.3", "reorder_probability = 1.3"),
     );
     workspace.write_file("utf16.toml", [0xff, 0xfe, b'v', 0]);
+    workspace.write_file("empty.toml", "# Nothing but a comment.\n");
     workspace.write_file("notes.txt", "not a runner");
     std::fs::create_dir(workspace.get_path("empty")).unwrap();
     let names = workspace.list_directory("");
@@ -22,6 +23,7 @@ fn invalid_arguments_name_their_value() {
         ("run --scenario unknown_key.toml", "edit_cuont"),
         ("run --scenario unknown_key.toml", "line 4"),
         ("run --scenario impossible.toml", "1.3"),
+        ("run --scenario empty.toml", "the scenario is empty"),
         ("run --scenario utf16.toml", "utf16.toml is not UTF-8"),
         ("run --scenario /dev/zero", "larger than the limit"),
         (

@@ -86,6 +86,18 @@ fn campaign_survives_a_restart_of_the_farm_and_exports_like_a_run() {
         workspace.read_verdicts("out")
     );
     workspace.run_command("replay exported", 1);
+
+    // The results of a deleted campaign exist only in the output directory, so they are kept.
+    let summary = workspace.read_json("remote/summary.json");
+    let remote_campaign = summary["campaign_id"].as_str().unwrap();
+    workspace.run_command(&format!("campaign delete {remote_campaign} --farm farm"), 0);
+    assert_eq!(
+        workspace.run_json_command(
+            &format!("run --farm farm {SPEC} --output-directory remote"),
+            1
+        ),
+        summary
+    );
 }
 
 #[test]

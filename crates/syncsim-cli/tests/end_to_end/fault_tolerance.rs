@@ -145,8 +145,9 @@ fn interrupted_run_writes_consistent_partial_results_and_resumes() {
 fn timeout_is_never_a_success() {
     let workspace = Workspace::new();
     let output = workspace.run_command(
-        &format!("{RUN} --seed-count 200000 --timeout 1s --output-directory out"),
+        &format!("{RUN} --seed-count 200000 --timeout 1ms --output-directory out"),
         4,
     );
-    assert_contains(&output.stderr, "--timeout 1s has ended");
+    assert_contains(&output.stderr, "--timeout 1ms has ended");
+    assert_eq!(workspace.read_json("out/summary.json")["complete"], false);
 }
