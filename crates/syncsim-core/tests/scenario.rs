@@ -12,7 +12,10 @@ fn compute_digest(text: &str) -> [u8; 32] {
 #[test]
 fn scenarios_round_trip_through_toml_json_and_postcard() {
     let presets = Scenario::PRESET_NAMES.map(|name| Scenario::get_preset_text(name).unwrap());
-    for text in [FULL_SCALE, SMALL, ""].into_iter().chain(presets) {
+    for text in [FULL_SCALE, SMALL, "version = 1"]
+        .into_iter()
+        .chain(presets)
+    {
         let scenario = Scenario::parse(text).unwrap();
         assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario);
         let json = serde_json::to_string(&scenario).unwrap();
