@@ -2,9 +2,10 @@
 
 use rusqlite::{Connection, OptionalExtension, params};
 use syncsim::model::rows::RowEdit;
-use syncsim::{EngineResult, ItemId, runtime};
+use syncsim::{EngineResult, ItemId, NotebookId, runtime};
 
-use crate::protocol::{Mutation, RowChange, SyncRequest, SyncResponse, parse_row};
+use crate::database::{execute_statement, read_row};
+use crate::protocol::{Mutation, RowChange, SyncRequest, SyncResponse};
 
 /// A deleted row stays, with a null `content`, so that clients learn of the deletion.
 pub const SCHEMA: &str = "
@@ -42,14 +43,8 @@ fn find_decision(database: &Connection, mutation: &Mutation) -> EngineResult<Opt
 
 /// Returns whether the mutation is accepted.
 fn apply_mutation(database: &Connection, mutation: &Mutation) -> EngineResult<bool> {
-    let id = mutation.edit.get_row_id().0;
-    let mut query = database.prepare_cached("SELECT content FROM rows WHERE id = ?")?;
-    let before = parse_row(
-        query
-            .query_row([id], |row| row.get(0))
-            .optional()?
-            .flatten(),
-    )?;
+    let id = mutation.edit.get_row_id();
+    let before = read_row(database, id)?;
     let is_accepted = match &mutation.edit {
         RowEdit::UpdateRow { column, .. } => (before.as_ref())
             .is_some_and(|row| row.columns.get(column) == mutation.expected_value.as_ref()),
@@ -59,15 +54,17 @@ fn apply_mutation(database: &Connection, mutation: &Mutation) -> EngineResult<bo
         let after = mutation.edit.apply_to(before);
         let content = after.as_ref().map(serde_json::to_string).transpose()?;
         let version = get_version(database)? + 1;
-        (database.prepare_cached("REPLACE INTO rows VALUES (?, ?, ?, ?)")?).execute(params![
-            id,
-            mutation.notebook.0,
-            version,
-            content
-        ])?;
+        execute_statement(
+            database,
+            "REPLACE INTO rows VALUES (?, ?, ?, ?)",
+            params![id.0, mutation.notebook.0, version, content],
+        )?;
     }
-    (database.prepare_cached("REPLACE INTO decisions VALUES (?, ?)")?)
-        .execute(params![mutation.id, is_accepted])?;
+    execute_statement(
+        database,
+        "REPLACE INTO decisions VALUES (?, ?)",
+        params![mutation.id, is_accepted],
+    )?;
     Ok(is_accepted)
 }
 
@@ -81,7 +78,7 @@ fn list_changes(database: &Connection, request: &SyncRequest) -> EngineResult<Ve
         database.prepare_cached("SELECT notebook, id, content FROM rows WHERE version > ?")?;
     let (mut rows, mut changes) = (query.query([request.version])?, Vec::new());
     while let Some(row) = rows.next()? {
-        let notebook = syncsim::NotebookId(row.get(0)?);
+        let notebook = NotebookId(row.get(0)?);
         if request.notebooks.contains(&notebook) {
             changes.push(RowChange {
                 notebook,

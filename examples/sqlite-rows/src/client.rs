@@ -3,20 +3,23 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{Connection, params};
 use syncsim::model::rows::{Row, RowEdit, RowModel};
 use syncsim::runtime::{self, AsyncClient};
 use syncsim::{AcknowledgementLevel, EditId, EngineResult, ItemId, NodeId, NotebookId};
 use tokio::sync::Notify;
 
-use crate::protocol::{Mutation, SyncRequest, SyncResponse, parse_row};
+use crate::database::{execute_statement, read_row};
+use crate::protocol::{Mutation, SyncRequest, SyncResponse};
 
 /// The backend's version at the last sync is the `user_version` pragma.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS rows (id INTEGER PRIMARY KEY, notebook, content);
     CREATE TABLE IF NOT EXISTS outbox (
-        position INTEGER PRIMARY KEY, edit, notebook, row, is_deletion, mutation);";
+        position INTEGER PRIMARY KEY, edit, notebook, row, kind, mutation);
+    CREATE INDEX IF NOT EXISTS outbox_by_row ON outbox (row);";
 
+const MAX_MUTATION_COUNT: u32 = 100;
 const POLL_INTERVAL: Duration = Duration::from_secs(120);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -54,7 +57,9 @@ impl Client {
                 Ok(response) => {
                     self.apply_response(&edits, &serde_json::from_slice(&response)?)?;
                     retry_delay = MIN_RETRY_DELAY;
-                    _ = runtime::timeout(POLL_INTERVAL, self.outbox_changed.notified()).await;
+                    if edits.len() < MAX_MUTATION_COUNT as usize {
+                        _ = runtime::timeout(POLL_INTERVAL, self.outbox_changed.notified()).await;
+                    }
                 }
                 // The backend may have committed, but it recognizes a mutation that it has decided.
                 Err(_) => {
@@ -67,8 +72,8 @@ impl Client {
 
     fn read_outbox(&self) -> EngineResult<(Vec<EditId>, Vec<Mutation>)> {
         let mut query = (self.database)
-            .prepare_cached("SELECT edit, mutation FROM outbox ORDER BY position")?;
-        let entries = query.query_and_then([], |row| {
+            .prepare_cached("SELECT edit, mutation FROM outbox ORDER BY position LIMIT ?")?;
+        let entries = query.query_and_then([MAX_MUTATION_COUNT], |row| {
             Ok((
                 EditId(row.get(0)?),
                 serde_json::from_str(row.get_ref(1)?.as_str()?)?,
@@ -92,11 +97,18 @@ impl Client {
             } else {
                 runtime::reject_edit(edit);
             }
-            (transaction.prepare_cached("DELETE FROM outbox WHERE edit = ?")?).execute([edit.0])?;
+            execute_statement(
+                &transaction,
+                "DELETE FROM outbox WHERE position = (SELECT min(position) FROM outbox)",
+                [],
+            )?;
         }
         for change in &response.changes {
-            (transaction.prepare_cached("REPLACE INTO rows VALUES (?, ?, ?)")?)
-                .execute(params![change.row.0, change.notebook.0, change.content])?;
+            execute_statement(
+                &transaction,
+                "REPLACE INTO rows VALUES (?, ?, ?)",
+                params![change.row.0, change.notebook.0, change.content],
+            )?;
         }
         transaction.pragma_update(None, "user_version", response.version)?;
         Ok(transaction.commit()?)
@@ -110,7 +122,12 @@ impl AsyncClient<RowModel> for Client {
         id: EditId,
         edit: RowEdit,
     ) -> EngineResult<()> {
-        let (row, is_deletion) = (edit.get_row_id(), matches!(edit, RowEdit::DeleteRow { .. }));
+        let row = edit.get_row_id();
+        let kind = match edit {
+            RowEdit::InsertRow { .. } => "insert",
+            RowEdit::UpdateRow { .. } => "update",
+            RowEdit::DeleteRow { .. } => "delete",
+        };
         let expected_value = match (&edit, self.read_item(notebook, row).await?) {
             (RowEdit::UpdateRow { column, .. }, Some(mut seen)) => seen.columns.remove(column),
             _ => None,
@@ -122,10 +139,11 @@ impl AsyncClient<RowModel> for Client {
             edit,
             expected_value,
         })?;
-        (self
-            .database
-            .prepare_cached("INSERT INTO outbox VALUES (NULL, ?, ?, ?, ?, ?)")?)
-        .execute(params![id.0, notebook.0, row.0, is_deletion, mutation])?;
+        execute_statement(
+            &self.database,
+            "INSERT INTO outbox VALUES (NULL, ?, ?, ?, ?, ?)",
+            params![id.0, notebook.0, row.0, kind, mutation],
+        )?;
         runtime::acknowledge_edit(id, AcknowledgementLevel::Local);
         self.outbox_changed.notify_one();
         Ok(())
@@ -133,24 +151,16 @@ impl AsyncClient<RowModel> for Client {
 
     async fn list_items(&self, notebook: NotebookId) -> EngineResult<Vec<ItemId>> {
         let mut query = self.database.prepare_cached(
-            "SELECT id FROM rows WHERE notebook = ?1 UNION SELECT row FROM outbox WHERE notebook = ?1
-             EXCEPT SELECT id FROM rows WHERE content IS NULL
-             EXCEPT SELECT row FROM outbox WHERE is_deletion",
+            "SELECT id FROM rows WHERE notebook = ?1 AND content IS NOT NULL
+             UNION ALL SELECT row FROM outbox WHERE notebook = ?1 AND kind = 'insert'
+             EXCEPT SELECT row FROM outbox WHERE kind = 'delete'",
         )?;
         let ids = query.query_map([notebook.0], |row| row.get(0).map(ItemId))?;
         Ok(ids.collect::<Result<_, _>>()?)
     }
 
     async fn read_item(&self, _: NotebookId, item: ItemId) -> EngineResult<Option<Row>> {
-        let mut query = self
-            .database
-            .prepare_cached("SELECT content FROM rows WHERE id = ?")?;
-        let mut visible = parse_row(
-            query
-                .query_row([item.0], |row| row.get(0))
-                .optional()?
-                .flatten(),
-        )?;
+        let mut visible = read_row(&self.database, item)?;
         let mut query = (self.database)
             .prepare_cached("SELECT mutation FROM outbox WHERE row = ? ORDER BY position")?;
         let mut pending = query.query([item.0])?;

@@ -12,6 +12,7 @@
 
 mod backend;
 mod client;
+mod database;
 mod protocol;
 
 use rusqlite::Connection;

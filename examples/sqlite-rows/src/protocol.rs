@@ -1,8 +1,8 @@
 //! The one request and its response, both as JSON.
 
 use serde::{Deserialize, Serialize};
-use syncsim::model::rows::{Row, RowEdit};
-use syncsim::{EngineResult, ItemId, NotebookId};
+use syncsim::model::rows::RowEdit;
+use syncsim::{ItemId, NotebookId};
 
 #[derive(Serialize, Deserialize)]
 pub struct Mutation {
@@ -36,10 +36,6 @@ pub struct SyncResponse {
 pub struct RowChange {
     pub notebook: NotebookId,
     pub row: ItemId,
-    /// The [`Row`] as JSON, or `None` if it is deleted.
+    /// The row as JSON, or `None` if it is deleted.
     pub content: Option<String>,
-}
-
-pub fn parse_row(content: Option<String>) -> EngineResult<Option<Row>> {
-    Ok(content.as_deref().map(serde_json::from_str).transpose()?)
 }

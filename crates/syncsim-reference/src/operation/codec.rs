@@ -174,13 +174,14 @@ impl<'a> OperationReader<'a> {
 
     #[inline(always)]
     fn read_integer<T: TryFrom<u64>>(&mut self) -> Option<T> {
-        let mut value = 0;
-        for shift in (0..u64::BITS).step_by(7) {
+        let (mut value, mut shift) = (0, 0);
+        while shift < u64::BITS {
             let byte = *self.remainder.split_off_first()?;
             value |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
                 return value.try_into().ok();
             }
+            shift += 7;
         }
         None
     }

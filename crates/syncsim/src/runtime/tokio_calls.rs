@@ -1,7 +1,7 @@
 //! Names the calls that need a tokio runtime, which a simulated node does not have.
 //!
-//! Such a call panics and fails the `engine_error` oracle; [`explain_panic`] recognizes the message.
-//! That reveals one call per execution, so [`find_tokio_calls`] lists those of a source file too.
+//! Such a call panics and fails the `engine_error` oracle. That reveals only one call per execution,
+//! so [`find_tokio_calls`] lists those of a source file.
 //! `tokio::sync`, `tokio::select!`, `tokio::join!` and `tokio::pin!` need no runtime and work.
 
 /// Each path below `tokio` that needs a runtime, and its replacement. More specific paths are first.
@@ -30,14 +30,6 @@ pub struct TokioCall {
     /// Such as `tokio::time::sleep`.
     pub path: String,
     pub replacement: &'static str,
-}
-
-/// Returns advice if `message` is that of tokio's panic outside a runtime.
-pub fn explain_panic(message: &str) -> Option<&'static str> {
-    message.contains("context of a Tokio").then_some(
-        "a simulated node has no tokio runtime; use `spawn`, `sleep`, `timeout`, `connect` and \
-         `storage` of `syncsim::runtime` instead",
-    )
 }
 
 /// Lists the paths and imports in the Rust `source` that need a tokio runtime. The search is

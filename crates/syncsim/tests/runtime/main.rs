@@ -4,7 +4,7 @@ mod script;
 
 use std::time::Duration;
 
-use syncsim::runtime::{self, sleep, spawn, storage, timeout, tokio_calls};
+use syncsim::runtime::{self, sleep, spawn, storage, timeout};
 use syncsim::{ClientId, EditKind, EngineError, EngineResult, NodeId, NotebookId, VirtualDuration};
 use syncsim_core::plan::*;
 
@@ -209,7 +209,7 @@ fn tokio_channels_and_select_work() {
 }
 
 #[test]
-fn tokio_runtime_calls_panic_with_a_recognized_message() {
+fn tokio_runtime_calls_panic() {
     let calls: [fn(); 2] = [
         || drop(tokio::spawn(async {})),
         || drop(tokio::time::sleep(SECOND)),
@@ -222,7 +222,7 @@ fn tokio_runtime_calls_panic_with_a_recognized_message() {
         let panic =
             std::panic::catch_unwind(|| run_script(vec![], client, do_nothing)).unwrap_err();
         let message = panic.downcast_ref::<String>().unwrap();
-        assert!(tokio_calls::explain_panic(message).is_some(), "{message}");
+        assert!(message.contains("there is no reactor running"), "{message}");
     }
 }
 
