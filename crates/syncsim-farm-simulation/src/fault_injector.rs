@@ -103,8 +103,12 @@ impl FaultInjector {
         for machine in &self.replaced_machines {
             machine.stop_node(DiskChange::None, Duration::ZERO);
         }
+        // Now and then every disk stays slow, and the farm must still finish.
+        let slow_until = random
+            .draw_bool(5)
+            .then(|| end + Duration::from_secs(86_400));
         for machine in &self.machines {
-            machine.disk.lock().unwrap().slow_until = None;
+            machine.disk.lock().unwrap().slow_until = slow_until;
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::builds::BuildFiles;
 use crate::builds::replication::{Downloads, run_repair};
-use crate::disk::identity::{NodeIdentity, claim_disk};
+use crate::disk::identity::{NodeIdentity, claim_disk, end_bootstrap};
 use crate::disk::{Disk, DiskExecutor};
 use crate::error::{FatalError, StoreError};
 use crate::metrics::Metrics;
@@ -170,11 +170,13 @@ impl Node {
         if path == RecoveryPath::AllPeers && node_id == 1 {
             raft.trigger().elect(true).await?;
         }
+        let identity = self.identity;
         futures_util::try_join!(
             run_leadership(&self, &raft),
             run_compaction(&self, &raft),
             run_repair(&self),
             self.run_space_reclamation(),
+            self.disk.run(move |disk| end_bootstrap(disk, identity)),
         )?;
         Ok(())
     }

@@ -7,7 +7,7 @@ pub struct Settings {
     /// The state is written to disk after this time, or after `checkpoint_bytes` of changed rows.
     pub checkpoint_interval: Duration,
     pub checkpoint_bytes: u64,
-    /// The log that is kept behind a checkpoint, so that a short outage needs no snapshot.
+    /// The most log that is kept behind a checkpoint, so that a short outage needs no snapshot.
     pub retained_log_bytes: u64,
     /// The end of the log that is also kept in memory.
     pub log_cache_bytes: u64,

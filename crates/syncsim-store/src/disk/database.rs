@@ -27,6 +27,10 @@ pub(crate) fn open_database(
         disk.rename_file(&temporary_name, name)?;
         return Ok(database);
     };
+    // redb would take an empty file for a new database.
+    if file.get_length()? == 0 {
+        return Err(StoreError::Corrupt(format!("{name} is empty")));
+    }
     // The previous process may have ended between a write and its fsync.
     file.sync()?;
     Database::builder()

@@ -100,6 +100,14 @@ pub(crate) fn claim_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<bool
     }
 }
 
+/// Once the log has its first entry, a missing log must not look like a new farm.
+pub(crate) fn end_bootstrap(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), StoreError> {
+    match read_identity_file(disk)? {
+        Some(file) if file.is_bootstrap => write_identity_file(disk, identity, false),
+        _ => Ok(()),
+    }
+}
+
 fn check_identity(stored: NodeIdentity, configured: NodeIdentity) -> Result<(), StoreError> {
     if stored == configured {
         return Ok(());

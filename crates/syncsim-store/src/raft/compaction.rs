@@ -82,7 +82,10 @@ pub(crate) async fn run_compaction(node: &Node, raft: &Raft) -> Result<(), Store
             .chain(node.transfers.get_first_retained_index())
             .min()
             .unwrap_or(u64::MAX);
-        let purge_end = (positions.find_purge_end(settings.retained_log_bytes))
+        // A log that is larger than the state would cost a follower more than a snapshot.
+        let state_bytes = node.state.get_checkpoint().size.current_bytes;
+        let retained_bytes = settings.retained_log_bytes.min(state_bytes);
+        let purge_end = (positions.find_purge_end(retained_bytes))
             .min(needed_from)
             .max(positions.find_purge_end(settings.retained_log_bytes * MAX_LAG_FACTOR))
             .min(metrics.snapshot.next_index());

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::storage::IOFlushed;
@@ -10,6 +11,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableErro
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use super::log::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
 use super::{Entry, LogId, TypeConfig, Vote};
@@ -29,6 +31,7 @@ const MAX_GROUP_SIZE: usize = 4096;
 /// Each commit removes this many purged entries more than it appends, so that a large purge does
 /// not delay one commit.
 const EXTRA_REMOVAL_COUNT: usize = 256;
+const IDLE_REMOVAL_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) enum Change {
     Append(Vec<Entry>),
@@ -61,7 +64,17 @@ pub(crate) struct LogWriter {
 impl LogWriter {
     pub async fn run(mut self) -> Result<(), StoreError> {
         let mut writes = Vec::new();
-        while self.receiver.recv_many(&mut writes, MAX_GROUP_SIZE).await > 0 {
+        let mut has_purged_entries = false;
+        loop {
+            let receive = self.receiver.recv_many(&mut writes, MAX_GROUP_SIZE);
+            // While the log is idle, empty commits remove the remaining purged entries.
+            let received_count = match has_purged_entries {
+                true => timeout(IDLE_REMOVAL_DELAY, receive).await.ok(),
+                false => Some(receive.await),
+            };
+            if received_count == Some(0) {
+                return Ok(());
+            }
             let (changes, completions): (Vec<_>, Vec<_>) = writes
                 .drain(..)
                 .map(|write| (write.change, write.completion))
@@ -71,10 +84,10 @@ impl LogWriter {
                 Change::TruncateAfter(last) => Some(last.next_index()),
                 _ => None,
             });
-            if !changes.iter().all(|change| matches!(change, Change::Flush)) {
+            if changes.is_empty() || !changes.iter().all(|change| matches!(change, Change::Flush)) {
                 let database = self.database.clone();
                 let commit = move |_: &_| commit_changes(&database, changes);
-                self.disk.run(commit).await?;
+                has_purged_entries = self.disk.run(commit).await?;
             }
             self.evict_entries(flushed_end);
             for completion in completions {
@@ -84,7 +97,6 @@ impl LogWriter {
                 }
             }
         }
-        Ok(())
     }
 
     fn evict_entries(&self, flushed_end: Option<u64>) {
@@ -97,41 +109,44 @@ impl LogWriter {
     }
 }
 
-fn commit_changes(database: &Database, changes: Vec<Change>) -> Result<(), StoreError> {
+/// Returns whether purged entries are still stored.
+fn commit_changes(database: &Database, changes: Vec<Change>) -> Result<bool, StoreError> {
     let transaction = database.begin_write()?;
-    {
-        let mut entries = transaction.open_table(ENTRIES)?;
-        let mut metadata = transaction.open_table(METADATA)?;
-        let mut removal_count = EXTRA_REMOVAL_COUNT;
-        for change in changes {
-            match change {
-                Change::Append(appended) => {
-                    removal_count += appended.len();
-                    for entry in appended {
-                        let index = entry.log_id.index;
-                        let value = encode_value(&index.to_be_bytes(), &entry);
-                        entries.insert(index, value.as_slice())?;
-                    }
+    let mut entries = transaction.open_table(ENTRIES)?;
+    let mut metadata = transaction.open_table(METADATA)?;
+    let mut removal_count = EXTRA_REMOVAL_COUNT;
+    for change in changes {
+        match change {
+            Change::Append(appended) => {
+                removal_count += appended.len();
+                for entry in appended {
+                    let index = entry.log_id.index;
+                    let value = encode_value(&index.to_be_bytes(), &entry);
+                    entries.insert(index, value.as_slice())?;
                 }
-                Change::TruncateAfter(last) => {
-                    entries.retain_in(last.next_index().., |_, _| false)?;
-                }
-                Change::Purge(log_id) => write_metadata(&mut metadata, PURGED_KEY, &log_id)?,
-                Change::SaveVote(vote) => write_metadata(&mut metadata, VOTE_KEY, &vote)?,
-                Change::SaveBootVector(vector) => {
-                    write_metadata(&mut metadata, BOOT_VECTOR_KEY, &vector)?;
-                }
-                Change::Flush => {}
             }
-        }
-        let purged: Option<LogId> = read_metadata(&metadata, PURGED_KEY)?;
-        let first_index = entries.first()?.map(|(index, _)| index.value());
-        if let Some(first_index) = first_index.filter(|&index| index < purged.next_index()) {
-            let end = purged.next_index().min(first_index + removal_count as u64);
-            entries.retain_in(..end, |_, _| false)?;
+            Change::TruncateAfter(last) => {
+                entries.retain_in(last.next_index().., |_, _| false)?;
+            }
+            Change::Purge(log_id) => write_metadata(&mut metadata, PURGED_KEY, &log_id)?,
+            Change::SaveVote(vote) => write_metadata(&mut metadata, VOTE_KEY, &vote)?,
+            Change::SaveBootVector(vector) => {
+                write_metadata(&mut metadata, BOOT_VECTOR_KEY, &vector)?;
+            }
+            Change::Flush => {}
         }
     }
-    Ok(transaction.commit()?)
+    let purged_end = read_metadata::<LogId>(&metadata, PURGED_KEY)?.next_index();
+    let first_index = entries
+        .first()?
+        .map_or(purged_end, |(index, _)| index.value());
+    let removal_end = purged_end.min(first_index + removal_count as u64);
+    if first_index < removal_end {
+        entries.retain_in(..removal_end, |_, _| false)?;
+    }
+    drop((entries, metadata));
+    transaction.commit()?;
+    Ok(removal_end < purged_end)
 }
 
 fn write_metadata(

@@ -100,6 +100,19 @@ async fn a_corrupt_state_file_stops_the_node() {
 }
 
 #[tokio::test]
+async fn a_truncated_log_stops_the_node() {
+    let mut farm = TestFarm::start(1);
+    farm.submit_campaign("key", 0, 1).await;
+    farm.stop_node(1).await;
+    let path = farm.get_data_directory(1).join("log.redb");
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, []).unwrap();
+    farm.start_node(1);
+    let error = farm.wait_for_error(1).await;
+    assert!(matches!(error, StoreError::Corrupt(_)), "{error}");
+}
+
+#[tokio::test]
 async fn a_foreign_or_newer_data_directory_is_refused() {
     let mut farm = TestFarm::create(3);
     farm.configs[0].data_directory = farm.get_data_directory(2);
