@@ -40,4 +40,5 @@ A deleted item stays a target for eight more edits, which gives updates that are
 
 The first version gave every scenario a varying latency. In unordered mode that reorders messages, also
 for an engine whose contract excludes reordering. Reading the simulator's delivery code showed it before
-any engine did. Such a contract now gets one constant latency per seed, and no latency override in a phase.
+any engine did. The first fix, one constant latency per seed, was wrong too: delivery becomes prompt at
+the barrier, so later messages overtook earlier ones. Such a contract now gets no latency step at all.

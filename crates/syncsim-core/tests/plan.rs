@@ -296,6 +296,8 @@ proptest! {
         prop_assert!(list_edits(&plan).count() >= 20);
         prop_assert!(list_edits(&plan).all(|edit| contract.edit_kinds.contains(&edit.kind)));
         let (generated, disabled) = (collect_fault_kinds(&plan), list_disabled_features(&scenario, &contract));
+        let has_latency = plan.steps.iter().any(|step| step.action.get_kind_name() == "latency");
+        prop_assert_eq!(has_latency, is_ordered || contract.survived_faults.contains(&FaultKind::MessageReordering));
         prop_assert!(generated.is_subset(&contract.survived_faults));
         prop_assert!(generated.is_disjoint(&disabled.fault_kinds));
         prop_assert_eq!(contract.survived_faults.union(&disabled.fault_kinds).count(), FaultKind::ALL.len());

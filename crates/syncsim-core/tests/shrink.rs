@@ -6,11 +6,12 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::failure::{ShrinkStatus, ShrunkFailure};
-use syncsim_core::id::{EditId, Seed, StepId, TraceHash};
-use syncsim_core::plan::{Plan, generate_plan};
+use syncsim_core::id::{EditId, MessageKey, NodeId, Seed, StepId, TraceHash};
+use syncsim_core::plan::{MessageFault, Plan, generate_plan};
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome, Violation};
 use syncsim_core::scenario::Scenario;
 use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::FiredFault;
 
 type Judgment = Result<Option<ExecutionResult>, &'static str>;
@@ -230,4 +231,51 @@ fn executor_error_ends_the_search() {
         }
     });
     assert_eq!((outcome, execution_count), (Err("runner lost"), 4));
+}
+
+#[test]
+fn partial_plan_is_never_larger_than_an_earlier_one() {
+    /// Fails while a random condition remains, or else with all of 1,000 explicit faults.
+    struct ExplicitFaultExecutor;
+    impl CandidateExecutor for ExplicitFaultExecutor {
+        type Error = &'static str;
+
+        fn get_contract(&self) -> Contract {
+            Contract::default()
+        }
+
+        fn execute_candidate(
+            &mut self,
+            plan: &Plan,
+            fired_faults: Option<&mut Vec<FiredFault>>,
+        ) -> Judgment {
+            let create_fault = |key| FiredFault {
+                time: VirtualTime(0),
+                from: NodeId::Backend,
+                to: plan.clients[0].id.into(),
+                key: MessageKey(key),
+                skip_count: 0,
+                fault: MessageFault::Drop,
+                is_latency: false,
+            };
+            if let Some(fired_faults) = fired_faults {
+                fired_faults.extend((0..1_000).map(create_fault));
+            }
+            let drop_count = plan
+                .steps
+                .iter()
+                .filter(|step| step.action.get_kind_name() == "message_drop")
+                .count();
+            fail_if(has_step_kind(plan, "random_reordering") || drop_count == 1_000)
+        }
+    }
+    let shrunk = expect_shrunk(shrink_plan(
+        &mut ExplicitFaultExecutor,
+        &create_plan(1),
+        ShrinkOptions::default(),
+    ));
+    assert_eq!(
+        (shrunk.status, shrunk.plan.steps.len()),
+        (ShrinkStatus::Partial, 2)
+    );
 }

@@ -32,7 +32,7 @@ pub trait CandidateExecutor {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShrinkOptions {
-    /// Whether to run the costly passes, which is worthwhile for one failure per group.
+    /// Whether to run the costly passes, which is worthwhile for the first failures of a kind.
     pub is_thorough: bool,
 }
 

@@ -43,6 +43,8 @@ pub(super) struct Search<'a, 'e> {
     execute: &'a mut Execute<'e>,
     pub contract: Contract,
     best: FailingPlan,
+    /// The last plan before a pass added steps, unless the best plan has become as small again.
+    smaller_plan: Option<FailingPlan>,
     /// The hashes of all executed plans. No plan is accepted twice, so the passes cannot cycle.
     tried_plans: BTreeSet<u128>,
     next_step_id: u32,
@@ -84,6 +86,7 @@ impl<'a, 'e> Search<'a, 'e> {
                 violation: *violation,
                 event_count,
             },
+            smaller_plan: None,
             tried_plans: BTreeSet::from([hash_plan(plan)]),
             next_step_id: plan
                 .steps
@@ -169,15 +172,22 @@ impl<'a, 'e> Search<'a, 'e> {
                 event_count,
                 ..
             }) if self.is_same_failure(&violation) => {
-                self.best = FailingPlan {
+                self.replace_best(FailingPlan {
                     plan: candidate,
                     violation: *violation,
                     event_count,
-                };
+                });
                 Ok(true)
             }
             _ => Ok(false),
         }
+    }
+
+    fn replace_best(&mut self, failing_plan: FailingPlan) {
+        let previous = std::mem::replace(&mut self.best, failing_plan);
+        let smallest = self.smaller_plan.take().unwrap_or(previous);
+        self.smaller_plan = Some(smallest)
+            .filter(|smallest| smallest.plan.steps.len() < self.best.plan.steps.len());
     }
 
     /// Runs `explore`, which may accept larger plans, and keeps its result only if that has fewer
@@ -190,7 +200,7 @@ impl<'a, 'e> Search<'a, 'e> {
         let result = explore(self);
         let is_smaller = self.best.plan.steps.len() < previous.plan.steps.len();
         if !is_smaller {
-            self.best = previous;
+            self.replace_best(previous);
         }
         result.map(|()| is_smaller)
     }
@@ -243,7 +253,12 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Executes the best plan twice. The error says how the executions differed.
     pub fn verify_result(mut self, status: ShrinkStatus) -> Result<ShrunkFailure, String> {
-        let plan = self.best.plan.clone();
+        // The budget may have ended right after random faults became thousands of explicit steps.
+        let smaller_plan = self
+            .smaller_plan
+            .take()
+            .filter(|_| status == ShrinkStatus::Partial);
+        let plan = smaller_plan.as_ref().unwrap_or(&self.best).plan.clone();
         let [first, second] = [(); 2].map(|()| self.execute_counted(&plan, None).ok().flatten());
         match (&first, &second) {
             (

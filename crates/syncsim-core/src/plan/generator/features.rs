@@ -46,7 +46,8 @@ impl<'a> FeatureSelection<'a> {
         is_fault_allowed(self.contract, kind)
     }
 
-    /// A latency that varies reorders unordered messages, so it needs the contract's permission.
+    /// A latency reorders unordered messages, so it needs the contract's permission. Even a constant
+    /// one does, when delivery becomes prompt at the barrier.
     pub fn may_vary_latency(&self) -> bool {
         self.contract.transport_mode == TransportMode::Ordered
             || self.is_fault_allowed(FaultKind::MessageReordering)

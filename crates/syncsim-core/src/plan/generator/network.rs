@@ -54,8 +54,9 @@ impl Generator<'_> {
         let conditions = [
             conditions
                 .latency
-                .as_ref()
-                .map(|latency| self.create_latency_condition(latency, key)),
+                .clone()
+                .filter(|_| self.features.may_vary_latency())
+                .map(NetworkCondition::Latency),
             draw_rate(
                 "loss",
                 FaultKind::MessageLoss,
@@ -90,22 +91,6 @@ impl Generator<'_> {
                 },
             );
         }
-    }
-
-    fn create_latency_condition(
-        &self,
-        latency: &Distribution<VirtualDuration>,
-        key: RandomKey,
-    ) -> NetworkCondition {
-        NetworkCondition::Latency(if self.features.may_vary_latency() {
-            latency.clone()
-        } else {
-            Distribution::Constant(
-                latency
-                    .sample(key.derive_named("latency"))
-                    .min(MAX_MESSAGE_DELAY),
-            )
-        })
     }
 
     /// Adds periods of heavy loss on both directions of a client's links, and of total loss on one.

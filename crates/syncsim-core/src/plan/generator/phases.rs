@@ -9,12 +9,12 @@ impl Generator<'_> {
             let key = self.key.derive_named("phases").derive(index);
             let at = phase.start.sample(key.derive_named("start")).into();
             let duration = phase.duration.sample(key.derive_named("duration"));
-            let mut network = phase.network.clone();
-            // Messages sent after a slow phase would overtake those sent in it.
-            network
-                .latency
-                .take_if(|_| !self.features.may_vary_latency());
-            self.add_global_conditions(at, Some(duration), &network, key.derive_named("network"));
+            self.add_global_conditions(
+                at,
+                Some(duration),
+                &phase.network,
+                key.derive_named("network"),
+            );
             if self
                 .features
                 .is_fault_enabled("phase_outages", FaultKind::Offline)

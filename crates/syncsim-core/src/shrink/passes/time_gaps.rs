@@ -11,7 +11,7 @@ pub(super) fn list_round_durations(
     min: VirtualDuration,
     duration: VirtualDuration,
 ) -> impl Iterator<Item = VirtualDuration> {
-    const ROUND_MILLISECONDS: [u64; 15] = [
+    const ROUND_MILLISECONDS: [u64; 16] = [
         0,
         1,
         10,
@@ -27,6 +27,7 @@ pub(super) fn list_round_durations(
         3_600_000,
         86_400_000,
         604_800_000,
+        2_678_400_000,
     ];
     ROUND_MILLISECONDS
         .map(VirtualDuration::from_millis)
