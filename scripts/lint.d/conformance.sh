@@ -2,7 +2,7 @@
 # Lints the conformance suite and its Rust and Python engines.
 set -euo pipefail
 
-cargo clippy -p syncsim-cli --features conformance --test conformance --locked -- -D warnings
+cargo clippy --no-deps -p syncsim-cli --features conformance --test conformance --locked -- -D warnings
 cargo fmt --manifest-path conformance/rust/Cargo.toml --check
 cargo clippy --locked --manifest-path conformance/rust/Cargo.toml --target-dir target/standalone -- -D warnings
 
