@@ -20,7 +20,11 @@ struct YrsReplica {
 }
 
 /// Returns the shared type that `map` has at `key`.
-fn get_child<T: TryFrom<Out, Error = Out>>(map: &MapRef, reader: &impl ReadTxn, key: &str) -> EngineResult<T> {
+fn get_child<T: TryFrom<Out, Error = Out>>(
+    map: &MapRef,
+    reader: &impl ReadTxn,
+    key: &str,
+) -> EngineResult<T> {
     let child = map.get(reader, key).and_then(|value| value.cast().ok());
     child.ok_or_else(|| EngineError::new(format!("the map has no shared type at key {key:?}")))
 }

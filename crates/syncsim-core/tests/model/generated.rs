@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use syncsim_core::contract::{ConflictPolicy, EditKind};
 use syncsim_core::id::{ItemId, Seed};
 use syncsim_core::ledger::Requirement;
-use syncsim_core::model::notebook::{Note, NoteEdit, NotebookModel};
+use syncsim_core::model::notebook::{Note, NotebookModel};
 use syncsim_core::random::RandomKey;
 
 use crate::harness::{Harness, create_intent};

@@ -102,6 +102,23 @@ fn supersession_is_transitive_through_a_lost_write() {
 }
 
 #[test]
+fn a_repeated_title_is_valid_if_any_of_its_writes_is() {
+    let (mut harness, states) = run_default_sequence(&vec![(CreateNote, 0); 2]);
+    let set_title = create_intent(0, SetTitle, 2, 0);
+    let first = harness.make_edit(&states[2], set_title.clone());
+    let second = harness.make_edit(&first, set_title.clone());
+    assert_eq!(
+        [&first, &second].map(|state| &state[&ItemId(2)].title),
+        ["open", "done"]
+    );
+    assert_eq!(harness.get_outcome(&first), "durability missing_edit 4");
+    assert_eq!(harness.make_edit(&states[2], set_title), first);
+    assert_eq!(harness.check_state(&first), Ok(3));
+    assert_eq!(harness.check_state(&second), Ok(4));
+    assert_eq!(harness.get_outcome(&states[2]), "durability missing_edit 3");
+}
+
+#[test]
 fn an_optional_edit_is_atomic() {
     let (mut harness, states) = run_default_sequence(&[(InsertText, END), (DeleteText, END)]);
     assert_eq!(states[1][&ItemId(0)].body, "1a 1b ");

@@ -18,7 +18,7 @@ pub(super) use self::item::{FieldHistory, ItemHistory};
 pub(super) use self::register::Register;
 pub(super) use self::report::{FailureKind, Report};
 pub(super) use self::value::{
-    describe_text_difference, format_value, hash_value, parse_edit_id, quote_text,
+    format_value, hash_value, parse_edit_id, quote_text, select_repeated_value,
 };
 use super::Difference;
 use crate::contract::ConflictPolicy;

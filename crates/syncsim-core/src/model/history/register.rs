@@ -67,6 +67,12 @@ impl<V: Clone + Ord> Register<V> {
         self.writes.iter().map(|write| (write.edit, &write.value))
     }
 
+    /// Returns the last edit that wrote one of `values`.
+    pub fn find_last_write(&self, values: &[&V]) -> Option<EditId> {
+        let mut writes = self.writes.iter().rev();
+        Some(writes.find(|write| values.contains(&&write.value))?.edit)
+    }
+
     /// Returns the write of `value` and every write that it superseded.
     pub fn list_reflected_edits(&self, value: &V) -> impl Iterator<Item = EditId> {
         std::iter::successors(self.find_index(value), |&i| self.writes[i].seen_index)
@@ -118,8 +124,11 @@ impl<V: Clone + Ord> Register<V> {
     ) {
         let describe_actual = || format!("its {field} is {}", describe_value(actual));
         match resolution {
-            Resolution::Valid(edit) if edit == self.writes[0].edit => {}
-            Resolution::Valid(edit) => report.count_checked(edit),
+            // The creation is counted with its item, and a repeated value would hide a loss.
+            Resolution::Valid(edit) if self.find_index(actual) > Some(0) => {
+                report.count_checked(edit)
+            }
+            Resolution::Valid(_) => {}
             Resolution::Unknown => report.add(FailureKind::UnknownValue, &[], || {
                 format!("{}, which no edit wrote", describe_actual())
             }),
@@ -187,7 +196,7 @@ impl<V: Clone + Ord> Register<V> {
 }
 
 impl Register<String> {
-    /// Checks the final value of a register whose writes are all unique.
+    /// Checks the final value of a register of text.
     pub fn check_text(&self, field: &str, actual: &String, report: &mut Report<'_>) {
         // Without causal delivery, an update can outlive its item's optional creation.
         let creation = &self.writes[0];

@@ -1,8 +1,8 @@
-//! The unique values that edits write, and how messages show them.
+//! The values that edits write, and how messages show them.
 
-use crate::id::EditId;
-use crate::model::Difference;
+use crate::id::{EditId, ItemId};
 
+const REPEATED_VALUES: [&str; 2] = ["open", "done"];
 /// The number of characters that a message quotes of one value.
 const MAX_QUOTED_CHAR_COUNT: usize = 120;
 
@@ -10,6 +10,22 @@ const MAX_QUOTED_CHAR_COUNT: usize = 120;
 pub fn format_value(prefix: &str, edit: EditId, non_ascii: bool) -> String {
     let suffix = if non_ascii { "-e\u{301}😀" } else { "" };
     format!("{prefix}-{}{suffix}", edit.0)
+}
+
+/// Returns the value that replaces `seen` in a text register of `item`, unless it is a unique one.
+///
+/// The registers of every fourth item alternate among a few values, as a checkbox or a status does.
+/// Such values identify no edit, but only they show what an engine does with equal concurrent writes
+/// and with a value that returns.
+pub fn select_repeated_value(item: ItemId, seen: &str, selector: u32) -> Option<String> {
+    if item.0 % 4 != 2 {
+        return None;
+    }
+    let candidates = REPEATED_VALUES.iter().cycle();
+    let mut candidates = candidates.skip(selector as usize % REPEATED_VALUES.len());
+    candidates
+        .find(|&&value| value != seen)
+        .map(|&value| value.into())
 }
 
 /// Returns the edit that the first number in `value` names.
@@ -24,19 +40,6 @@ pub fn quote_text(text: &str) -> String {
     match text.char_indices().nth(MAX_QUOTED_CHAR_COUNT) {
         Some((end, _)) => format!("{:?}... ({} bytes)", &text[..end], text.len()),
         None => format!("{text:?}"),
-    }
-}
-
-/// Adds the diff of two versions of a text register to `difference`.
-pub fn describe_text_difference(
-    difference: &mut Difference,
-    field: &str,
-    first: &str,
-    second: &str,
-) {
-    if first != second {
-        let latest_edit = parse_edit_id(first).max(parse_edit_id(second));
-        difference.add_field(field, quote_text(first), quote_text(second), latest_edit);
     }
 }
 

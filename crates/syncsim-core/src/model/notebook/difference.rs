@@ -7,7 +7,7 @@ use super::atom::split_tokens;
 use super::fields::NoteFields;
 use super::tree::describe_parent;
 use crate::model::Difference;
-use crate::model::history::{describe_text_difference, parse_edit_id, quote_text};
+use crate::model::history::{parse_edit_id, quote_text};
 
 /// The number of equal tokens that a body's diff shows on each side of the differing ones.
 const CONTEXT_TOKEN_COUNT: usize = 2;
@@ -18,7 +18,11 @@ pub(super) fn describe_notes(
     second: &Note,
 ) -> Difference {
     let mut difference = Difference::default();
-    describe_text_difference(&mut difference, "title", &first.title, &second.title);
+    if first.title != second.title {
+        let titles = [&first.title, &second.title];
+        let edit = fields.and_then(|fields| fields.title.find_last_write(&titles));
+        difference.add_field("title", quote_text(titles[0]), quote_text(titles[1]), edit);
+    }
     if let Some(tag) = first.tags.symmetric_difference(&second.tags).next() {
         let [first_only, second_only] = [(first, second), (second, first)].map(|(note, other)| {
             let tags: Vec<&str> = note
@@ -36,13 +40,10 @@ pub(super) fn describe_notes(
         difference.add_field("counter", first.counter, second.counter, edit);
     }
     if first.parent != second.parent {
-        let parents = [first.parent, second.parent];
-        let writes = fields
-            .into_iter()
-            .flat_map(|fields| fields.parent.list_writes());
-        let last_move = writes.filter(|write| parents.contains(write.1)).last();
-        let [first, second] = parents.each_ref().map(describe_parent);
-        difference.add_field("parent", first, second, last_move.map(|write| write.0));
+        let parents = [&first.parent, &second.parent];
+        let edit = fields.and_then(|fields| fields.parent.find_last_write(&parents));
+        let [first, second] = parents.map(describe_parent);
+        difference.add_field("parent", first, second, edit);
     }
     if first.body != second.body {
         describe_bodies(&mut difference, &first.body, &second.body);

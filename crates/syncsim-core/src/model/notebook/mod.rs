@@ -1,8 +1,8 @@
 //! The notebook model: notes with a title (register), tags (set), a counter, a parent (tree) and a
 //! body (sequence).
 //!
-//! An engine applies each [`NoteEdit`] and returns each [`Note`]. Every edit writes values that no
-//! other edit writes, so the final state shows which edits it reflects.
+//! An engine applies each [`NoteEdit`] and returns each [`Note`]. Values name the edit that wrote
+//! them, so the final state shows which edits it reflects.
 
 mod atom;
 mod body;

@@ -8,7 +8,7 @@ use crate::contract::EditKind;
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId};
 use crate::model::StateReader;
-use crate::model::history::format_value;
+use crate::model::history::{format_value, select_repeated_value};
 use crate::plan::EditIntent;
 use crate::random::RandomKey;
 
@@ -81,7 +81,8 @@ impl NotebookModel {
                 NoteEdit::MoveNote { note, parent }
             }),
             EditKind::SetTitle => {
-                let title = format_value("title", edit, request.intent.non_ascii);
+                let title = select_repeated_value(note, &seen.title, request.intent.selector)
+                    .unwrap_or_else(|| format_value("title", edit, request.intent.non_ascii));
                 let fields = &mut self.history.get_item_mut(note).fields;
                 fields.title.record_write(edit, &seen.title, title.clone());
                 Some(NoteEdit::SetTitle { note, title })

@@ -95,9 +95,11 @@ fn check_acyclic(
 /// In `cycle`, each note's parent is the next one.
 fn report_cycle(history: &History<NoteFields>, cycle: &[ItemId], report: &mut Report<'_>) {
     let find_move = |(id, parent): (&ItemId, &ItemId)| -> Option<EditId> {
-        let writes = history.get_item(*id)?.fields.parent.list_writes();
-        let (edit, _) = writes.filter(|write| *write.1 == Some(*parent)).last()?;
-        Some(edit)
+        history
+            .get_item(*id)?
+            .fields
+            .parent
+            .find_last_write(&[&Some(*parent)])
     };
     let parents = cycle.iter().cycle().skip(1);
     let moves: Vec<EditId> = cycle.iter().zip(parents).filter_map(find_move).collect();

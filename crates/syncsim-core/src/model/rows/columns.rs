@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use super::{COLUMN_NAMES, Row};
-use crate::id::EditId;
+use crate::id::{EditId, ItemId};
 use crate::model::Difference;
 use crate::model::history::{
-    FailureKind, FieldHistory, Register, Report, describe_text_difference, hash_value, quote_text,
+    FailureKind, FieldHistory, Register, Report, format_value, hash_value, quote_text,
+    select_repeated_value,
 };
+use crate::plan::EditIntent;
 
 /// One register for each of [`COLUMN_NAMES`].
 pub(super) struct ColumnHistory([Register<String>; COLUMN_NAMES.len()]);
@@ -19,9 +21,22 @@ fn get_value<'a>(row: &'a Row, column: &str) -> &'a String {
 }
 
 impl ColumnHistory {
-    pub fn record_write(&mut self, edit: EditId, column_index: usize, seen: &Row, value: String) {
-        let seen_value = get_value(seen, COLUMN_NAMES[column_index]);
-        self.0[column_index].record_write(edit, seen_value, value);
+    /// Records the update that `intent` selects, and returns its column and value.
+    pub fn record_write(
+        &mut self,
+        edit: EditId,
+        intent: &EditIntent,
+        id: ItemId,
+        seen: &Row,
+    ) -> (String, String) {
+        let column_count = COLUMN_NAMES.len() as u32;
+        let index = (intent.selector % column_count) as usize;
+        let column = COLUMN_NAMES[index];
+        let seen_value = get_value(seen, column);
+        let value = select_repeated_value(id, seen_value, intent.selector / column_count)
+            .unwrap_or_else(|| format_value(column, edit, intent.non_ascii));
+        self.0[index].record_write(edit, seen_value, value.clone());
+        (column.into(), value)
     }
 }
 
@@ -59,12 +74,22 @@ impl FieldHistory for ColumnHistory {
     }
 }
 
-pub(super) fn describe_rows(first: &Row, second: &Row) -> Difference {
+pub(super) fn describe_rows(
+    history: Option<&ColumnHistory>,
+    first: &Row,
+    second: &Row,
+) -> Difference {
     let mut difference = Difference::default();
     let columns: BTreeSet<&String> = first.columns.keys().chain(second.columns.keys()).collect();
     for column in columns {
-        let [first, second] = [first, second].map(|row| get_value(row, column));
-        describe_text_difference(&mut difference, column, first, second);
+        let values = [first, second].map(|row| get_value(row, column));
+        if values[0] != values[1] {
+            let index = COLUMN_NAMES.iter().position(|name| name == column);
+            let edit = history
+                .zip(index)
+                .and_then(|(history, index)| history.0[index].find_last_write(&values));
+            difference.add_field(column, quote_text(values[0]), quote_text(values[1]), edit);
+        }
     }
     difference
 }

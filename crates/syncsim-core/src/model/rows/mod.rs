@@ -43,18 +43,9 @@ impl RowModel {
         row: ItemId,
         seen: Row,
     ) -> RowEdit {
-        let column_index = intent.selector as usize % COLUMN_NAMES.len();
-        let column = COLUMN_NAMES[column_index];
-        let value = format_value(column, edit, intent.non_ascii);
         let history = self.history.get_item_mut(row);
-        history
-            .fields
-            .record_write(edit, column_index, &seen, value.clone());
-        let update = RowEdit::UpdateRow {
-            row,
-            column: column.into(),
-            value,
-        };
+        let (column, value) = history.fields.record_write(edit, intent, row, &seen);
+        let update = RowEdit::UpdateRow { row, column, value };
         history.record_update(edit, seen, |row| update.apply_to(row));
         update
     }
@@ -121,8 +112,6 @@ impl Model for RowModel {
         second: Option<&Row>,
     ) -> Difference {
         self.history
-            .describe_difference(item, first, second, |_, first, second| {
-                columns::describe_rows(first, second)
-            })
+            .describe_difference(item, first, second, columns::describe_rows)
     }
 }
