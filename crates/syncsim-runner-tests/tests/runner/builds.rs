@@ -83,7 +83,7 @@ fn file_paths_must_stay_inside_the_build() {
 }
 
 #[test]
-fn runner_of_another_platform_or_protocol_is_incompatible() {
+fn runner_for_another_host_or_protocol_is_incompatible() {
     use object::{Object, ObjectSection};
     const MACHINE_OFFSET: usize = 18;
     let runner = std::fs::read(RUNNER_PATH).unwrap();
@@ -98,7 +98,12 @@ fn runner_of_another_platform_or_protocol_is_incompatible() {
     } else {
         object::elf::EM_X86_64
     };
+    let library_offset = runner
+        .windows(10)
+        .position(|name| name == b"libc.so.6\0")
+        .unwrap();
     for (offset, byte, text) in [
+        (library_offset, b'x', "shared libraries"),
         (MACHINE_OFFSET, other_machine as u8, "--target wasm"),
         (
             marker_offset as usize,

@@ -22,6 +22,8 @@ use super::server::read_message;
 use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// How the dynamic loader exits for a library that is too old or missing. The server never does.
+const LOADER_EXIT_CODES: [i32; 2] = [1, 127];
 const MAX_LINE_BYTES: u64 = 16 << 10;
 const MAX_SPAWN_ATTEMPT_COUNT: u32 = 500;
 
@@ -139,10 +141,22 @@ impl RunnerProcess {
     }
 
     fn report_lost_runner(&mut self, error: &io::Error) -> RunnerError {
-        let status = self
-            .stop()
-            .map_or_else(|error| error.to_string(), |status| status.to_string());
-        RunnerError::Host(format!("the runner stopped answering ({error}; {status})"))
+        match self.stop() {
+            Ok(status)
+                if status
+                    .code()
+                    .is_some_and(|code| LOADER_EXIT_CODES.contains(&code)) =>
+            {
+                RunnerError::IncompatibleHost(format!(
+                    "this host cannot load the runner ({status}); it needs the shared libraries \
+                     that it was built with, or newer ones"
+                ))
+            }
+            Ok(status) => {
+                RunnerError::Host(format!("the runner stopped answering: {error} ({status})"))
+            }
+            Err(_) => RunnerError::Host(format!("the runner stopped answering: {error}")),
+        }
     }
 
     fn stop(&mut self) -> io::Result<std::process::ExitStatus> {
