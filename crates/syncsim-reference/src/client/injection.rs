@@ -105,7 +105,7 @@ impl InjectingClient {
         let index = self.client.find_index(update.notebook)?;
         let subscription = &mut self.client.subscriptions[index];
         if update.request_id != Some(subscription.request_id)
-            && subscription.retry_count > 0
+            && (subscription.retry_count > 0 || subscription.has_pending_pages())
             && snapshot.position > subscription.replica.get_cursor()
         {
             for (_, edit) in &self.client.unsynced_edits {

@@ -56,6 +56,10 @@ impl Subscription {
         })
     }
 
+    pub fn has_pending_pages(&self) -> bool {
+        !self.pending_pages.is_empty()
+    }
+
     /// Pushes and pulls, unless a request is outstanding: its response leads to the next one.
     pub fn start_request(
         &mut self,

@@ -20,8 +20,8 @@ pub enum Bug {
     DuplicateApplied,
     /// The echo of a note's creation undoes its local deletion, on all clients.
     EchoResurrectsNote,
-    /// A client discards an edit that is being synced when, during the retries of a request, a
-    /// snapshot arrives late in response to an earlier one. This interleaving is rare.
+    /// A client that is retrying a request or waiting for a missing page gets a late snapshot, in
+    /// response to an earlier request, and discards the edit that it is syncing. This is rare.
     LateSnapshotDropsEdit,
     /// Clients do not break the cycle that concurrent moves form.
     MoveCycle,
