@@ -17,7 +17,7 @@ The same command after an interruption resumes the campaign.
 Examples:
   syncsim run --scenario quick --engine-option bug=ack_before_sync
   syncsim run --engine . --scenario scenario.toml --seed-count 2000
-  syncsim run --engine . --seed-count 50000 --farm client.toml --timeout 8h --output-directory nightly";
+  syncsim run --engine . --seed-count 50000 --farm client.toml --timeout 8h";
 
 pub const CAMPAIGN_EXAMPLES: &str = "\
 Examples:
