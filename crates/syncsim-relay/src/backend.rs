@@ -11,9 +11,7 @@ use syncsim::{
 
 use crate::backoff::Backoff;
 use crate::log::Log;
-use crate::message::{
-    BackendMessage, ClientMessage, Fetch, Sequence, Update, encode_message, send_message,
-};
+use crate::message::{BackendMessage, ClientMessage, Fetch, Update, send_message};
 use crate::{Replica, ReplicaId};
 
 /// The timer of one connection and notebook. Its token holds both IDs.
@@ -159,9 +157,9 @@ impl Topic {
         }
         context.sync_blocking(SyncScope::KeyValueStore);
         for sequence in first_sequence..self.log.get_entry_count() {
-            let payload = self.encode_entry(sequence)?;
+            let payload = self.log.get_message(sequence)?;
             for &connection in self.subscribers.keys() {
-                context.send(connection, &payload);
+                context.send(connection, payload);
             }
         }
         for timer in self.subscribers.values_mut() {
@@ -193,7 +191,7 @@ impl Topic {
                 .retain(|&sequence| sequence >= snapshot.entry_count);
         }
         for sequence in fetch.missing {
-            context.send(connection, &self.encode_entry(sequence)?);
+            context.send(connection, self.log.get_message(sequence)?);
         }
         Ok(())
     }
@@ -202,18 +200,5 @@ impl Topic {
         let entry_count = self.log.get_entry_count();
         let message = BackendMessage::Status { entry_count };
         send_message(context, connection, self.notebook, &message)
-    }
-
-    fn encode_entry(&self, sequence: Sequence) -> EngineResult<Vec<u8>> {
-        let update = (self.log.entries.get(sequence as usize)).ok_or_else(|| {
-            EngineError::new(format!(
-                "the log of {} has no entry {sequence}",
-                self.notebook
-            ))
-        })?;
-        encode_message(
-            self.notebook,
-            &BackendMessage::Entry(sequence, update.clone()),
-        )
     }
 }

@@ -69,10 +69,12 @@ impl<R: Replica> RelayClient<R> {
         let document = self.get_document(notebook)?;
         match message {
             BackendMessage::Entry(sequence, update) => {
-                document.receive_entry(context, sequence, &update)
+                document.receive_entry(context, sequence, update)
             }
             BackendMessage::Snapshot(snapshot) => document.receive_snapshot(context, &snapshot),
             BackendMessage::Status { entry_count } => {
+                // A status follows every entry, so none stays unstored.
+                document.store_entries(context)?;
                 let fetch = ClientMessage::Fetch(document.create_fetch(entry_count));
                 send_message(context, connection, notebook, &fetch)
             }

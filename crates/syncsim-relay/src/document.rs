@@ -24,6 +24,11 @@ pub struct Document<R> {
     cursor: Sequence,
     /// The applied entries beyond a gap.
     early_entries: BTreeSet<Sequence>,
+    /// The number of stored batches of entries.
+    batch_count: u64,
+    unstored_entries: Vec<(Sequence, Update)>,
+    /// The outbox indexes of the updates that `unstored_entries` acknowledge.
+    unstored_acknowledgements: Vec<u64>,
 }
 
 impl<R: Replica> Document<R> {
@@ -40,12 +45,18 @@ impl<R: Replica> Document<R> {
             snapshot_entry_count: 0,
             cursor: 0,
             early_entries: BTreeSet::new(),
+            batch_count: 0,
+            unstored_entries: Vec::new(),
+            unstored_acknowledgements: Vec::new(),
         };
         for (_, snapshot) in Table::Snapshot.read_records(context, notebook)? {
             document.apply_snapshot(&snapshot)?;
         }
-        for (sequence, update) in Table::Log.read_records(context, notebook)? {
-            document.apply_entry(sequence, &update)?;
+        for (_, batch) in Table::Log.read_records::<Vec<(Sequence, Update)>>(context, notebook)? {
+            document.batch_count += 1;
+            for (sequence, update) in batch {
+                document.apply_entry(sequence, &update)?;
+            }
         }
         for (_, update) in document.outbox.values() {
             document.replica.apply_update(&update.payload)?;
@@ -59,6 +70,8 @@ impl<R: Replica> Document<R> {
         id: EditId,
         edit: &<R::Model as Model>::Edit,
     ) -> EngineResult<()> {
+        // The edit may depend on any applied entry.
+        self.store_entries(context)?;
         let update = Update {
             id: self.next_update,
             payload: self.replica.apply_edit(edit)?,
@@ -78,33 +91,60 @@ impl<R: Replica> Document<R> {
         oldest.map(|(_, update)| update.clone()).collect()
     }
 
-    /// Entries are stored without a sync: a crash keeps a prefix, and the rest is fetched again.
     pub fn receive_entry(
         &mut self,
         context: &mut Context<'_>,
         sequence: Sequence,
-        update: &Update,
+        update: Update,
     ) -> EngineResult<()> {
         if sequence < self.cursor || self.early_entries.contains(&sequence) {
             return Ok(());
         }
-        self.apply_entry(sequence, update)?;
-        let key = Table::Log.encode_key(self.notebook, sequence);
-        let value = postcard::to_allocvec(update)?;
-        match self.outbox.iter().find(|(_, own)| own.1.id == update.id) {
-            None => context.put_value(&key, &value),
-            Some((&index, &(edit, _))) => {
-                let outbox_key = Table::Outbox.encode_key(self.notebook, index);
-                context.write_batch(&[(&key, Some(&value)), (&outbox_key, None)]);
-                context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
-                self.outbox.remove(&index);
-            }
+        self.apply_entry(sequence, &update)?;
+        if let Some((&index, &(edit, _))) =
+            self.outbox.iter().find(|(_, own)| own.1.id == update.id)
+        {
+            context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
+            self.outbox.remove(&index);
+            self.unstored_acknowledgements.push(index);
         }
-        // Snapshots grow geometrically, so their total cost is linear in the log.
-        let threshold = MIN_COMPACTION_COUNT.max(self.snapshot_entry_count);
-        if self.early_entries.is_empty() && self.cursor - self.snapshot_entry_count >= threshold {
-            self.compact_log(context)?;
+        self.unstored_entries.push((sequence, update));
+        Ok(())
+    }
+
+    /// Writes the entries since the last call in one atomic batch, without a sync. A crash keeps a
+    /// prefix of the batches, and the rest is fetched again.
+    pub fn store_entries(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
+        if self.unstored_entries.is_empty() {
+            return Ok(());
         }
+        let notebook = self.notebook;
+        let mut deleted_keys: Vec<_> = (self.unstored_acknowledgements.drain(..))
+            .map(|index| Table::Outbox.encode_key(notebook, index))
+            .collect();
+        let entries = std::mem::take(&mut self.unstored_entries);
+        let (key, value) = if self.is_compaction_due() {
+            let batch_indexes = 0..std::mem::take(&mut self.batch_count);
+            deleted_keys.extend(batch_indexes.map(|index| Table::Log.encode_key(notebook, index)));
+            self.snapshot_entry_count = self.cursor;
+            let snapshot = Snapshot {
+                entry_count: self.cursor,
+                payload: self.replica.save_snapshot()?,
+            };
+            (
+                Table::Snapshot.encode_key(notebook, 0),
+                postcard::to_allocvec(&snapshot)?,
+            )
+        } else {
+            self.batch_count += 1;
+            (
+                Table::Log.encode_key(notebook, self.batch_count - 1),
+                postcard::to_allocvec(&entries)?,
+            )
+        };
+        let mut batch = vec![(&key[..], Some(&value[..]))];
+        batch.extend(deleted_keys.iter().map(|key| (&key[..], None)));
+        context.write_batch(&batch);
         Ok(())
     }
 
@@ -144,27 +184,21 @@ impl<R: Replica> Document<R> {
     }
 
     fn apply_entry(&mut self, sequence: Sequence, update: &Update) -> EngineResult<()> {
-        self.early_entries.insert(sequence);
-        while self.early_entries.remove(&self.cursor) {
+        if sequence == self.cursor {
             self.cursor += 1;
+            while self.early_entries.remove(&self.cursor) {
+                self.cursor += 1;
+            }
+        } else {
+            self.early_entries.insert(sequence);
         }
         self.replica.apply_update(&update.payload)
     }
 
-    /// Requires a log without gaps, because a library's snapshot may omit pending updates.
-    fn compact_log(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
-        let snapshot = postcard::to_allocvec(&Snapshot {
-            entry_count: self.cursor,
-            payload: self.replica.save_snapshot()?,
-        })?;
-        let snapshot_key = Table::Snapshot.encode_key(self.notebook, 0);
-        let entry_keys: Vec<_> = (self.snapshot_entry_count..self.cursor)
-            .map(|sequence| Table::Log.encode_key(self.notebook, sequence))
-            .collect();
-        let mut batch = vec![(&snapshot_key[..], Some(&snapshot[..]))];
-        batch.extend(entry_keys.iter().map(|key| (&key[..], None)));
-        context.write_batch(&batch);
-        self.snapshot_entry_count = self.cursor;
-        Ok(())
+    /// A snapshot needs a log without gaps, because a library's snapshot may omit pending updates.
+    /// Snapshots grow geometrically, so their total cost is linear in the log.
+    fn is_compaction_due(&self) -> bool {
+        let threshold = MIN_COMPACTION_COUNT.max(self.snapshot_entry_count);
+        self.early_entries.is_empty() && self.cursor - self.snapshot_entry_count >= threshold
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use syncsim::{Context, EngineResult, NotebookId};
+use syncsim::{Context, EngineError, EngineResult, NotebookId};
 
-use crate::message::{Sequence, Snapshot, Table, Update};
+use crate::message::{BackendMessage, Sequence, Snapshot, Table, Update, encode_message};
 use crate::{Replica, ReplicaId};
 
 /// The smallest number of entries for which a new client gets a snapshot. It is low because a
@@ -13,7 +13,9 @@ const MIN_SNAPSHOT_COUNT: usize = 4;
 
 pub struct Log {
     notebook: NotebookId,
-    pub entries: Vec<Update>,
+    entries: Vec<Update>,
+    /// The message of each entry, which is sent to every member.
+    messages: Vec<Vec<u8>>,
     /// The number of entries of each replica, which detects a repeated push.
     update_counts: BTreeMap<ReplicaId, u64>,
     snapshot: Option<Snapshot>,
@@ -21,17 +23,26 @@ pub struct Log {
 
 impl Log {
     pub fn load(context: &Context<'_>, notebook: NotebookId) -> EngineResult<Self> {
-        let records = Table::Log.read_records::<Update>(context, notebook)?;
-        let entries: Vec<Update> = records.into_iter().map(|record| record.1).collect();
-        let mut update_counts = BTreeMap::new();
-        for update in &entries {
-            update_counts.insert(update.id.replica, update.id.counter + 1);
-        }
-        Ok(Self {
+        let mut log = Self {
             notebook,
-            entries,
-            update_counts,
+            entries: Vec::new(),
+            messages: Vec::new(),
+            update_counts: BTreeMap::new(),
             snapshot: None,
+        };
+        for (_, update) in Table::Log.read_records(context, notebook)? {
+            log.push_entry(update)?;
+        }
+        Ok(log)
+    }
+
+    pub fn get_message(&self, sequence: Sequence) -> EngineResult<&[u8]> {
+        let message = self.messages.get(sequence as usize).map(Vec::as_slice);
+        message.ok_or_else(|| {
+            EngineError::new(format!(
+                "the log of {} has no entry {sequence}",
+                self.notebook
+            ))
         })
     }
 
@@ -42,13 +53,25 @@ impl Log {
     /// Stores `update`, unless the log has it. The caller syncs.
     pub fn append_update(&mut self, context: &mut Context<'_>, update: Update) -> EngineResult<()> {
         let key = Table::Log.encode_key(self.notebook, self.get_entry_count());
-        let count = self.update_counts.entry(update.id.replica).or_default();
-        context.assert_always("a push leaves no gap", update.id.counter <= *count);
-        if update.id.counter == *count {
-            *count += 1;
+        let count = self
+            .update_counts
+            .get(&update.id.replica)
+            .copied()
+            .unwrap_or(0);
+        context.assert_always("a push leaves no gap", update.id.counter <= count);
+        if update.id.counter == count {
             context.put_value(&key, &postcard::to_allocvec(&update)?);
-            self.entries.push(update);
+            self.push_entry(update)?;
         }
+        Ok(())
+    }
+
+    fn push_entry(&mut self, update: Update) -> EngineResult<()> {
+        self.update_counts
+            .insert(update.id.replica, update.id.counter + 1);
+        let message = BackendMessage::Entry(self.get_entry_count(), update.clone());
+        self.messages.push(encode_message(self.notebook, &message)?);
+        self.entries.push(update);
         Ok(())
     }
 

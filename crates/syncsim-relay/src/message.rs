@@ -21,6 +21,7 @@ pub struct UpdateId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Update {
     pub id: UpdateId,
+    #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
 }
 
@@ -28,6 +29,7 @@ pub struct Update {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub entry_count: Sequence,
+    #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
 }
 
@@ -78,7 +80,8 @@ pub fn send_message(
 /// The kinds of record in a node's key-value store.
 #[derive(Clone, Copy)]
 pub enum Table {
-    /// An [`Update`] for each sequence number.
+    /// The backend's [`Update`] for each sequence number, or a client's batches of entries in the
+    /// order of their arrival.
     Log,
     /// A client's updates that are not known to be in the log, in the order of their creation.
     Outbox,
