@@ -2,6 +2,7 @@
 
 mod cache;
 mod chunk_server;
+mod core_claim;
 mod download;
 mod history;
 mod metrics;

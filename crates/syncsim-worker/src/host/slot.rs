@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
@@ -15,10 +15,15 @@ use syncsim_farm_protocol::message::{BuildKey, Environment, Task};
 use syncsim_farm_protocol::record::ShrinkResult;
 use tokio::sync::oneshot;
 
+use super::core_claim::CoreClaim;
 use crate::backend::{Job, JobOutput, TaskOutcome};
 
 /// How often a task is tried on a new runner before the runner's death is blamed on the task.
 const MAX_HOST_FAULT_COUNT: usize = 3;
+/// A lease this large has short executions, and there is enough work to keep every slot busy.
+const MIN_PINNED_SEED_COUNT: u64 = 64;
+/// A slot that has no job for this long gives its core back.
+const CORE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Message {
     RunJob(Job, Build, Cancellation, oneshot::Sender<JobOutput>),
@@ -112,11 +117,12 @@ pub(super) fn start_executor(build: &Build, expected: &Environment) -> Result<Ex
 #[derive(Default)]
 struct SlotThread {
     executor: Option<(BuildKey, Executor)>,
+    core_claim: Option<CoreClaim>,
 }
 
 impl SlotThread {
     fn serve_messages(&mut self, receiver: mpsc::Receiver<Message>) {
-        for message in receiver {
+        while let Some(message) = self.receive_message(&receiver) {
             match message {
                 Message::RunJob(job, build, cancellation, sender) => {
                     let output = self.run_job(&job, &build, &cancellation);
@@ -127,10 +133,31 @@ impl SlotThread {
         }
     }
 
+    fn receive_message(&mut self, receiver: &mpsc::Receiver<Message>) -> Option<Message> {
+        if self.core_claim.is_some() {
+            match receiver.recv_timeout(CORE_IDLE_TIMEOUT) {
+                Ok(message) => return Some(message),
+                Err(_) => self.set_core_claim(None),
+            }
+        }
+        receiver.recv().ok()
+    }
+
+    /// A runner inherits the thread's cores when it starts, so a change needs a new one.
+    fn set_core_claim(&mut self, core_claim: Option<CoreClaim>) {
+        if core_claim.is_some() != self.core_claim.is_some() {
+            self.executor = None;
+        }
+        self.core_claim = core_claim;
+    }
+
     fn run_job(&mut self, job: &Job, build: &Build, cancellation: &Cancellation) -> JobOutput {
         let started_at = Instant::now();
         let key = BuildKey::from(&*job.spec);
         self.executor.take_if(|(held, _)| *held != key);
+        if self.core_claim.is_none() && job.seeds.count >= MIN_PINNED_SEED_COUNT {
+            self.set_core_claim(CoreClaim::acquire());
+        }
         let scenario = job.spec.scenario.parse::<Scenario>();
         let mut output = JobOutput::default();
         for seed in job.seeds.iter() {
@@ -145,6 +172,10 @@ impl SlotThread {
             if output.host_error.is_some() || started_at.elapsed() >= Job::TARGET_DURATION {
                 break;
             }
+        }
+        // Long tasks gain nothing from a fixed core, and must be free to leave a busy one.
+        if output.outcomes.len() <= 2 && started_at.elapsed() >= Job::TARGET_DURATION {
+            self.set_core_claim(None);
         }
         output
     }
