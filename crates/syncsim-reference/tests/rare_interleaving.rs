@@ -1,0 +1,109 @@
+//! The rare bug takes thousands of seeds to find, so this plan spells out its interleaving.
+
+use syncsim::{
+    ClientId, EditKind, Engine, EngineOptions, NodeId, NotebookId, Seed, VirtualDuration,
+};
+use syncsim_core::distribution::Distribution;
+use syncsim_core::id::StepId;
+use syncsim_core::plan::*;
+use syncsim_core::result::{Oracle, Outcome};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::NullObserver;
+use syncsim_reference::{Bug, ReferenceEngine};
+
+const WRITER: ClientId = ClientId(0);
+const VICTIM: ClientId = ClientId(1);
+
+fn create_edit(client: ClientId, kind: EditKind, size_bytes: u32) -> Action {
+    Action::Edit(EditIntent {
+        client,
+        notebook: NotebookId(0),
+        kind,
+        target: None,
+        selector: 0,
+        size_bytes,
+        non_ascii: false,
+    })
+}
+
+fn create_fault(from: NodeId, to: NodeId, fault: MessageFault) -> Action {
+    let message = MessageSelector::Next { skip_count: 0 };
+    Action::MessageFault(MessageFaultPlan {
+        from,
+        to,
+        message,
+        fault,
+    })
+}
+
+fn create_plan() -> Plan {
+    let (backend, victim, to_duration) =
+        (NodeId::Backend, VICTIM.into(), VirtualDuration::from_secs);
+    let crash = Action::Crash {
+        node: backend,
+        trigger: None,
+        unsynced_writes: UnsyncedWrites::Keep,
+        downtime: to_duration(1),
+    };
+    let steps = [
+        // The backend compacts and restarts, so it answers a pull from position 0 with a snapshot.
+        (1, create_edit(WRITER, EditKind::CreateNote, 1)),
+        (2, create_edit(WRITER, EditKind::InsertText, 500)),
+        (10, crash),
+        // A copy of the victim's first request is delayed, and a second request supersedes it.
+        (
+            99,
+            create_fault(victim, backend, MessageFault::Duplicate(to_duration(20))),
+        ),
+        (100, Action::JoinLate { client: VICTIM }),
+        (103, create_edit(VICTIM, EditKind::CreateNote, 1)),
+        // The backend compacts again, and the victim waits for that page.
+        (105, create_fault(backend, victim, MessageFault::Drop)),
+        (105, create_edit(WRITER, EditKind::InsertText, 8_000)),
+        (107, create_edit(WRITER, EditKind::CreateNote, 1)),
+        // The response to the copy arrives during the sync of an edit whose push is lost.
+        (
+            119,
+            Action::SyncLatency {
+                latency: Distribution::Constant(to_duration(5)),
+            },
+        ),
+        (119, create_fault(victim, backend, MessageFault::Drop)),
+        (119, create_edit(VICTIM, EditKind::CreateNote, 1)),
+    ];
+    let steps = steps
+        .into_iter()
+        .zip(0..)
+        .map(|((seconds, action), id)| Step {
+            id: StepId(id),
+            at: to_duration(seconds).into(),
+            action,
+        });
+    let notebooks = vec![NotebookId(0)];
+    let (scenario, contract) = (Scenario::get_preset("quick").unwrap(), Default::default());
+    Plan {
+        clients: [WRITER, VICTIM]
+            .map(|id| ClientPlan {
+                id,
+                notebooks: notebooks.clone(),
+            })
+            .into(),
+        steps: steps.collect(),
+        barrier: to_duration(200).into(),
+        ..generate_plan(&scenario, &contract, Seed(0)).unwrap()
+    }
+}
+
+#[test]
+fn late_snapshot_drops_an_acknowledged_edit() {
+    let execute = |options: EngineOptions| {
+        let engine = ReferenceEngine::configure(&options).unwrap();
+        execute_plan(&engine, &create_plan(), Box::new(NullObserver)).outcome
+    };
+    assert_eq!(execute(EngineOptions::new()), Outcome::Pass);
+    match execute([("bug".into(), Bug::LateSnapshotDropsEdit.to_string())].into()) {
+        Outcome::Fail(violation) => assert_eq!(violation.oracle, Oracle::Durability),
+        outcome => panic!("expected a failure, got {outcome:?}"),
+    }
+}
