@@ -1,11 +1,12 @@
 /**
  * Reproduces the defects of README.md without syncsim, on real timers and loopback sockets:
- * `node reproduce.js clock|timeout|loop`.
+ * `node reproduce.js clock|timeout|loop|stale`.
  */
 
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import * as Automerge from "@automerge/automerge";
 import { Repo } from "@automerge/automerge-repo";
 import {
   WebSocketClientAdapter,
@@ -43,7 +44,7 @@ async function shareDocument() {
   return { written, read, readerAdapter: reader.adapter };
 }
 
-/** @type {Partial<Record<string, () => Promise<void>>>} */
+/** @type {Partial<Record<string, () => void | Promise<void>>>} */
 const REPRODUCTIONS = {
   async clock() {
     const { written, read } = await shareDocument();
@@ -79,6 +80,34 @@ const REPRODUCTIONS = {
     await sleep(10_000);
     console.log(
       `10 s later the reader has the value ${read.doc().value}, after ${messageCount} messages`,
+    );
+  },
+
+  stale() {
+    const base = Automerge.from({ value: 0 });
+    const changeValue = (/** @type {number} */ value) =>
+      Automerge.change(Automerge.clone(base), (doc) => (doc.value = value));
+    // The server saved a sync state that names a change, and then both peers lost that change.
+    const staleState = {
+      ...Automerge.initSyncState(),
+      sharedHeads: Automerge.getHeads(changeValue(1)),
+    };
+    const backend = {
+      doc: Automerge.clone(base),
+      state: Automerge.decodeSyncState(Automerge.encodeSyncState(staleState)),
+    };
+    const client = { doc: changeValue(2), state: Automerge.initSyncState() };
+    let messageCount = 0;
+    for (let turn = 0; turn < 1000; turn++) {
+      const [from, to] = turn % 2 === 0 ? [backend, client] : [client, backend];
+      const [state, message] = Automerge.generateSyncMessage(from.doc, from.state);
+      from.state = state;
+      if (!message) continue;
+      [to.doc, to.state] = Automerge.receiveSyncMessage(to.doc, to.state, message);
+      messageCount++;
+    }
+    console.log(
+      `the server has the value ${backend.doc.value}, not 2, after ${messageCount} messages in 1000 turns`,
     );
   },
 };
