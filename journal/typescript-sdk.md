@@ -56,3 +56,6 @@ fault in the simulated WebSocket. Decoding the messages showed a server that bel
 its sync state is reset in `beginSync`, which runs only for documents that it announces. On real sockets the
 same loop made 12,982 messages in 10 s. One such execution took 141 s, because the simulator allows 50,000
 chained events, so the adapter announces to members by default and keeps the other policy as an option.
+
+One seed in 2,000 still looped, and it looked like the same defect. Its messages showed another: the server
+had saved a sync state that named a change which no node had any more.
