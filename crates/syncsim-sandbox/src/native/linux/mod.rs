@@ -97,7 +97,6 @@ pub fn configure_server() -> io::Result<()> {
     // The out-of-memory killer is to choose a task before its worker. Without `/proc` it does so
     // by size.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-    image::share_code_page_tables();
     let null_device = std::fs::File::open("/dev/null")?;
     // SAFETY: the process has just started, so no Rust value owns a descriptor this high.
     check_status(unsafe { libc::dup2(null_device.as_raw_fd(), policy::ENTROPY_DESCRIPTOR) })?;
