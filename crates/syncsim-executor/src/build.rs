@@ -61,31 +61,38 @@ impl std::fmt::Debug for Build {
 
 impl Build {
     pub fn new(content: BuildContent) -> Result<Self, ExecutorError> {
+        let configuration = EngineConfiguration {
+            options: content.options,
+            metadata: content.metadata,
+        };
+        let files = content
+            .files
+            .iter()
+            .map(|(path, bytes)| (path.as_str(), bytes.as_slice()));
+        Self::assemble(configuration, &content.runner, &files.collect())
+    }
+
+    fn assemble(
+        configuration: EngineConfiguration,
+        runner: &[u8],
+        files: &BTreeMap<&str, &[u8]>,
+    ) -> Result<Self, ExecutorError> {
         let manifest = Manifest {
-            configuration: EngineConfiguration {
-                options: content.options,
-                metadata: content.metadata,
-            },
-            runner_bytes: content.runner.len(),
-            file_bytes: (content.files.iter())
-                .map(|(path, bytes)| (path.clone(), bytes.len()))
+            configuration,
+            runner_bytes: runner.len(),
+            file_bytes: files
+                .iter()
+                .map(|(&path, bytes)| (path.into(), bytes.len()))
                 .collect(),
         };
-        let mut body = Vec::new();
-        append_message(&mut body, &manifest);
-        for bytes in [&content.runner].into_iter().chain(content.files.values()) {
-            body.extend_from_slice(bytes);
-        }
-        let checksum = blake3::hash(&body);
-        Self::parse(
-            [
-                MAGIC,
-                &FORMAT_VERSION.to_le_bytes(),
-                checksum.as_bytes(),
-                &body,
-            ]
-            .concat(),
-        )
+        let mut header = [MAGIC, &FORMAT_VERSION.to_le_bytes(), &[0; blake3::OUT_LEN]].concat();
+        let body_offset = header.len();
+        append_message(&mut header, &manifest);
+        let parts = [&header, runner].into_iter().chain(files.values().copied());
+        let mut bytes = Vec::from_iter(parts).concat();
+        let checksum = blake3::hash(&bytes[body_offset..]);
+        bytes[body_offset - blake3::OUT_LEN..body_offset].copy_from_slice(checksum.as_bytes());
+        Self::parse(bytes)
     }
 
     /// Reads a build file, or wraps a bare runner.
@@ -150,14 +157,15 @@ impl Build {
         if options == self.get_options() {
             return Ok(self.clone());
         }
-        Self::new(BuildContent {
-            runner: self.get_runner().to_vec(),
+        let configuration = EngineConfiguration {
             options: options.clone(),
-            files: (self.list_files())
-                .map(|(path, bytes)| (path.into(), bytes.into()))
-                .collect(),
             metadata: self.get_metadata().clone(),
-        })
+        };
+        Self::assemble(
+            configuration,
+            self.get_runner(),
+            &self.list_files().collect(),
+        )
     }
 
     pub fn get_options(&self) -> &EngineOptions {

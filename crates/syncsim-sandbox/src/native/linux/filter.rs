@@ -1,7 +1,7 @@
 //! The seccomp filter. Every call that it does not allow raises `SIGSYS` and reaches the policy.
 //!
-//! The fork server installs it once, because compiling it in every task would cost more than a
-//! small execution. So it also allows what the server needs. It detects nondeterminism; it is not
+//! The fork server installs it once, so that no task pays for compiling it.
+//! So it also allows what the server needs. It detects nondeterminism; it is not
 //! a security boundary.
 
 use std::collections::BTreeMap;
