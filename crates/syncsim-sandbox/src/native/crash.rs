@@ -97,8 +97,10 @@ extern "C" fn handle_signal(signal: c_int, details: *mut libc::siginfo_t, contex
         return;
     }
     if !is_task() {
-        // SAFETY: `_exit` has no precondition.
-        unsafe { libc::_exit(128 + signal) }
+        // This may be a fork that has not entered its task yet. An exit status would be blamed on
+        // the engine, whereas a kill is a failed attempt.
+        // SAFETY: the ID is this process's own.
+        unsafe { libc::kill(platform::get_process_id(), libc::SIGKILL) };
     }
     // SAFETY: both fields are plain integers of a union; `si_code` says which one is meaningful.
     let (fault_address, sender_id) = unsafe { (details.si_addr().addr(), details.si_pid()) };
