@@ -1,5 +1,6 @@
 //! Tests of the executor on the wasm build of the misbehaving runner.
 
+#[allow(dead_code, reason = "the native tests use the rest")]
 #[path = "runner/fixture.rs"]
 mod fixture;
 
