@@ -7,7 +7,7 @@ by size, a bug with a few seeds comes after all the large variants of a frequent
 
 | Option | Result |
 | --- | --- |
-| By size | In that campaign the first durability group, with 4 seeds, would have been tenth. |
+| By size | In that campaign the first durability group, with 4 seeds, would have been eleventh. |
 | Round-robin over oracle and failure kind | Fixes that, but not a rare bug that shares both with a frequent one, as all convergence failures do. |
 | Farthest first | Chosen. Start with the largest group, then take the one that differs most from all before it. The durability group was fourth. |
 
