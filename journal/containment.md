@@ -30,6 +30,8 @@ gives the same trace hash as `full`; the tests assert that for every neutralized
 - `leak=cycle_counter` did not diverge with containment off. It segfaulted every time instead, because
   `tick_counter::start` overwrites `rdx` without declaring it. The trap had hidden that.
 - `leak=global_state` cannot diverge with containment off, as that level still forks. Its test reuses a process.
+- The server forwarded a task's buffered output only if the task had ended by itself, so the trace of a hang was
+  empty. Fixing that exposed a race: output written between a poll's timeout and the exit was never read.
 - Traps can be false alarms. loro asks for the core count, which trapped 93% of its seeds, and chrono's local time
   looks for a time zone file. Both are now answered.
 

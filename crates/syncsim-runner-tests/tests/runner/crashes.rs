@@ -68,6 +68,24 @@ fn trace_keeps_the_records_before_a_crash() {
 }
 
 #[test]
+fn trace_keeps_the_records_before_a_timeout() {
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 300,
+        ..ExecutionLimits::default()
+    };
+    let mut last_event = String::new();
+    let attempt = start_executor("action=spin", Full).trace(get_source(1), limits, &mut |record| {
+        last_event = format!("{:?}", record.event);
+        std::ops::ControlFlow::Continue(())
+    });
+    assert!(
+        matches!(attempt, Ok(Some(Attempt::Failed(_)))),
+        "{attempt:?}"
+    );
+    assert!(last_event.contains("about to spin"), "{last_event}");
+}
+
+#[test]
 fn engine_output_and_input_leave_the_protocol_intact() {
     let mut executor = start_executor("action=print configure_action=print", Full);
     assert_eq!(

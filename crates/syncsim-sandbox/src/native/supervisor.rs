@@ -70,9 +70,10 @@ impl Supervisor {
         let interruption = self.watch_task(&mut task, settings, forward_output);
         let (status, usage) = self.reap_task(task.process_id)?;
         let interruption = interruption?;
-        if interruption.is_none() {
-            forward_output(&shared.read_remaining_output(task.received_bytes))?;
+        while poll_descriptors([task.get_pipe_descriptor()], 0)? == [true] {
+            self.forward_chunk(&mut task, forward_output)?;
         }
+        forward_output(&shared.read_remaining_output(task.received_bytes))?;
         let server_micros = platform::read_cpu_micros(self.process_id).unwrap_or(0);
         let charged_micros = mem::replace(&mut self.charged_cpu_micros, server_micros);
         Ok(Termination {
@@ -134,21 +135,16 @@ impl Supervisor {
             } else {
                 1
             };
-            let pipe_descriptor = task.pipe.as_ref().map_or(-1, AsRawFd::as_raw_fd);
+
             let [is_canceled, has_output] =
-                poll_descriptors([self.socket, pipe_descriptor], interval_millis)?;
+                poll_descriptors([self.socket, task.get_pipe_descriptor()], interval_millis)?;
             if is_canceled {
                 return Ok(Some(TerminationCause::Killed("canceled".into())));
             }
-            if has_output && let Some(pipe) = &mut task.pipe {
-                let byte_count = pipe.read(&mut self.chunk)?;
-                task.received_bytes += byte_count;
-                forward_output(&self.chunk[..byte_count])?;
-                if byte_count == 0 {
-                    task.pipe = None;
-                    if get_shared_state().get_cause().is_some() {
-                        return Ok(None);
-                    }
+            if has_output {
+                self.forward_chunk(task, forward_output)?;
+                if task.pipe.is_none() && get_shared_state().get_cause().is_some() {
+                    return Ok(None);
                 }
             } else if has_exited(task.process_id)? {
                 return Ok(None);
@@ -159,6 +155,22 @@ impl Supervisor {
                 return Ok(Some(timeout));
             }
         }
+    }
+
+    fn forward_chunk(
+        &mut self,
+        task: &mut RunningTask,
+        forward_output: OutputSink<'_>,
+    ) -> io::Result<()> {
+        let byte_count = task
+            .pipe
+            .as_mut()
+            .map_or(Ok(0), |pipe| pipe.read(&mut self.chunk))?;
+        task.received_bytes += byte_count;
+        if byte_count == 0 {
+            task.pipe = None;
+        }
+        forward_output(&self.chunk[..byte_count])
     }
 
     /// Kills the task and all that it spawned. Returns its wait status and what they used.
@@ -183,6 +195,10 @@ impl Supervisor {
 }
 
 impl RunningTask {
+    fn get_pipe_descriptor(&self) -> RawFd {
+        self.pipe.as_ref().map_or(-1, AsRawFd::as_raw_fd)
+    }
+
     /// Returns the timeout that has expired, if any.
     fn check_timeouts(&mut self, settings: &TaskSettings) -> Option<TerminationCause> {
         let limits = settings.limits;
@@ -218,14 +234,17 @@ impl RunningTask {
 }
 
 /// Returns which descriptors are readable or closed. Negative ones are ignored.
-fn poll_descriptors(descriptors: [RawFd; 2], timeout_millis: u64) -> io::Result<[bool; 2]> {
+fn poll_descriptors<const N: usize>(
+    descriptors: [RawFd; N],
+    timeout_millis: u64,
+) -> io::Result<[bool; N]> {
     let mut entries = descriptors.map(|fd| libc::pollfd {
         fd,
         events: libc::POLLIN,
         revents: 0,
     });
     // SAFETY: the pointer and the count describe `entries`.
-    retry_interrupted(|| unsafe { libc::poll(entries.as_mut_ptr(), 2, timeout_millis as _) })?;
+    retry_interrupted(|| unsafe { libc::poll(entries.as_mut_ptr(), N as _, timeout_millis as _) })?;
     Ok(entries.map(|entry| entry.revents != 0))
 }
 
