@@ -16,7 +16,7 @@ use crate::shrink::search::{Search, SearchResult};
 use crate::time::{VirtualDuration, VirtualTime};
 
 const LARGE_EDIT_BYTES: [u32; 3] = [256, 2_048, 32_768];
-/// Each of this many first edits is also enlarged on its own.
+/// Each of this many first and last edits is also enlarged on its own.
 const MAX_SINGLE_EDIT_COUNT: usize = 4;
 /// The backend restarts at the end of this many longest faults.
 const MAX_RESTART_COUNT: usize = 4;
@@ -113,7 +113,7 @@ fn enlarge_edits(search: &mut Search<'_, '_>) -> SearchResult {
         {
             change_edit(step, |edit| {
                 edit.size_bytes = edit.size_bytes.max(size_bytes);
-                if has_text && selection.len() == 1 {
+                if has_text && selection.len() <= MAX_SINGLE_EDIT_COUNT {
                     edit.kind = EditKind::InsertText;
                 }
             });
@@ -121,8 +121,13 @@ fn enlarge_edits(search: &mut Search<'_, '_>) -> SearchResult {
     };
     // Enlarging every edit of a large plan would cost far more than the original execution.
     let all_edits = Some(&ids[..]).filter(|ids| ids.len() <= MAX_SMALL_STEP_COUNT);
+    let last_edits = &ids[ids.len().saturating_sub(MAX_SINGLE_EDIT_COUNT)..];
     for size_bytes in LARGE_EDIT_BYTES {
-        for selection in ids.chunks(1).take(MAX_SINGLE_EDIT_COUNT).chain(all_edits) {
+        let single_edits = ids
+            .chunks(1)
+            .take(MAX_SINGLE_EDIT_COUNT)
+            .chain(last_edits.chunks(1));
+        for selection in single_edits.chain([last_edits]).chain(all_edits) {
             if try_amplification(search, |plan| {
                 enlarge_selection(plan, selection, size_bytes)
             })? {

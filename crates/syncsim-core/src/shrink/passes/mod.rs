@@ -7,6 +7,7 @@ mod amplification;
 mod client_merging;
 mod clients;
 mod counted_faults;
+mod edit_merging;
 mod edit_values;
 mod explicit_faults;
 mod fault_kinds;
@@ -41,6 +42,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
     // Removing single steps from a plan that still is large would use up the budget.
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         amplification::amplify_steps(search)?;
+        edit_merging::merge_edits(search)?;
         reduce_coarsely(search, 16)?;
     }
     loop {
@@ -48,6 +50,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
         let step_count = search.get_plan().steps.len();
         single_fault::replace_with_single_fault(search)?;
         if options.is_thorough || step_count > MAX_READABLE_STEP_COUNT {
+            edit_merging::merge_edits(search)?;
             amplification::amplify_steps(search)?;
             step_pairs::remove_step_pairs(search)?;
         }
