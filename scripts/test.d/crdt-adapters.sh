@@ -1,0 +1,85 @@
+#!/usr/bin/env bash
+# Tests the yrs, Loro and Automerge adapters. Each saved plan must fail on the library version that
+# has its bug and pass on the one that fixed it, and so must the programs that do not use syncsim.
+set -euo pipefail
+syncsim="$PWD/target/release/syncsim"
+export CARGO_TARGET_DIR="$PWD/target/standalone"
+output_directory=$(mktemp -d)
+trap 'rm -rf "$output_directory"' EXIT
+
+# Usage: build_project PROJECT PACKAGE. It sets $runner and $example.
+build_project() {
+  cargo build --locked --manifest-path "adapters/$1/Cargo.toml" --bins --examples
+  runner="$CARGO_TARGET_DIR/debug/$2"
+  example="$CARGO_TARGET_DIR/debug/examples/delivery_orders"
+}
+
+# Usage: assert_equal DESCRIPTION ACTUAL EXPECTED
+assert_equal() {
+  if [[ $2 != "$3" ]]; then
+    printf '%s gave:\n%s\nexpected:\n%s\n' "$1" "$2" "$3" >&2
+    exit 1
+  fi
+}
+
+# Usage: assert_plans pass|fail DIRECTORY. A file's name starts with the oracle that its plan fails.
+assert_plans() {
+  local file name output expected
+  for file in "adapters/$2"/*.json; do
+    name=$(basename "$file")
+    output=$("$syncsim" replay "$file" --engine "$runner" || true)
+    expected=$([[ $1 == fail ]] && echo "FAIL ${name%%-*}" || echo PASS)
+    assert_equal "$file on $runner" "$(grep -oE '^(PASS|FAIL [a-z_]+)' <<<"$output")" "$expected"
+  done
+}
+
+# Usage: assert_seeds_pass SEED_COUNT
+assert_seeds_pass() {
+  "$syncsim" run --engine "$runner" --scenario scenarios/small.toml --seed-count "$1" \
+    --output-directory "$output_directory/$(basename "$runner")"
+}
+
+list_yrs_failures() {
+  "$example" | sed 's/ (orders.*//'
+}
+
+list_loro_failures() {
+  "$example" moves
+  "$example" equal_values
+  (ulimit -c 0 && "$example" cycle) 2>&1 | grep -o 'fatal runtime error: stack overflow' || true
+}
+
+build_project yrs syncsim-yrs
+assert_seeds_pass 20
+assert_plans fail yrs/regressions/0.28.2
+assert_plans pass yrs/regressions/0.27.4
+assert_equal "yrs 0.28.2" "$(list_yrs_failures)" "two_authors: an update is never applied"
+
+build_project yrs/0.27.4 syncsim-yrs-0-27-4
+assert_plans fail yrs/regressions/0.27.4
+assert_equal "yrs 0.27.4" "$(list_yrs_failures)" "one_author: an update is never applied
+two_authors: an update is never applied
+snapshot: a valid update is an error after loading the snapshot
+snapshot: an update is never applied
+snapshot: the snapshot is corrupt"
+
+build_project yrs/0.28.1 syncsim-yrs-0-28-1
+assert_plans pass yrs/regressions/0.27.4
+assert_equal "yrs 0.28.1" "$(list_yrs_failures)" "two_authors: an update is never applied"
+
+build_project loro syncsim-loro
+assert_seeds_pass 10
+assert_plans pass loro/regressions/1.13.7
+
+build_project loro/1.13.7 syncsim-loro-1-13-7
+assert_plans fail loro/regressions/1.13.7
+assert_equal "Loro 1.13.7" "$(list_loro_failures)" "moves: the order [0, 2, 4, 1, 3] gives another document
+equal_values: the order [3, 0, 2, 1] gives another document
+fatal runtime error: stack overflow"
+
+build_project loro/1.13.9 syncsim-loro-1-13-9
+assert_plans pass loro/regressions/1.13.7
+assert_equal "Loro 1.13.9" "$(list_loro_failures)" ""
+
+build_project automerge syncsim-automerge
+assert_seeds_pass 6
