@@ -1,5 +1,6 @@
 //! The relay must survive every fault with a correct library, and expose a defective one.
 
+mod numbers;
 mod table;
 
 use std::collections::BTreeSet;
@@ -10,12 +11,13 @@ use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
 use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
-use syncsim_relay::RelayEngine;
+use syncsim_relay::{RelayEngine, Replica};
 
+use crate::numbers::Numbers;
 use crate::table::{DROPS_EARLY_UPDATES, NO_BUG, SNAPSHOT_OMITS_DELETIONS, Table};
 
-fn execute_seeds<const BUG: u8>(scenario: &Scenario, seed_count: u64) -> Vec<ExecutionResult> {
-    let engine = RelayEngine::<Table<BUG>>::configure(&EngineOptions::new()).unwrap();
+fn execute_seeds<R: Replica>(scenario: &Scenario, seed_count: u64) -> Vec<ExecutionResult> {
+    let engine = RelayEngine::<R>::configure(&EngineOptions::new()).unwrap();
     let execute_seed = |seed| {
         let plan = generate_plan(scenario, &engine.get_contract(), Seed(seed)).unwrap();
         execute_plan(&engine, &plan, Box::new(NullObserver))
@@ -23,9 +25,12 @@ fn execute_seeds<const BUG: u8>(scenario: &Scenario, seed_count: u64) -> Vec<Exe
     (0..seed_count).map(execute_seed).collect()
 }
 
+fn parse_small_scenario() -> Scenario {
+    Scenario::parse(include_str!("../../../../scenarios/small.toml")).unwrap()
+}
+
 fn list_failed_oracles<const BUG: u8>() -> BTreeSet<Oracle> {
-    let scenario = Scenario::parse(include_str!("../../../../scenarios/small.toml")).unwrap();
-    let results = execute_seeds::<BUG>(&scenario, 100).into_iter();
+    let results = execute_seeds::<Table<BUG>>(&parse_small_scenario(), 100).into_iter();
     let oracles = results.filter_map(|result| match result.outcome {
         Outcome::Fail(violation) => Some(violation.oracle),
         _ => None,
@@ -37,7 +42,10 @@ fn list_failed_oracles<const BUG: u8>() -> BTreeSet<Oracle> {
 fn a_correct_library_passes_under_every_fault() {
     let scenario = Scenario::get_preset("quick").unwrap();
     let mut coverage = Coverage::default();
-    for (seed, result) in execute_seeds::<NO_BUG>(&scenario, 300).iter().enumerate() {
+    for (seed, result) in execute_seeds::<Table<NO_BUG>>(&scenario, 300)
+        .iter()
+        .enumerate()
+    {
         assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
         coverage.merge(&result.coverage);
     }
@@ -67,4 +75,21 @@ fn an_unknown_option_is_an_error() {
         .err()
         .unwrap();
     assert!(error.to_string().contains("\"bug\""));
+}
+
+#[test]
+fn the_convergence_only_model_compares_clients_and_checks_no_edit() {
+    let engine = RelayEngine::<Numbers<true>>::configure(&EngineOptions::new()).unwrap();
+    assert!(engine.checks_convergence_only());
+    for result in execute_seeds::<Numbers<true>>(&parse_small_scenario(), 20) {
+        assert_eq!(result.outcome, Outcome::Pass);
+        assert_eq!(result.coverage.checked_edit_count, 0);
+    }
+    let result = execute_seeds::<Numbers<false>>(&parse_small_scenario(), 1).remove(0);
+    let Outcome::Fail(violation) = result.outcome else {
+        panic!("expected a failure, but got {:?}", result.outcome);
+    };
+    assert_eq!(violation.oracle, Oracle::Convergence);
+    let mut details = violation.details.iter();
+    assert!(details.any(|line| line.starts_with("+ from character")));
 }
