@@ -18,6 +18,8 @@ use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, Tas
 
 /// The measured work in a lease, unless a single execution takes longer.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// How much shorter than that a worker's leases may be.
+const MAX_LEASE_JITTER_PERCENT: u32 = 30;
 /// How long after a leader change workers may still be re-announcing their leases.
 const REANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(2);
 /// How many failures of each kind are shrunk at once and thoroughly.
@@ -146,8 +148,11 @@ impl Campaign {
     /// Returns the next tasks for `requester`, in this order: the first failures of each kind, second
     /// executions and reruns, new seeds, all other failures. The caller must claim them.
     pub fn take_run(&mut self, requester: &Requester, job_count: u64) -> Option<(Task, TaskRun)> {
+        // With equal leases, a fleet that starts together would keep reporting in bursts.
+        let duration_percent = 100 - (requester.worker.0 >> 32) as u32 % MAX_LEASE_JITTER_PERCENT;
+        let duration = LEASE_DURATION * duration_percent / 100;
         // Leases get smaller towards the end, so that all workers finish together.
-        let max_count = (self.timing.count_executions_in(LEASE_DURATION))
+        let max_count = (self.timing.count_executions_in(duration))
             .min(
                 self.count_unleased_executions()
                     .div_ceil(2 * job_count.max(1)),
