@@ -10,8 +10,12 @@ use syncsim_farm_protocol::id::ClusterId;
 use syncsim_farm_protocol::message::{BuildChunk, BuildManifest};
 
 use super::boot::{BootId, BootVector};
+use crate::raft::log::estimate_entry_bytes;
 use crate::raft::{Entry, LogId, SnapshotMeta, TypeConfig, Vote};
 use crate::state::checkpoint::SnapshotChunk;
+
+/// On a slower link or disk, a large request would time out again and again.
+const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
@@ -61,7 +65,13 @@ impl PeerRequest {
         Duration::from_secs(match self {
             Self::AppendEntries(request) if request.entries.is_empty() => 1,
             Self::Vote(_) | Self::PreVote(_) | Self::GetStatus => 2,
-            Self::AppendEntries(_) | Self::CommitBlankEntry => 3,
+            Self::AppendEntries(request) => {
+                let entry_bytes: u64 = request.entries.iter().map(estimate_entry_bytes).sum();
+                3 + entry_bytes / MIN_BYTES_PER_SECOND
+            }
+            Self::CommitBlankEntry => 3,
+            // The response may be large. A dead peer is noticed sooner, by the connection.
+            Self::ReadLog { .. } | Self::ReadSnapshot { .. } => 60,
             _ => 8,
         })
     }

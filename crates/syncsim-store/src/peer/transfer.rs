@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::raft::LogId;
 use crate::state::checkpoint::Checkpoint;
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Transfer {
     checkpoint: Option<Checkpoint>,

@@ -19,9 +19,9 @@ use crate::error::StoreError;
 use crate::peer::BootVector;
 
 /// The most payload bytes that one read returns, unless its first entry alone is larger.
-pub(super) const MAX_READ_BYTES: u64 = 1 << 20;
+pub(crate) const MAX_READ_BYTES: u64 = 4 << 20;
 
-pub(super) fn estimate_entry_bytes(entry: &Entry) -> u64 {
+pub(crate) fn estimate_entry_bytes(entry: &Entry) -> u64 {
     match &entry.payload {
         EntryPayload::Normal(command) => command.0.len() as u64 + 64,
         _ => 64,

@@ -12,8 +12,8 @@ use crate::state::State;
 use crate::state::checkpoint::Checkpoint;
 use crate::state::staging::StagedSnapshot;
 
-/// Readers wait while entries are applied, so a long backlog is applied in batches of this size.
-const MAX_BATCH_SIZE: usize = 256;
+/// Readers and replies wait for a whole batch, so a backlog is applied in batches of this size.
+const MAX_BATCH_SIZE: usize = 32;
 
 pub(crate) enum SnapshotData {
     /// This node's own checkpoint.

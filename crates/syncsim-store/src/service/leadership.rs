@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::StoreError;
 use crate::node::Node;
+use crate::raft::log::MAX_READ_BYTES;
 use crate::raft::{LogId, Raft, Vote};
 use crate::scheduler::{SchedulerEvent, SchedulerHandle, TICK_INTERVAL};
 use crate::state::Observer;
@@ -30,7 +31,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
 /// No lease is granted while this many entries are proposed but not applied.
 const LEASING_BACKLOG_COUNT: u64 = 8192;
 /// One log entry must fit into a peer message beside a full batch of others.
-const MAX_ENTRY_BYTES: usize = MAX_MESSAGE_BYTES - (2 << 20);
+const MAX_ENTRY_BYTES: usize = MAX_MESSAGE_BYTES - MAX_READ_BYTES as usize - (64 << 10);
 /// Further proposals wait.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
