@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::Path;
 
+use anstream::ColorChoice;
 use syncsim_farm_protocol::config::{ConfigFile, StoreConfig, WorkerConfig};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -84,6 +85,7 @@ fn install_logger(level: LevelFilter) {
         .with_default(library_level);
     let layer = tracing_subscriber::fmt::layer()
         .with_writer(std::io::stderr)
+        .with_ansi(anstream::AutoStream::choice(&std::io::stderr()) != ColorChoice::Never)
         .log_internal_errors(false);
     tracing_subscriber::registry()
         .with(layer)

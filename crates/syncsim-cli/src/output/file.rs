@@ -126,10 +126,26 @@ pub fn sync_tree(path: &Path) -> CliResult<()> {
 pub fn remove_path(path: &Path) -> CliResult<()> {
     match path.symlink_metadata() {
         Err(_) => Ok(()),
-        Ok(metadata) if metadata.is_dir() => std::fs::remove_dir_all(path),
+        Ok(metadata) if metadata.is_dir() => remove_directory(path),
         Ok(_) => std::fs::remove_file(path),
     }
     .map_err(CliError::from_io("delete", path))
+}
+
+/// Deleting a file waits for the disk too, so the files directly in `path` are deleted concurrently.
+fn remove_directory(path: &Path) -> io::Result<()> {
+    let paths: Vec<PathBuf> = path
+        .read_dir()?
+        .flatten()
+        .map(|entry| entry.path())
+        .collect();
+    // Subdirectories and errors are left to the sequential pass.
+    run_on_sync_threads(|| {
+        paths
+            .par_iter()
+            .for_each(|path| _ = std::fs::remove_file(path))
+    });
+    std::fs::remove_dir_all(path)
 }
 
 /// Returns false if another process keeps its lock on `file`. It retries briefly, because the holder

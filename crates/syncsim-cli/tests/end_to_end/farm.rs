@@ -165,4 +165,6 @@ fn farm_up_starts_only_the_nodes_that_are_not_running() {
         &format!("worker-1: {}", after[1]),
     );
     assert_ne!(after[1], before[1]);
+    let log = workspace.read_text("farm/store-1.log");
+    assert!(!log.is_empty() && !log.contains('\x1b'), "{log}");
 }
