@@ -54,3 +54,7 @@ everywhere. Syncing afterwards is faster still, but a power loss could then leav
 
 Verdicts are streamed in pages of 100,000, with the next page requested while one is formatted. Exporting 10 million
 seeds (1.6 GB) peaked at 43 MB of memory.
+
+`--overwrite` then turned out to spend as long deleting 16,000 old files as writing the new ones. Deleting them on the same
+32 threads took that export from 21.3, 21.4 and 14.6 s to 13.2, 10.6 and 16.1 s, alternating, at a load average near 60; an
+export into an empty directory took 10.3 to 11.8 s. That is about what the disk allows for one sync per file.
