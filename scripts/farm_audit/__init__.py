@@ -1,0 +1,1 @@
+"""A black-box audit of a farm, which uses only the documented commands and protocol."""

@@ -1,0 +1,83 @@
+"""Checks that a submission is refused, or accepted once and run in full for its own team."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from ..history import Call, History, Json
+from .durability import VERDICT_COUNTS
+
+FLOODING_TEAM = "audit-flood"
+EXPECTED_STATUSES = ("ok", "no_reply", "not_leader", "unavailable")
+
+
+def _get_seeds(submission: Call) -> range:
+    first_seed = submission.arguments["first_seed"]
+    return range(first_seed, first_seed + submission.arguments["seed_count"])
+
+
+def check_completion(history: History) -> Iterator[str]:
+    """Compares each campaign's last overview with the verdict pages read after it."""
+    overviews: dict[int, Json] = {}
+    entries: dict[int, list[tuple[int, str | None]]] = defaultdict(list)
+    for call in history.select_answered_calls("get_campaign", "list_verdicts"):
+        campaign = call.arguments["campaign"]
+        if call.method == "get_campaign":
+            overviews[campaign] = call.answer
+            continue
+        if call.arguments["first"] == "0":
+            entries[campaign].clear()
+        entries[campaign] += [(seed, verdict) for seed, verdict, _, _ in call.answer]
+    cancellations = history.get_first_request_times("cancel_campaign")
+    for campaign, submission in history.get_submissions().items():
+        overview = overviews.get(campaign) or submission.answer
+        state, counts = overview["state"], overview["counts"]
+        kinds = Counter((verdict or "pending").split(":")[0] for _, verdict in entries[campaign])
+        if state != "complete" and not (state == "canceled" and campaign in cancellations):
+            yield f"campaign {campaign} ended as {state}: {counts}"
+        elif [seed for seed, _ in entries[campaign]] != list(_get_seeds(submission)):
+            yield f"campaign {campaign} does not list each of {_get_seeds(submission)} once"
+        elif state == "complete" and kinds["pending"]:
+            yield f"campaign {campaign} is complete with {kinds['pending']} pending seeds"
+        elif any(counts[name] != kinds[name.removesuffix("_count")] for name in VERDICT_COUNTS):
+            yield f"campaign {campaign} has counts {counts}, but verdicts {dict(kinds)}"
+
+
+def check_idempotency(history: History) -> Iterator[str]:
+    """A campaign's name contains its idempotency key, so a listing shows duplicates."""
+    campaigns: dict[str, set[int]] = defaultdict(set)
+    refused_names = set()
+    for call in history.calls:
+        if call.method == "submit_campaign" and call.status == "ok":
+            campaigns[call.arguments["name"]].add(call.answer["id"])
+        elif call.method == "submit_campaign" and call.status == "refused":
+            refused_names.add(call.arguments["name"])
+    for call in history.select_answered_calls("list_campaigns"):
+        for campaign, name in call.answer:
+            if name in refused_names:
+                yield f"the refused submission {name!r} exists as campaign {campaign}"
+            elif name in campaigns:
+                campaigns[name].add(campaign)
+    names: dict[int, str] = {}
+    for name, identifiers in campaigns.items():
+        if len(identifiers) > 1:
+            yield f"the submission {name!r} made campaigns {sorted(identifiers)}"
+        for campaign in identifiers:
+            if names.setdefault(campaign, name) != name:
+                yield f"campaign ID {campaign} was given to {names[campaign]!r} and {name!r}"
+
+
+def check_refusals(history: History) -> Iterator[str]:
+    refusal_count = 0
+    for call in history.calls:
+        if call.status == "refused" and call.team == FLOODING_TEAM:
+            refusal_count += 1
+        elif call.method == "submit_campaign" and call.status not in EXPECTED_STATUSES:
+            yield f"{call} got {call.status}: {call.answer}"
+    if history.is_local and not refusal_count:
+        yield "the flooding team was never refused, although no worker ran during its first flood"
+
+
+def check_team_isolation(history: History) -> Iterator[str]:
+    for call in history.select_answered_calls("get_campaign"):
+        if call.answer["team"] != call.team:
+            yield f"{call} returned a campaign of team {call.answer['team']}"

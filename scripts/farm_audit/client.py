@@ -1,0 +1,155 @@
+"""A JSON client of the farm protocol that records every request and reply."""
+
+import http.client
+import json
+import socket
+import ssl
+import threading
+import time
+import tomllib
+from pathlib import Path
+
+from .history import Call, EventLog, Json, get_time_micros, parse_log_id
+from .program import AuditError
+
+RETRIED_STATUSES = ("no_reply", "not_leader", "unavailable")
+PROGRESS_TIMEOUT_SECONDS = 300
+REQUEST_TIMEOUT_SECONDS = (1.0, 15.0)
+
+
+class Client:
+    """One team's connections, for use by one thread. Setting `abort` ends all retries."""
+
+    def __init__(self, config_file: Path, log: EventLog[Call], abort: threading.Event) -> None:
+        farm = tomllib.loads(config_file.read_text())["farm"]
+        directory = config_file.parent
+        self.team = directory.name
+        self._addresses: list[str] = farm["store_addresses"]
+        self.nodes = list(range(1, len(self._addresses) + 1))
+        self._context = ssl.create_default_context(
+            cafile=directory / farm["authority_certificate_file"]
+        )
+        self._context.load_cert_chain(
+            directory / farm["certificate_file"], directory / farm["private_key_file"]
+        )
+        self._connections: dict[int, http.client.HTTPConnection] = {}
+        self._leader = 1
+        self._log = log
+        self._abort = abort
+
+    def call_leader(self, method: str, arguments: Json) -> tuple[str, Json]:
+        """Retries until the outcome is known, and returns the status and the answer."""
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+        timeout, max_timeout = REQUEST_TIMEOUT_SECONDS
+        while time.monotonic() < deadline and not self._abort.is_set():
+            status, answer = self.call_node(self._leader, method, arguments, timeout)
+            if status not in RETRIED_STATUSES:
+                return status, answer
+            hint = answer.get("leader") if status == "not_leader" else None
+            self._leader = hint or self._leader % len(self.nodes) + 1
+            timeout = min(timeout * 1.05, max_timeout)
+            self._abort.wait(0.05)
+        raise AuditError(f"no leader answered {method} of team {self.team}")
+
+    def call_node(
+        self, node: int, method: str, arguments: Json, timeout: float = REQUEST_TIMEOUT_SECONDS[0]
+    ) -> tuple[str, Json]:
+        start = get_time_micros()
+        reply = self._post_request(node, {method: arguments} if arguments else method, timeout)
+        end = get_time_micros()
+        status, answer = _parse_result(reply["result"]) if reply else ("no_reply", None)
+        log_id = parse_log_id(reply["log_id"]) if reply else None
+        summary = _summarize_answer(method, answer) if status == "ok" else answer
+        if method == "submit_campaign":
+            arguments = {"key": arguments["idempotency_key"], **_summarize_spec(arguments["spec"])}
+        self._log.append(
+            Call(self.team, node, method, arguments, start, end, status, log_id, summary)
+        )
+        return status, answer
+
+    def _post_request(self, node: int, request: Json, timeout: float) -> Json:
+        try:
+            connection = self._connections.get(node) or self._open_connection(node, timeout)
+            connection.sock.settimeout(timeout)
+            body = json.dumps(request).encode()
+            connection.request("POST", "/v1/rpc", body, {"content-type": "application/json"})
+            reply = json.loads(connection.getresponse().read())
+        except (OSError, http.client.HTTPException):
+            if node in self._connections:
+                self._connections.pop(node).close()
+            return None
+        if connection.sock is None:
+            del self._connections[node]
+        return reply
+
+    def _open_connection(self, node: int, timeout: float) -> http.client.HTTPConnection:
+        host, port = self._addresses[node - 1].rsplit(":", 1)
+        server_name = f"node-{node}.store.syncsim.invalid"
+        stream = socket.create_connection((host.strip("[]"), int(port)), timeout)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection = http.client.HTTPConnection(server_name)
+        connection.auto_open = 0
+        connection.sock = self._context.wrap_socket(stream, server_hostname=server_name)
+        self._connections[node] = connection
+        return connection
+
+
+def _parse_result(result: Json) -> tuple[str, Json]:
+    variant = result.get("Ok", result.get("Err"))
+    name, content = (variant, None) if isinstance(variant, str) else next(iter(variant.items()))
+    return ("ok" if "Ok" in result else name), content
+
+
+def _format_verdict(verdict: Json) -> str | None:
+    """Returns None, `pass`, `fail:ORACLE` or `harness_error:REASON`."""
+    if isinstance(verdict, dict):
+        return ":".join(next(iter(verdict.items())))
+    return None if verdict is None else str(verdict)
+
+
+def _summarize_spec(spec: Json) -> Json:
+    return {
+        "name": spec["name"],
+        "workload": spec["name"].split()[0],
+        "first_seed": int(spec["seeds"]["first"]),
+        "seed_count": spec["seeds"]["count"],
+        "execution_count": spec["execution_count"],
+        "max_shrink_count": spec["max_shrink_count"],
+    }
+
+
+def _get_shrunk_oracle(shrink: Json) -> str | None:
+    ended = shrink.get("ended") if isinstance(shrink, dict) else None
+    if not isinstance(ended, dict) or "shrunk" not in ended:
+        return None
+    return str(ended["shrunk"]["group"]["oracle"])
+
+
+def _summarize_answer(method: str, answer: Json) -> Json:
+    """Keeps the fields that the checks read, which bounds the size of the history."""
+    match method:
+        case "submit_campaign" | "get_campaign" | "cancel_campaign":
+            overview = answer["overview"]
+            return {key: overview[key] for key in ("id", "team", "state", "revision", "counts")}
+        case "list_campaigns":
+            return [[overview["id"], overview["name"]] for overview in answer["campaigns"]]
+        case "list_verdicts":
+            return [
+                [
+                    int(entry["seed"]),
+                    _format_verdict(entry["verdict"]),
+                    entry["trace_hash"],
+                    entry["execution_count"],
+                ]
+                for entry in answer["entries"]
+            ]
+        case "list_failures":
+            return [
+                [
+                    int(entry["seed"]),
+                    _format_verdict(entry["verdict"]),
+                    _get_shrunk_oracle(entry["shrink"]),
+                ]
+                for entry in answer["entries"]
+            ]
+    return answer

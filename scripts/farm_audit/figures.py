@@ -1,0 +1,64 @@
+"""Summarizes the load, the faults and the latencies. No figure affects the exit status."""
+
+import bisect
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from .checks.admission import FLOODING_TEAM
+from .history import History
+
+
+def format_figures(history: History) -> Iterator[str]:
+    submissions = history.get_submissions().values()
+    seed_count = sum(call.arguments["seed_count"] for call in submissions)
+    yield f"campaigns: {len(submissions)}, seeds: {seed_count}, replays: {len(history.replays)}"
+    yield f"requests: {dict(Counter(call.status for call in history.calls))}"
+    if history.exchanges is None:
+        yield "no worker history files: worker records were not checked"
+    else:
+        result_count = sum(len(exchange.results) for exchange in history.exchanges)
+        yield f"worker exchanges: {len(history.exchanges)}, results sent: {result_count}"
+    yield from _format_submission_latencies(history)
+    yield from _format_resumption_times(history)
+
+
+def _format_distribution(durations_micros: list[int]) -> str:
+    values = sorted(duration / 1000 for duration in durations_micros)
+    median, p99 = values[len(values) // 2], values[len(values) * 99 // 100]
+    return f"count {len(values)}, median {median:.0f} ms, p99 {p99:.0f} ms, max {values[-1]:.0f} ms"
+
+
+def _format_submission_latencies(history: History) -> Iterator[str]:
+    starts: dict[str, int] = {}
+    latencies: dict[str, dict[str, int]] = defaultdict(dict)
+    for call in history.calls:
+        if call.method == "submit_campaign":
+            key = call.arguments["key"]
+            start = starts.setdefault(key, call.start)
+            if call.status in ("ok", "refused"):
+                team = "flooding team" if call.team == FLOODING_TEAM else "other teams"
+                latencies[f"{team}, {call.status}"].setdefault(key, call.end - start)
+    for label, values in sorted(latencies.items()):
+        distribution = _format_distribution(list(values.values()))
+        yield f"submission latency with retries ({label}): {distribution}"
+
+
+def _format_resumption_times(history: History) -> Iterator[str]:
+    """Measures from a fault's start, or a total outage's end, to the next confirmed write."""
+    writes = [(call.start, call.end) for call in history.select_answered_calls("submit_campaign")]
+    if history.is_local:
+        writes += [(item.start, item.end) for item in history.exchanges or [] if item.end]
+    writes.sort()
+    ends = sorted(end for _, end in writes)
+    if len(ends) > 1:
+        gap = max(later - earlier for earlier, later in zip(ends, ends[1:], strict=False))
+        yield f"longest interval without a confirmed write: {gap / 1000:.0f} ms"
+    durations = defaultdict(list)
+    for fault in history.faults:
+        origin = fault.end if fault.is_total_outage else fault.start
+        later_writes = writes[bisect.bisect(writes, (fault.start, 0)) :]
+        if later_writes:
+            label = f"{'end' if fault.is_total_outage else 'start'} of {fault.kind}"
+            durations[label].append(min(end for _, end in later_writes) - origin)
+    for label, values in sorted(durations.items()):
+        yield f"next confirmed write after the {label}: {_format_distribution(values)}"

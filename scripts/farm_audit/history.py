@@ -1,0 +1,168 @@
+"""The recorded history: its event types, and the JSON Lines files that hold them.
+
+All times are Unix microseconds, as in the workers' history files.
+"""
+
+import json
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+Json = Any
+
+
+def get_time_micros() -> int:
+    return time.time_ns() // 1000
+
+
+@dataclass
+class Call:
+    """One request to one store node. `status` is `ok`, `no_reply` or the protocol's error."""
+
+    team: str
+    node: int
+    method: str
+    arguments: Json
+    start: int
+    end: int
+    status: str
+    log_id: list[int] | None
+    answer: Json
+
+    def __str__(self) -> str:
+        return f"{self.method} {self.arguments} of {self.team} at node {self.node} ({self.start})"
+
+
+@dataclass
+class Fault:
+    """An interval throughout which a fault was in effect.
+
+    `minority_nodes` had no round trip to a majority of voting nodes during it.
+    """
+
+    kind: str
+    targets: list[str]
+    start: int
+    end: int
+    minority_nodes: list[int]
+    is_total_outage: bool
+
+
+@dataclass
+class Replay:
+    """One `syncsim replay`. `saved` and `replayed` are [oracle, trace hash]."""
+
+    campaign: int
+    seed: int
+    plan: str
+    exit_status: int
+    saved: list[str]
+    replayed: list[str]
+
+
+@dataclass
+class Exchange:
+    """A worker's request. Each result is (campaign, seed, execution ID).
+
+    `end` and `log_id` are None unless the request was confirmed.
+    """
+
+    worker: str
+    start: int
+    end: int | None
+    log_id: list[int] | None
+    results: list[tuple[int, int, str]]
+
+
+Event = TypeVar("Event", Call, Fault, Replay)
+
+
+class EventLog(Generic[Event]):
+    """An append-only file of events, which each iteration streams from the start."""
+
+    def __init__(self, path: Path, event_type: type[Event]) -> None:
+        self._path = path
+        self._event_type: type[Event] = event_type
+        self._lock = threading.Lock()
+        path.touch()
+
+    def append(self, event: Event) -> None:
+        line = json.dumps(vars(event), separators=(",", ":"))
+        with self._lock, self._path.open("a") as file:
+            file.write(line + "\n")
+
+    def __iter__(self) -> Iterator[Event]:
+        with self._path.open() as file:
+            for line in file:
+                yield self._event_type(**json.loads(line))
+
+
+@dataclass
+class History:
+    """The input of every check.
+
+    `baseline` maps a workload and a seed to the verdict and trace hash of an undisturbed run.
+    `exchanges` is None without the workers' history files. `is_local` means that the audit ran
+    the farm itself, so that all times come from one clock.
+    """
+
+    calls: Iterable[Call]
+    faults: list[Fault]
+    replays: list[Replay]
+    exchanges: list[Exchange] | None
+    baseline: dict[str, dict[int, tuple[str, str]]]
+    is_local: bool
+
+    def select_answered_calls(self, *methods: str) -> Iterator[Call]:
+        return (call for call in self.calls if call.status == "ok" and call.method in methods)
+
+    def get_submissions(self) -> dict[int, Call]:
+        """Maps each accepted campaign's ID to the first submission that returned it."""
+        submissions: dict[int, Call] = {}
+        for call in self.select_answered_calls("submit_campaign"):
+            submissions.setdefault(call.answer["id"], call)
+        return submissions
+
+    def get_first_request_times(self, method: str) -> dict[int, int]:
+        """Maps a campaign ID to the start of its first `method` request, answered or not."""
+        times: dict[int, int] = {}
+        for call in self.calls:
+            if call.method == method:
+                times.setdefault(call.arguments["campaign"], call.start)
+        return times
+
+
+def parse_log_id(log_id: Json) -> list[int] | None:
+    return None if log_id is None else [log_id["term"], log_id["index"]]
+
+
+def read_exchanges(paths: Iterable[Path]) -> list[Exchange]:
+    """Reads the files of `syncsim worker --history-file`."""
+    exchanges: dict[tuple[str, int], Exchange] = {}
+    for path in paths:
+        for line in _read_complete_lines(path):
+            key = (line["worker"], line["sequence"])
+            if line["event"] == "sent":
+                results = [
+                    (batch["campaign"], int(result["seed"]), result["execution_id"])
+                    for batch in line["batches"]
+                    for result in batch["results"]
+                ]
+                exchanges[key] = Exchange(key[0], line["unix_micros"], None, None, results)
+            elif line["event"] == "confirmed" and key in exchanges:
+                exchanges[key].end = line["unix_micros"]
+                exchanges[key].log_id = parse_log_id(line["log_id"])
+    return list(exchanges.values())
+
+
+def _read_complete_lines(path: Path) -> Iterator[Json]:
+    """Skips a line that a killed worker left torn, but not a line that was appended to it."""
+    with path.open(errors="replace") as file:
+        for line in file:
+            try:
+                yield json.loads(line[max(line.rfind('{"version"'), 0) :])
+            except json.JSONDecodeError:
+                continue

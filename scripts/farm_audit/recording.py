@@ -1,0 +1,112 @@
+"""Runs the load, and the faults of a local farm, and records the history."""
+
+import json
+import threading
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from .client import Client
+from .faults import FaultInjector
+from .history import Call, EventLog, Fault, Json
+from .local_farm import LocalFarm
+from .program import AuditError, run_syncsim
+from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node
+from .workloads import Workload
+
+
+class Recorder:
+    """`errors` lists what ended the recording early, such as a crashed node or a stalled farm."""
+
+    def __init__(self, directory: Path, farm_directory: Path, seed: int) -> None:
+        self.calls = EventLog(directory / "calls.jsonl", Call)
+        self.faults = EventLog(directory / "faults.jsonl", Fault)
+        self.errors: list[str] = []
+        self._farm_directory = farm_directory
+        self._seed = seed
+        self._stop = threading.Event()
+        self._abort = threading.Event()
+        for team in TEAMS:
+            if not self._get_config_file(team).exists():
+                run_syncsim("farm", "add-team", farm_directory, team)
+
+    def record_history(
+        self, workloads: dict[str, Workload], duration_seconds: float, farm: LocalFarm | None
+    ) -> None:
+        if farm:
+            for name in farm.stores:
+                farm.start_node(name)
+        specs = {name: self._upload_build(workload) for name, workload in workloads.items()}
+        teams = [
+            Team(self._create_client(name), workloads, specs, self._seed, self._stop)
+            for name in TEAMS
+        ]
+        *ordinary_teams, flooding_team = teams
+        threads = [self._start_thread(team.run_campaigns) for team in ordinary_teams]
+        threads.append(self._start_thread(flooding_team.flood_queue))
+        threads += self._start_probes(teams[0])
+        if farm:
+            # Without workers the queue fills up, however fast the machine is.
+            while not flooding_team.has_flooded.wait(0.1) and not self._abort.is_set():
+                continue
+            for name in farm.workers:
+                farm.start_node(name)
+            client = self._create_client(TEAMS[0])
+            injector = FaultInjector(farm, client, self.faults, self._seed, self._stop)
+            threads.append(self._start_thread(injector.run_faults))
+        try:
+            self._abort.wait(duration_seconds)
+            self._stop.set()
+            for thread in threads:
+                thread.join()
+        except BaseException:
+            self._stop.set()
+            self._abort.set()
+            if farm:
+                threads[-1].join(timeout=20)
+            raise
+        for thread in [self._start_thread(team.read_all_campaigns) for team in teams]:
+            thread.join()
+
+    def _get_config_file(self, team: str) -> Path:
+        return self._farm_directory / "clients" / team / "client.toml"
+
+    def _create_client(self, team: str) -> Client:
+        return Client(self._get_config_file(team), self.calls, self._abort)
+
+    def _upload_build(self, workload: Workload) -> Json:
+        """Submits one seed with the command, and returns the specification that it sent."""
+        result = run_syncsim(
+            *("campaign", "submit", "--farm", self._get_config_file(TEAMS[0]), "--json"),
+            *(*workload.options, "--seed-count", 1, "--retry-timeout", "5m"),
+        )
+        arguments = {"campaign": int(json.loads(result.stdout)["campaign_id"]), "wait_millis": 0}
+        status, answer = self._create_client(TEAMS[0]).call_leader("get_campaign", arguments)
+        if status != "ok":
+            raise AuditError(f"get_campaign {arguments} after its submission returned {status}")
+        return answer["spec"]
+
+    def _start_probes(self, owner: Team) -> list[threading.Thread]:
+        return [
+            self._start_thread(
+                partial(probe_node, self._create_client(team), node, owner, self._stop)
+            )
+            for node in self._create_client(owner.name).nodes
+            for team in ORDINARY_TEAMS[:2]
+        ]
+
+    def _start_thread(self, function: Callable[[], None]) -> threading.Thread:
+        def run_function() -> None:
+            try:
+                function()
+            except Exception as error:
+                if not self._abort.is_set():
+                    self.errors.append(f"{type(error).__name__}: {error}")
+                self._stop.set()
+                self._abort.set()
+                if not isinstance(error, AuditError):
+                    raise
+
+        thread = threading.Thread(target=run_function, daemon=True)
+        thread.start()
+        return thread

@@ -1,0 +1,147 @@
+"""The behavior of the teams that submit campaigns and read their results."""
+
+import random
+import threading
+import time
+from collections.abc import Iterator
+
+from .checks.admission import FLOODING_TEAM
+from .client import PROGRESS_TIMEOUT_SECONDS, Client
+from .history import Json
+from .program import AuditError
+from .workloads import Workload
+
+ORDINARY_TEAMS = ("audit-1", "audit-2", "audit-3")
+TEAMS = (*ORDINARY_TEAMS, FLOODING_TEAM)
+POLL_SECONDS = 0.2
+# These rates bound the size of the history on a farm of any speed.
+MAX_SEEDS_PER_SECOND = 25
+MAX_FLOOD_CAMPAIGNS_PER_SECOND = 4
+MAX_FLOOD_SIZE = 300
+
+
+class Team:
+    """`specs` has a campaign specification for each workload, with an uploaded build."""
+
+    def __init__(
+        self,
+        client: Client,
+        workloads: dict[str, Workload],
+        specs: dict[str, Json],
+        seed: int,
+        stop: threading.Event,
+    ) -> None:
+        self.name = client.team
+        self.campaigns: list[int] = []
+        self.has_flooded = threading.Event()
+        self._client = client
+        self._workloads = workloads
+        self._specs = specs
+        self._random = random.Random(f"{client.team} {seed}")
+        self._stop = stop
+        self._key_prefix = f"{client.team}-{time.time_ns():x}"
+        self._submission_count = 0
+
+    def run_campaigns(self) -> None:
+        """Keeps one campaign unfinished at a time, so that no limit justifies a refusal."""
+        workload = "buggy"
+        while not self._stop.is_set():
+            seed_count = self._random.choice((1, 5, 20, 20, 60))
+            next_start = time.monotonic() + seed_count / MAX_SEEDS_PER_SECOND
+            submission = self._create_submission(workload, seed_count)
+            if (campaign := self._submit_campaign(submission)) is not None:
+                self._wait_for_campaign(campaign)
+                if self._random.random() < 0.3:
+                    self._client.call_leader("submit_campaign", submission)
+                self._read_campaign(self._random.choice(self.campaigns))
+                if len(self.campaigns) > 3 and self._random.random() < 0.15:
+                    self._client.call_leader("delete_campaign", {"campaign": campaign})
+            self._stop.wait(next_start - time.monotonic())
+            workload = self._random.choice(("correct", "buggy"))
+
+    def flood_queue(self) -> None:
+        """Repeatedly fills the queue behind one long campaign, and cancels some long ones."""
+        while not self._stop.is_set():
+            start = time.monotonic()
+            campaigns = list(self._fill_queue())
+            self.has_flooded.set()
+            self._stop.wait(self._random.uniform(0, 2))
+            if campaigns and self._random.random() < 0.3:
+                self._client.call_leader("cancel_campaign", {"campaign": campaigns[0]})
+            for campaign in campaigns:
+                self._wait_for_campaign(campaign)
+            period = max(len(campaigns), 1) / MAX_FLOOD_CAMPAIGNS_PER_SECOND
+            self._stop.wait(start + period - time.monotonic())
+
+    def read_all_campaigns(self) -> None:
+        for campaign in self.campaigns:
+            self._read_campaign(campaign)
+        self._read_pages("list_campaigns", {"first": 0})
+
+    def _fill_queue(self) -> Iterator[int]:
+        for index in range(MAX_FLOOD_SIZE):
+            seed_count = 2 if index else len(self._workloads["slow"].seeds)
+            campaign = self._submit_campaign(self._create_submission("slow", seed_count))
+            if campaign is None:
+                return
+            yield campaign
+
+    def _create_submission(self, workload: str, seed_count: int) -> Json:
+        self._submission_count += 1
+        key = f"{self._key_prefix}-{self._submission_count}"
+        seeds = self._workloads[workload].seeds
+        first_seed = seeds[self._random.randint(0, len(seeds) - seed_count)]
+        spec = self._specs[workload] | {
+            "name": f"{workload} {key}",
+            "seeds": {"first": str(first_seed), "count": seed_count},
+            "execution_count": self._random.choice((1, 2, 2)),
+            "max_shrink_count": self._random.choice((2, 4, None if seed_count <= 20 else 1)),
+        }
+        return {"idempotency_key": key, "spec": spec}
+
+    def _submit_campaign(self, submission: Json) -> int | None:
+        status, answer = self._client.call_leader("submit_campaign", submission)
+        if status != "ok":
+            return None
+        self.campaigns.append(answer["overview"]["id"])
+        return self.campaigns[-1]
+
+    def _wait_for_campaign(self, campaign: int) -> None:
+        counts, deadline = None, 0.0
+        while overview := self._read_campaign(campaign):
+            if overview["state"] in ("complete", "canceled"):
+                return
+            if overview["counts"] != counts:
+                counts, deadline = overview["counts"], time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+            if time.monotonic() > deadline:
+                raise AuditError(
+                    f"campaign {campaign} made no progress for {PROGRESS_TIMEOUT_SECONDS} s: "
+                    f"{counts}"
+                )
+            time.sleep(POLL_SECONDS * (3 if self.name == FLOODING_TEAM else 1))
+
+    def _read_campaign(self, campaign: int) -> Json:
+        """Reads the overview, verdicts and failures. Returns the overview, or None on an error."""
+        arguments = {"campaign": campaign, "wait_millis": 0}
+        status, answer = self._client.call_leader("get_campaign", arguments)
+        if status != "ok":
+            return None
+        overview = answer["overview"]
+        page = {"campaign": campaign, "first": "0", "max_count": self._random.choice((32, 1000))}
+        self._read_pages("list_verdicts", page)
+        if overview["state"] == "complete" and overview["counts"]["fail_count"]:
+            self._read_pages("list_failures", page)
+        return overview
+
+    def _read_pages(self, method: str, arguments: Json) -> None:
+        while arguments["first"] is not None:
+            status, answer = self._client.call_leader(method, arguments)
+            arguments = arguments | {"first": answer["next"] if status == "ok" else None}
+
+
+def probe_node(client: Client, node: int, owner: Team, stop: threading.Event) -> None:
+    """Reads `owner`'s latest campaign from `node`, whether or not that node leads."""
+    while not stop.wait(POLL_SECONDS if client.team == owner.name else 10 * POLL_SECONDS):
+        if owner.campaigns:
+            arguments = {"campaign": owner.campaigns[-1], "wait_millis": 0}
+            client.call_node(node, "get_campaign", arguments)

@@ -1,0 +1,229 @@
+"""Shows that a correct history passes every check, and that each check rejects a doctored one."""
+
+import unittest
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+
+from ..checks import CHECKS, admission, consensus, durability, reproduction, worker_records
+from ..history import Call, Exchange, Fault, History, Json, Replay
+
+Check = Callable[[History], Iterator[str]]
+CAMPAIGN = {"campaign": 1}
+PAGE = {"campaign": 1, "first": "0"}
+SPEC = {
+    "key": "key",
+    "name": "buggy key",
+    "workload": "buggy",
+    "first_seed": 7,
+    "seed_count": 2,
+    "execution_count": 2,
+    "max_shrink_count": None,
+}
+PASSED = [7, "pass", "aa", 2]
+FAILED = [8, "fail:model", "bb", 2]
+PENDING = [8, None, None, 0]
+
+
+def create_overview(state: str = "complete", **changed_counts: int) -> Json:
+    counts = {
+        "seed_count": 2,
+        "pass_count": 1,
+        "fail_count": 1,
+        "harness_error_count": 0,
+        "pending_count": 0,
+        "verified_count": 2,
+        "shrunk_count": 1,
+        "pending_shrink_count": 0,
+        "result_count": 4,
+    }
+    if state == "queued":
+        counts = dict.fromkeys(counts, 0) | {"seed_count": 2, "pending_count": 2}
+    counts |= changed_counts
+    return {"id": 1, "team": "audit-1", "state": state, "revision": 0, "counts": counts}
+
+
+class Scenario:
+    """A correct history of one campaign, to which a test appends calls."""
+
+    def __init__(self) -> None:
+        self.calls: list[Call] = []
+        results = [(1, 7, "a"), (1, 7, "b"), (1, 8, "c"), (1, 8, "d")]
+        self.exchanges = [
+            Exchange("worker", 110, None, None, results),
+            Exchange("worker", 120, 130, [1, 5], results),
+        ]
+        self.history = History(
+            calls=self.calls,
+            faults=[Fault("isolate_minority", ["store-2"], 150, 10_000, [2], False)],
+            replays=[
+                Replay(1, 8, "original", 1, ["model", "bb"], ["model", "bb"]),
+                Replay(1, 8, "shrunk", 1, ["model", "cc"], ["model", "cc"]),
+            ],
+            exchanges=self.exchanges,
+            baseline={"buggy": {7: ("pass", "aa"), 8: ("fail:model", "bb")}},
+            is_local=True,
+        )
+        self.add_call("submit_campaign", SPEC, create_overview("queued"), log_id=[1, 2])
+        self.add_call("list_verdicts", PAGE, [[7, None, None, 0], PENDING], log_id=[1, 2])
+        self.add_call("get_campaign", CAMPAIGN, create_overview())
+        self.add_call("list_verdicts", PAGE, [PASSED, FAILED])
+        self.add_call("list_failures", PAGE, [[8, "fail:model", "model"]])
+        self.add_call("list_campaigns", {"first": 0}, [[1, "buggy key"]])
+        flood = SPEC | {"key": "flood", "name": "slow flood"}
+        self.add_call("submit_campaign", flood, None, team="audit-flood", status="refused")
+
+    def add_call(self, method: str, arguments: Json, answer: Json, **fields: Json) -> None:
+        start = 100 * len(self.calls)
+        call = Call("audit-1", 1, method, arguments, start, start + 50, "ok", [1, 5], answer)
+        self.calls.append(replace(call, **fields))
+
+
+class CheckTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.scenario = Scenario()
+        self.history = self.scenario.history
+        self.add_call = self.scenario.add_call
+
+    def assert_violation(self, check: Check, expected_text: str) -> None:
+        self.assertIn(check, CHECKS.values())
+        self.assertIn(expected_text, "\n".join(check(self.history)))
+
+    def assert_no_violation(self) -> None:
+        self.assertEqual([text for check in CHECKS.values() for text in check(self.history)], [])
+
+    def test_correct_history(self) -> None:
+        self.assert_no_violation()
+
+    def test_stale_read_concurrent_with_the_write_is_allowed(self) -> None:
+        self.scenario.calls.insert(
+            2, replace(self.scenario.calls[2], answer=create_overview("queued"), end=240)
+        )
+        self.assert_no_violation()
+
+    def test_deleted_campaign_may_be_missing(self) -> None:
+        self.add_call("delete_campaign", CAMPAIGN, None, status="no_reply", log_id=None)
+        self.add_call("get_campaign", CAMPAIGN, None, status="not_found")
+        self.assert_no_violation()
+
+    def test_lost_campaign(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, None, status="not_found")
+        self.assert_violation(durability.check_campaign_existence, "did not find")
+
+    def test_lost_deletion(self) -> None:
+        self.add_call("delete_campaign", CAMPAIGN, None)
+        self.add_call("get_campaign", CAMPAIGN, create_overview())
+        self.assert_violation(durability.check_campaign_existence, "found a deleted")
+
+    def test_decreasing_count(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview("queued"))
+        self.assert_violation(durability.check_counts, "pass_count fell from 1 to 0")
+        self.assert_violation(durability.check_counts, "complete fell")
+
+    def test_seed_counted_twice(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview(pass_count=2))
+        self.assert_violation(durability.check_counts, "do not add up")
+        self.assert_violation(admission.check_completion, "but verdicts")
+
+    def test_revised_verdict(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview() | {"revision": 1})
+        self.assert_violation(durability.check_counts, "revision 1")
+
+    def test_lost_verdict(self) -> None:
+        self.add_call("list_verdicts", PAGE, [PASSED, PENDING])
+        self.assert_violation(durability.check_verdict_stability, "seed 8")
+        self.assert_violation(admission.check_completion, "1 pending seeds")
+
+    def test_failure_replaced_by_pass(self) -> None:
+        self.add_call("list_verdicts", PAGE, [PASSED, [8, "pass", "bb", 2]])
+        self.assert_violation(durability.check_verdict_stability, "seed 8")
+        self.assert_violation(reproduction.check_baseline, "seed 8")
+
+    def test_wrong_trace_hash(self) -> None:
+        self.add_call("list_verdicts", PAGE, [[7, "pass", "ff", 2], FAILED])
+        self.assert_violation(reproduction.check_baseline, "seed 7")
+
+    def test_harness_error(self) -> None:
+        self.add_call("list_verdicts", PAGE, [[7, "harness_error:attempts_exhausted", "aa", 2]])
+        self.assert_violation(reproduction.check_baseline, "attempts_exhausted")
+
+    def test_pass_without_second_execution(self) -> None:
+        self.add_call("list_verdicts", PAGE, [[7, "pass", "aa", 1], FAILED])
+        self.assert_violation(reproduction.check_execution_counts, "after 1 executions")
+
+    def test_lost_result_that_no_client_saw(self) -> None:
+        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [(1, 7, "e")]))
+        self.assert_violation(worker_records.check_confirmed_results, "2 of 3 confirmed")
+
+    def test_resent_result_counted_twice(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview(result_count=5))
+        self.add_call("list_verdicts", PAGE, [[7, "pass", "aa", 3], FAILED])
+        self.assert_violation(worker_records.check_result_counts, "result_count is 5")
+        self.assert_violation(worker_records.check_result_counts, "seed 7 has 3 results")
+
+    def test_decreasing_log_index(self) -> None:
+        self.scenario.exchanges.append(Exchange("worker", 900, 910, [1, 4], []))
+        self.assert_violation(consensus.check_log_order, "log index 4 after a reply with 5")
+
+    def test_overwritten_log_entry(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview(), log_id=[2, 5])
+        self.assert_violation(consensus.check_log_order, "terms 1 and 2")
+
+    def test_answer_from_isolated_node(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview(), node=2)
+        self.assert_violation(consensus.check_majority, "node 2")
+
+    def test_confirmation_during_total_outage(self) -> None:
+        self.history.faults.append(Fault("isolate_all", [], 20_000, 30_000, [1, 2, 3], True))
+        self.scenario.exchanges.append(Exchange("worker", 19_000, 21_000, [1, 5], []))
+        self.assert_no_violation()
+        self.scenario.exchanges.append(Exchange("worker", 22_000, 23_000, [1, 6], []))
+        self.assert_violation(consensus.check_majority, "exchange")
+
+    def test_replay_with_another_hash(self) -> None:
+        self.history.replays[0].replayed = ["model", "ff"]
+        self.assert_violation(reproduction.check_replays, "did not reproduce")
+        self.history.replays[0].saved = ["model", "ff"]
+        self.assert_violation(reproduction.check_replays, "another trace hash")
+
+    def test_no_replay(self) -> None:
+        self.history.replays.clear()
+        self.assert_violation(reproduction.check_replays, "did not replay")
+
+    def test_shrunk_plan_with_another_oracle(self) -> None:
+        self.add_call("list_failures", PAGE, [[8, "fail:model", "recovery"]])
+        self.assert_violation(reproduction.check_shrinking, "fails recovery")
+        self.history.replays.append(Replay(1, 8, "shrunk", 1, ["recovery", "c"], ["recovery", "c"]))
+        self.assert_violation(reproduction.check_replays, "another oracle")
+
+    def test_skipped_shrink_task(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview(shrunk_count=0))
+        self.assert_violation(reproduction.check_shrinking, "expected 1 shrunk")
+
+    def test_omitted_seed(self) -> None:
+        self.add_call("list_verdicts", PAGE, [PASSED])
+        self.assert_violation(admission.check_completion, "does not list each")
+
+    def test_cancellation_without_request(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview("canceled"))
+        self.assert_violation(admission.check_completion, "ended as canceled")
+
+    def test_retried_submission_makes_second_campaign(self) -> None:
+        self.add_call("list_campaigns", {"first": 0}, [[1, "buggy key"], [2, "buggy key"]])
+        self.assert_violation(admission.check_idempotency, "campaigns [1, 2]")
+
+    def test_reused_campaign_id(self) -> None:
+        self.add_call("submit_campaign", SPEC | {"name": "other"}, create_overview("queued"))
+        self.assert_violation(admission.check_idempotency, "campaign ID 1")
+
+    def test_refused_submission_is_saved(self) -> None:
+        self.add_call("list_campaigns", {"first": 0}, [[2, "slow flood"]])
+        self.assert_violation(admission.check_idempotency, "refused submission")
+
+    def test_ordinary_team_is_refused(self) -> None:
+        self.scenario.calls[-1].team = "audit-2"
+        self.assert_violation(admission.check_refusals, "audit-2")
+        self.assert_violation(admission.check_refusals, "never refused")
+
+    def test_read_by_another_team(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview(), team="audit-2")
+        self.assert_violation(admission.check_team_isolation, "audit-2")

@@ -1,0 +1,43 @@
+"""Tests the proxy's one-way blocking and the reader of worker history files."""
+
+import json
+import socket
+import tempfile
+import unittest
+from pathlib import Path
+
+from ..history import Exchange, read_exchanges
+from ..proxy import Network
+
+
+class RecordingTest(unittest.TestCase):
+    def test_blocked_link_holds_one_direction_until_healed(self) -> None:
+        network = Network()
+        network.set_blocked_links([("source", "destination")])
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            host, port = network.add_proxy("source", "destination", listener.getsockname()).split(
+                ":"
+            )
+            with (
+                socket.create_connection((host, int(port))) as client,
+                listener.accept()[0] as server,
+            ):
+                client.sendall(b"a")
+                server.sendall(b"b")
+                self.assertEqual(client.recv(1), b"b")
+                server.settimeout(0.1)
+                self.assertRaises(TimeoutError, server.recv, 1)
+                network.set_blocked_links([])
+                server.settimeout(None)
+                self.assertEqual(server.recv(1), b"a")
+
+    def test_line_appended_to_torn_line_is_read(self) -> None:
+        header = {"version": 1, "worker": "w", "sequence": 3}
+        batch = {"campaign": 4, "results": [{"seed": "5", "execution_id": "e"}]}
+        sent = json.dumps(header | {"event": "sent", "unix_micros": 1, "batches": [batch]})
+        log_id = {"term": 6, "index": 7}
+        confirmed = json.dumps(header | {"event": "confirmed", "unix_micros": 2, "log_id": log_id})
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory, "history.jsonl")
+            path.write_text(f"{sent[:30]}{sent}\n{confirmed}\n{sent[:30]}")
+            self.assertEqual(read_exchanges([path]), [Exchange("w", 1, 2, [6, 7], [(4, 5, "e")])])

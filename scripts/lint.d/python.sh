@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Checks the format, lints and types of the repository's Python code.
+set -euo pipefail
+
+environment=target/python-linters
+[ -x "$environment/bin/pip" ] || python3 -m venv "$environment"
+"$environment/bin/pip" install --quiet --disable-pip-version-check ruff==0.17.9 mypy==2.5.0
+
+# Ruff finds the *.py files. Scripts without the extension are found by their first line.
+mapfile -t executables < <(grep -rlI --exclude='*.py' '^#!/usr/bin/env python' scripts)
+"$environment/bin/ruff" format --check . "${executables[@]}"
+"$environment/bin/ruff" check . "${executables[@]}"
+
+run_mypy() { "$environment/bin/mypy" --strict --cache-dir "$environment/cache" "$@"; }
+run_mypy scripts/farm_audit scripts/audit
+run_mypy conformance/python conformance/misbehaving
