@@ -17,6 +17,7 @@ mod backend;
 mod client;
 mod defects;
 mod document;
+mod encoding;
 mod engine;
 mod log_file;
 mod operation;

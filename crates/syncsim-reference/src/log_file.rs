@@ -5,6 +5,7 @@ use serde::Serialize;
 use syncsim::{Context, EngineResult, FileId, NotebookId, SyncId, SyncScope};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::encoding::append_encoded;
 use crate::engine::{fault_point, sometimes};
 
 /// A record's header: the length of its payload (4 bytes) and the payload's checksum (8 bytes).
@@ -117,7 +118,7 @@ impl LogFile {
 fn encode_record(record: &impl Serialize, expected_bytes: usize) -> EngineResult<Vec<u8>> {
     let mut bytes = Vec::with_capacity(expected_bytes.max(MIN_BUFFER_BYTES));
     bytes.resize(HEADER_BYTES, 0);
-    postcard::to_io(record, &mut bytes)?;
+    append_encoded(&mut bytes, record)?;
     let (header, payload) = bytes.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&u32::try_from(payload.len())?.to_le_bytes());
     header[4..].copy_from_slice(&xxh3_64(payload).to_le_bytes());

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use syncsim::{ConnectionId, Context, EngineResult, NotebookId};
 
 use crate::document::Document;
+use crate::encoding::append_encoded;
 use crate::operation::{AuthorId, OperationId};
 
 /// The most operations in one request or response.
@@ -106,7 +107,7 @@ impl Encoder {
     #[inline]
     pub fn encode_message(&mut self, message: &impl Serialize) -> EngineResult<&[u8]> {
         self.buffer.clear();
-        postcard::to_io(message, &mut self.buffer)?;
+        append_encoded(&mut self.buffer, message)?;
         Ok(&self.buffer)
     }
 
