@@ -68,7 +68,10 @@ impl Document {
             NoteEdit::IncrementCounter { amount, .. } => Change::Increment(*amount),
             NoteEdit::InsertText { offset, text, .. } => {
                 let anchor = get_body()?.find_anchor(offset.bytes);
-                Change::InsertText { anchor, text }
+                Change::InsertText {
+                    anchor,
+                    text: text.as_bytes(),
+                }
             }
             NoteEdit::DeleteText { start, end, .. } => {
                 Change::DeleteText(get_body()?.find_ranges(start.bytes..end.bytes))
@@ -143,7 +146,7 @@ impl Document {
             counter: note.counter,
             // Concurrent moves can form a cycle, which every replica breaks at the same note.
             parent: resolve_parent(id, |id| self.get_stored_parent(id)),
-            body: note.body.get_content().into(),
+            body: note.body.decode_content(),
         })
     }
 

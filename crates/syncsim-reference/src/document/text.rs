@@ -28,13 +28,18 @@ struct Position {
 pub struct Text {
     /// In document order.
     spans: Vec<Span>,
-    /// The visible text.
-    content: String,
+    /// The visible text, in UTF-8.
+    #[serde(with = "serde_bytes")]
+    content: Vec<u8>,
 }
 
 impl Text {
-    pub fn get_content(&self) -> &str {
-        &self.content
+    /// Invalid UTF-8, which only a bug produces, becomes replacement characters.
+    pub fn decode_content(&self) -> String {
+        match simdutf8::basic::from_utf8(&self.content) {
+            Ok(text) => text.to_owned(),
+            Err(_) => String::from_utf8_lossy(&self.content).into_owned(),
+        }
     }
 
     /// Returns the anchor of an insertion at the visible byte `offset`.
@@ -69,7 +74,7 @@ impl Text {
     }
 
     /// Does nothing if `anchor` is unknown.
-    pub fn insert_text(&mut self, id: OperationId, anchor: Option<TextAnchor>, text: &str) {
+    pub fn insert_text(&mut self, id: OperationId, anchor: Option<TextAnchor>, text: &[u8]) {
         let Some(mut position) = self.split_at_anchor(anchor) else {
             return;
         };
@@ -86,7 +91,7 @@ impl Text {
             visible_length: length,
         };
         self.spans.insert(position.index, span);
-        self.content.insert_str(position.offset, text);
+        insert_slice(&mut self.content, position.offset, text);
     }
 
     /// Deletes `range`, which concurrent edits may have split into several spans.
@@ -154,5 +159,15 @@ impl Text {
             index: position.index + 1,
             offset: position.offset + self.spans[position.index].visible_length as usize,
         }
+    }
+}
+
+#[inline(always)]
+fn insert_slice<T: Copy>(vector: &mut Vec<T>, index: usize, items: &[T]) {
+    let previous_length = vector.len();
+    vector.extend_from_slice(items);
+    if index < previous_length {
+        vector.copy_within(index..previous_length, index + items.len());
+        vector[index..][..items.len()].copy_from_slice(items);
     }
 }

@@ -42,7 +42,7 @@ impl<'a> Operation<'a> {
                 writer.write_integer(tag::INCREMENT).write_integer(*amount)
             }
             Change::InsertText { anchor: None, text } => {
-                writer.write_integer(tag::INSERT_AT_START).write_text(text)
+                writer.write_integer(tag::INSERT_AT_START).write_bytes(text)
             }
             Change::InsertText {
                 anchor: Some(anchor),
@@ -51,7 +51,7 @@ impl<'a> Operation<'a> {
                 writer
                     .write_integer(tag::INSERT_AT_ANCHOR)
                     .write_id(anchor.insertion);
-                writer.write_integer(anchor.offset).write_text(text)
+                writer.write_integer(anchor.offset).write_bytes(text)
             }
             Change::DeleteText(ranges) => {
                 writer.write_integer(tag::DELETE_TEXT).write_ranges(ranges)
@@ -86,11 +86,13 @@ impl Writer {
         self.write_integer(id.timestamp)
     }
 
-    fn write_text(&mut self, text: &str) -> &mut Self {
-        self.write_integer(text.len() as u64)
-            .0
-            .extend(text.as_bytes());
+    fn write_bytes(&mut self, bytes: &[u8]) -> &mut Self {
+        self.write_integer(bytes.len() as u64).0.extend(bytes);
         self
+    }
+
+    fn write_text(&mut self, text: &str) -> &mut Self {
+        self.write_bytes(text.as_bytes())
     }
 
     fn write_ranges(&mut self, ranges: &[TextRange]) -> &mut Self {
@@ -157,14 +159,14 @@ impl<'a> OperationReader<'a> {
             tag::INCREMENT => Change::Increment(self.read_integer()?),
             tag::INSERT_AT_START => Change::InsertText {
                 anchor: None,
-                text: self.read_text()?,
+                text: self.read_bytes()?,
             },
             tag::INSERT_AT_ANCHOR => Change::InsertText {
                 anchor: Some(TextAnchor {
                     insertion: self.read_id()?,
                     offset: self.read_integer()?,
                 }),
-                text: self.read_text()?,
+                text: self.read_bytes()?,
             },
             tag::DELETE_TEXT => Change::DeleteText(self.read_ranges()?),
             _ => return None,
@@ -196,9 +198,14 @@ impl<'a> OperationReader<'a> {
     }
 
     #[inline(always)]
-    fn read_text(&mut self) -> Option<&'a str> {
+    fn read_bytes(&mut self) -> Option<&'a [u8]> {
         let length = self.read_integer()?;
-        str::from_utf8(self.remainder.split_off(..length)?).ok()
+        self.remainder.split_off(..length)
+    }
+
+    #[inline(always)]
+    fn read_text(&mut self) -> Option<&'a str> {
+        str::from_utf8(self.read_bytes()?).ok()
     }
 
     #[inline(always)]
@@ -241,13 +248,16 @@ mod tests {
             Change::AddTag(text),
             Change::RemoveTag(text),
             Change::Increment(u64::MAX),
-            Change::InsertText { anchor: None, text },
+            Change::InsertText {
+                anchor: None,
+                text: text.as_bytes(),
+            },
             Change::InsertText {
                 anchor: Some(TextAnchor {
                     insertion,
                     offset: 127,
                 }),
-                text,
+                text: text.as_bytes(),
             },
             Change::DeleteText(vec![
                 TextRange {

@@ -53,10 +53,11 @@ pub enum Change<'a> {
     AddTag(&'a str),
     RemoveTag(&'a str),
     Increment(u64),
-    /// Without an anchor the text goes to the start of the body.
+    /// Without an anchor the text goes to the start of the body. It is UTF-8, which is validated
+    /// when the body is read: one long validation is faster than many short ones.
     InsertText {
         anchor: Option<TextAnchor>,
-        text: &'a str,
+        text: &'a [u8],
     },
     DeleteText(Vec<TextRange>),
 }
