@@ -91,6 +91,7 @@ impl Document {
     }
 
     /// Does nothing to a note that is unknown.
+    #[inline(always)]
     pub fn apply_operation(&mut self, operation: &Operation<'_>) {
         let id = operation.id;
         self.timestamp = self.timestamp.max(id.timestamp);

@@ -176,6 +176,18 @@ impl<'a> OperationReader<'a> {
 
     #[inline(always)]
     fn read_integer<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        // Lengths of 1 to 4 bytes are decoded without a branch, because they are unpredictable.
+        if let Some(&bytes) = self.remainder.first_chunk()
+            && let word = u32::from_le_bytes(bytes)
+            && let stop_bits @ 1.. = !word & 0x8080_8080
+        {
+            self.remainder = &self.remainder[stop_bits.trailing_zeros() as usize / 8 + 1..];
+            let word = word & (stop_bits ^ (stop_bits - 1));
+            let pairs = word & 0x007f_007f | (word & 0x7f00_7f00) >> 1;
+            return u64::from(pairs & 0xffff | pairs >> 16 << 14)
+                .try_into()
+                .ok();
+        }
         let (mut value, mut shift) = (0, 0);
         while shift < u64::BITS {
             let byte = *self.remainder.split_off_first()?;
@@ -230,6 +242,20 @@ fn create_format_error() -> EngineError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn integers_of_every_length_round_trip() {
+        let values = (0..64).flat_map(|bit| [1 << bit, (1 << bit) - 1, (u64::MAX / 3) >> bit]);
+        let mut writer = Writer(Vec::new());
+        values
+            .clone()
+            .for_each(|value| _ = writer.write_integer(value));
+        let mut reader = OperationReader::new(&writer.0);
+        for value in values {
+            assert_eq!(reader.read_integer(), Some(value));
+        }
+        assert!(reader.get_remainder().is_empty());
+    }
 
     #[test]
     fn every_change_round_trips_and_no_prefix_decodes() {
