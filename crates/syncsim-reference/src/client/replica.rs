@@ -108,7 +108,9 @@ impl Replica {
     }
 
     pub fn read_document(&mut self, context: &Context<'_>) -> EngineResult<&Document> {
-        self.merge_records(context)?;
+        if self.merged_bytes < self.log_file.get_length() {
+            self.merge_records(context)?;
+        }
         Ok(&self.state.document)
     }
 

@@ -3,7 +3,10 @@
 
 mod text;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use syncsim::model::notebook::{Note, NoteEdit, resolve_parent};
 use syncsim::{EngineError, EngineResult, ItemId};
 
@@ -28,11 +31,11 @@ impl<T> Register<T> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct NoteState {
     body: Text,
-    title: Register<String>,
+    title: Register<SmolStr>,
     parent: Register<Option<ItemId>>,
     is_deleted: Register<bool>,
     /// A tag is added once and removed only by those who saw it, so it needs no ID.
-    tags: Vec<String>,
+    tags: Vec<SmolStr>,
     counter: u64,
 }
 
@@ -118,7 +121,7 @@ impl Document {
             }
             _ if note.is_deleted.value => {}
             Change::SetParent(parent) => note.parent.write_value(id, *parent),
-            Change::AddTag(tag) => note.tags.push(tag.to_string()),
+            Change::AddTag(tag) => note.tags.push(SmolStr::new(tag)),
             Change::RemoveTag(tag) => note.tags.retain(|other| other != tag),
             Change::Increment(amount) => note.counter = note.counter.wrapping_add(*amount),
             Change::InsertText { anchor, text } => note.body.insert_text(id, *anchor, text),
@@ -141,9 +144,12 @@ impl Document {
 
     pub fn read_note(&self, id: ItemId) -> Option<Note> {
         let note = self.get_visible_note(id)?;
+        // `collect` would sort the tags in a temporary vector first.
+        let mut tags = BTreeSet::new();
+        tags.extend(note.tags.iter().map(|tag| tag.as_str().into()));
         Some(Note {
-            title: note.title.value.clone(),
-            tags: note.tags.iter().cloned().collect(),
+            title: note.title.value.as_str().into(),
+            tags,
             counter: note.counter,
             // Concurrent moves can form a cycle, which every replica breaks at the same note.
             parent: resolve_parent(id, |id| self.get_stored_parent(id)),
