@@ -106,15 +106,21 @@ impl<T: Copy> EventQueue<T> {
             if let Some(Reverse((_, _, index))) = self.due.pop() {
                 break index;
             }
-            let Some(head) = self.near.take_first_slot() else {
-                self.refill_near_wheel()?;
+            let (head, slot_ticks) = if let Some(head) = self.near.take_first_slot() {
+                (head, 1)
+            } else if let Some(head) = self.far.take_first_slot() {
+                (head, SLOT_COUNT as u64)
+            } else {
+                self.refill_wheels()?;
                 continue;
             };
             let entry = &self.entries[head as usize];
             self.tick = entry.time >> TICK_BITS;
+            // The only entry of the first slot of either wheel is the earliest of all.
             if entry.next == NO_ENTRY {
                 break head;
             }
+            self.tick &= !(slot_ticks - 1);
             self.redistribute_slot(head);
         };
         let entry = &mut self.entries[index as usize];
@@ -172,13 +178,10 @@ impl<T: Copy> EventQueue<T> {
         }
     }
 
-    /// Advances to the next span that has entries. Returns `None` if the queue is empty.
-    fn refill_near_wheel(&mut self) -> Option<()> {
-        if let Some(head) = self.far.take_first_slot() {
-            self.tick = self.entries[head as usize].time >> (TICK_BITS + SLOT_BITS) << SLOT_BITS;
-            self.redistribute_slot(head);
-            return Some(());
-        }
+    /// Advances both empty wheels to the next span that has entries. Returns `None` if the queue is
+    /// empty.
+    #[cold]
+    fn refill_wheels(&mut self) -> Option<()> {
         self.tick = self.overflow.peek()?.0.0 >> TICK_BITS;
         while let Some(&Reverse((time, _, index))) = self.overflow.peek()
             && (time >> TICK_BITS ^ self.tick) >> (2 * SLOT_BITS) == 0
