@@ -318,6 +318,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return Ok(());
         }
         let (peer, buffer) = (NodeId::from_number(sender), world.payloads.take(payload));
+        let bytes = (buffer.as_deref().or(payload.get_inline_bytes())).unwrap_or_default();
         world.enter_handler(
             node,
             Handler::Message,
@@ -328,14 +329,14 @@ impl<'a, E: Engine> Simulation<'a, E> {
             message,
             connection,
             from: peer,
-            payload: Cow::Borrowed(&buffer),
+            payload: Cow::Borrowed(bytes),
         });
         let result = self.call_handler(
             node,
             Event::Message {
                 connection,
                 peer,
-                payload: &buffer,
+                payload: bytes,
             },
         );
         self.world.payloads.release(payload, buffer);

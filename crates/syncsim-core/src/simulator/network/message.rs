@@ -28,14 +28,14 @@ impl World {
         self.hasher.update(
             Tag::Send,
             connection.0.into(),
-            xxh3_64(self.payloads.get(payload)),
+            xxh3_64(self.payloads.get(&payload)),
         );
         let state = &mut self.connections[connection.0 as usize];
         let is_broken = state.is_broken;
         let peer = state.get_ends(node).1.node;
         let (message, to) = (MessageKey(cause.key.0), NodeId::from_number(peer));
         if self.interest.trace {
-            let payload = Cow::Borrowed(self.payloads.get(payload));
+            let payload = Cow::Borrowed(self.payloads.get(&payload));
             let record = self.create_record(
                 Some(node),
                 TraceEvent::MessageSent {

@@ -1,57 +1,109 @@
-//! The payloads of messages in flight, in buffers that are reused.
+//! The payloads of messages in flight: short ones inline, the others in buffers that are reused.
 
 /// A larger buffer is freed after use, so that one snapshot does not pin its memory.
 const MAX_REUSED_CAPACITY: usize = 1024;
+/// Heartbeats and acknowledgements, which are most of all messages, usually fit.
+const MAX_INLINE_BYTES: usize = 7;
+/// The last byte of the ID of a payload that is not inline.
+const BUFFER_MARKER: u8 = u8::MAX;
 
+/// An inline payload with its length in the last byte, or a buffer's index in the first four bytes.
 #[derive(Clone, Copy)]
-pub(in crate::simulator) struct PayloadId(u32);
+pub(in crate::simulator) struct PayloadId([u8; 8]);
+
+impl PayloadId {
+    #[inline(always)]
+    fn new(content: u64, last_byte: u8) -> Self {
+        Self((content | u64::from(last_byte) << 56).to_le_bytes())
+    }
+
+    /// Returns `None` if the payload is in a buffer.
+    #[inline(always)]
+    pub(in crate::simulator) fn get_inline_bytes(&self) -> Option<&[u8]> {
+        self.0[..MAX_INLINE_BYTES].get(..self.0[MAX_INLINE_BYTES].into())
+    }
+
+    #[inline(always)]
+    fn get_buffer_index(self) -> u32 {
+        u64::from_le_bytes(self.0) as u32
+    }
+}
 
 #[derive(Default)]
 pub(in crate::simulator) struct Payloads {
     buffers: Vec<Vec<u8>>,
-    free_ids: Vec<PayloadId>,
+    free_indexes: Vec<u32>,
 }
 
 impl Payloads {
     #[inline(always)]
     pub(in crate::simulator) fn insert(&mut self, payload: &[u8]) -> PayloadId {
-        let id = self.free_ids.pop().unwrap_or_else(|| {
+        if payload.len() <= MAX_INLINE_BYTES {
+            let content = (payload.iter()).rfold(0, |word, &byte| word << 8 | u64::from(byte));
+            return PayloadId::new(content, payload.len() as u8);
+        }
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.buffers.push(Vec::new());
-            PayloadId(self.buffers.len() as u32 - 1)
+            self.buffers.len() as u32 - 1
         });
-        self.buffers[id.0 as usize].extend_from_slice(payload);
-        id
+        self.buffers[index as usize].extend_from_slice(payload);
+        PayloadId::new(index.into(), BUFFER_MARKER)
     }
 
     pub(super) fn duplicate(&mut self, id: PayloadId) -> PayloadId {
-        let buffer = self.take(id);
+        let Some(buffer) = self.take(id) else {
+            return id;
+        };
         let copy = self.insert(&buffer);
-        self.buffers[id.0 as usize] = buffer;
+        self.buffers[id.get_buffer_index() as usize] = buffer;
         copy
     }
 
-    #[inline]
-    pub(in crate::simulator) fn get(&self, id: PayloadId) -> &[u8] {
-        &self.buffers[id.0 as usize]
+    #[inline(always)]
+    pub(in crate::simulator) fn get<'a>(&'a self, id: &'a PayloadId) -> &'a [u8] {
+        id.get_inline_bytes()
+            .unwrap_or_else(|| &self.buffers[id.get_buffer_index() as usize])
     }
 
-    /// Lends out the payload's buffer. Return it with `release`.
+    /// Lends out the payload's buffer, if it has one. Return it with `release`.
     #[inline(always)]
-    pub(in crate::simulator) fn take(&mut self, id: PayloadId) -> Vec<u8> {
-        std::mem::take(&mut self.buffers[id.0 as usize])
+    pub(in crate::simulator) fn take(&mut self, id: PayloadId) -> Option<Vec<u8>> {
+        (id.get_inline_bytes().is_none())
+            .then(|| std::mem::take(&mut self.buffers[id.get_buffer_index() as usize]))
     }
 
     #[inline(always)]
-    pub(in crate::simulator) fn release(&mut self, id: PayloadId, mut buffer: Vec<u8>) {
+    pub(in crate::simulator) fn release(&mut self, id: PayloadId, buffer: Option<Vec<u8>>) {
+        let Some(mut buffer) = buffer else {
+            return;
+        };
         if buffer.capacity() <= MAX_REUSED_CAPACITY {
             buffer.clear();
-            self.buffers[id.0 as usize] = buffer;
+            self.buffers[id.get_buffer_index() as usize] = buffer;
         }
-        self.free_ids.push(id);
+        self.free_indexes.push(id.get_buffer_index());
     }
 
     pub(in crate::simulator) fn discard(&mut self, id: PayloadId) {
         let buffer = self.take(id);
         self.release(id, buffer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_any_length_outlives_its_original() {
+        let (mut payloads, bytes) = (Payloads::default(), Vec::from_iter(240..=255));
+        for length in 0..=bytes.len() {
+            let original = payloads.insert(&bytes[..length]);
+            let copy = payloads.duplicate(original);
+            assert_eq!(payloads.get(&original), &bytes[..length]);
+            payloads.discard(original);
+            payloads.insert(&[0; 20]);
+            assert_eq!(payloads.get(&copy), &bytes[..length]);
+        }
     }
 }
