@@ -59,8 +59,12 @@ pub(super) fn multiply_by_exp2(value: i64, exponent: i64) -> i64 {
     for coefficient in [14_752, 45_600, 65_536] {
         power = coefficient + ((power * fraction) >> 16);
     }
-    let product = value.max(0) as u128 * u128::from(power);
     let shift = (exponent >> LOG_FRACTION_BITS).clamp(-100, 63) - 16;
+    // Every message draws a latency, for which 64 bits suffice.
+    if (0..1 << 44).contains(&value) && (-64..0).contains(&shift) {
+        return (((value * power as i64) >> (-shift - 1)) + 1) >> 1;
+    }
+    let product = value.max(0) as u128 * u128::from(power);
     let scaled = if shift >= 0 {
         product << shift
     } else {

@@ -189,7 +189,7 @@ impl<T: Quantity> Sampler<T> {
         Self(shape, PhantomData)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn sample(&self, key: RandomKey) -> T {
         T::from_units(match self.0 {
             Shape::Uniform { low, value_count } => {

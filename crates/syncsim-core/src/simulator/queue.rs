@@ -103,7 +103,9 @@ impl<T: Copy> EventQueue<T> {
     #[inline(always)]
     pub(super) fn pop(&mut self) -> Option<(VirtualTime, T)> {
         let index = loop {
-            if let Some(Reverse((_, _, index))) = self.due.pop() {
+            // `BinaryHeap::pop` is not inlined, and the heap is usually empty.
+            if let Some(&Reverse((_, _, index))) = self.due.peek() {
+                self.due.pop();
                 break index;
             }
             let (head, slot_ticks) = if let Some(head) = self.near.take_first_slot() {
