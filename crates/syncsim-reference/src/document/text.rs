@@ -17,6 +17,20 @@ struct Span {
     end: u32,
 }
 
+impl Span {
+    /// Ends the span at `offset` of its insertion and returns the rest, if `offset` is inside it.
+    #[inline]
+    fn split_off(&mut self, offset: u32) -> Option<Self> {
+        (self.start < offset && offset < self.end).then(|| {
+            let mut second = *self;
+            (self.end, second.start) = (offset, offset);
+            self.visible_length = self.visible_length.min(offset - self.start);
+            second.visible_length -= self.visible_length;
+            second
+        })
+    }
+}
+
 /// A span's index, and the number of visible bytes before it.
 #[derive(Clone, Copy, Default)]
 struct Position {
@@ -75,13 +89,16 @@ impl Text {
 
     /// Does nothing if `anchor` is unknown.
     pub fn insert_text(&mut self, id: OperationId, anchor: Option<TextAnchor>, text: &[u8]) {
-        let Some(mut position) = self.split_at_anchor(anchor) else {
-            return;
-        };
-        // Concurrent insertions at one anchor are ordered by descending ID. Whatever was inserted
-        // into one of them has a greater ID still, so it is skipped too.
-        while (self.spans.get(position.index)).is_some_and(|span| span.insertion > id) {
-            position = self.skip_span(position);
+        let (mut position, mut remainder) = (Position::default(), None);
+        if let Some(TextAnchor { insertion, offset }) = anchor {
+            let previous_byte = offset.checked_sub(1);
+            let Some(found) =
+                previous_byte.and_then(|byte| self.find_span(position, insertion, byte))
+            else {
+                return;
+            };
+            remainder = self.spans[found.index].split_off(offset);
+            position = self.skip_span(found);
         }
         let length = text.len() as u32;
         let span = Span {
@@ -90,7 +107,16 @@ impl Text {
             end: length,
             visible_length: length,
         };
-        self.spans.insert(position.index, span);
+        if let Some(remainder) = remainder {
+            insert_slice(&mut self.spans, position.index, &[span, remainder]);
+        } else {
+            // Concurrent insertions at one anchor are ordered by descending ID. Whatever was
+            // inserted into one of them has a greater ID still, so it is skipped too.
+            while (self.spans.get(position.index)).is_some_and(|span| span.insertion > id) {
+                position = self.skip_span(position);
+            }
+            self.spans.insert(position.index, span);
+        }
         insert_slice(&mut self.content, position.offset, text);
     }
 
@@ -101,23 +127,13 @@ impl Text {
             let Some(found) = self.find_span(position, range.insertion, start) else {
                 return;
             };
-            position = self.split_span(found, start);
-            self.split_span(position, range.end);
+            position = self.isolate_range(found, start, range.end);
             let span = &mut self.spans[position.index];
             let length = std::mem::take(&mut span.visible_length) as usize;
             self.content
                 .drain(position.offset..position.offset + length);
             start = span.end;
         }
-    }
-
-    /// Makes `anchor` a boundary between spans, and returns the position after it.
-    fn split_at_anchor(&mut self, anchor: Option<TextAnchor>) -> Option<Position> {
-        let Some(TextAnchor { insertion, offset }) = anchor else {
-            return Some(Position::default());
-        };
-        let position = self.find_span(Position::default(), insertion, offset.checked_sub(1)?)?;
-        Some(self.split_span(position, offset))
     }
 
     /// Finds, from `position` on, the span that holds the byte at `offset` of `insertion`.
@@ -137,21 +153,20 @@ impl Text {
         None
     }
 
-    /// Makes `offset` of its insertion a boundary in or next to the span at `position`, and returns
-    /// the position after that boundary.
-    fn split_span(&mut self, position: Position, offset: u32) -> Position {
-        let first = &mut self.spans[position.index];
-        if offset <= first.start {
-            return position;
+    /// Splits the span at `position` at the offsets `start` and `end` of its insertion, and returns
+    /// the position of the part between them.
+    fn isolate_range(&mut self, position: Position, start: u32, end: u32) -> Position {
+        let span = &mut self.spans[position.index];
+        let (suffix, middle) = (span.split_off(end), span.split_off(start));
+        let next = self.skip_span(position);
+        match (middle, suffix) {
+            (Some(middle), Some(suffix)) => {
+                insert_slice(&mut self.spans, next.index, &[middle, suffix])
+            }
+            (Some(span), None) | (None, Some(span)) => self.spans.insert(next.index, span),
+            (None, None) => {}
         }
-        if offset < first.end {
-            let mut second = *first;
-            (first.end, second.start) = (offset, offset);
-            first.visible_length = first.visible_length.min(offset - first.start);
-            second.visible_length -= first.visible_length;
-            self.spans.insert(position.index + 1, second);
-        }
-        self.skip_span(position)
+        if middle.is_some() { next } else { position }
     }
 
     fn skip_span(&self, position: Position) -> Position {
