@@ -46,6 +46,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::AckBeforeSync
         | Bug::CompactionDeletesSnapshot
         | Bug::LateSnapshotDropsEdit
+        | Bug::LongInsertionDropped
         | Bug::Utf16Index => Oracle::Durability,
         Bug::DuplicateApplied | Bug::EchoResurrectsNote | Bug::MoveCycle => Oracle::Model,
         Bug::BatchAcknowledgedOnce => Oracle::Acknowledgement,
@@ -102,6 +103,7 @@ fn some_bugs_fail_no_other_oracle() {
         Bug::RetryAfterClose,
         Bug::RetryLoop,
         Bug::ArrivalOrderTiebreak,
+        Bug::LongInsertionDropped,
         Bug::MoveCycle,
         Bug::BatchAcknowledgedOnce,
     ];

@@ -24,6 +24,9 @@ const PAGE_BUGS: [Bug; 5] = [
     Bug::TimestampCursor,
 ];
 
+/// The longest insertion that survives [`Bug::LongInsertionDropped`].
+const INSERTION_BUFFER_BYTES: usize = 128;
+
 /// The reference client, with the defects that the engine options select.
 pub struct InjectingClient {
     client: ReferenceClient,
@@ -209,6 +212,13 @@ impl Client<NotebookModel> for InjectingClient {
                     text: text.clone(),
                 };
                 self.client.apply_edit(context, notebook, id, &edit)?;
+            }
+            &NoteEdit::InsertText { note, ref text, .. }
+                if self.defects.has_bug(Bug::LongInsertionDropped)
+                    && text.len() > INSERTION_BUFFER_BYTES =>
+            {
+                let without_effect = NoteEdit::IncrementCounter { note, amount: 0 };
+                (self.client).apply_edit(context, notebook, id, &without_effect)?;
             }
             _ => self.client.apply_edit(context, notebook, id, edit)?,
         }

@@ -23,6 +23,9 @@ pub enum Bug {
     /// A client that is retrying a request or waiting for a missing page gets a late snapshot, in
     /// response to an earlier request, and discards the edit that it is syncing. This is rare.
     LateSnapshotDropsEdit,
+    /// An insertion of more than 128 bytes does not fit a client's buffer. The error is ignored, so
+    /// an operation without the text is stored, sent and acknowledged.
+    LongInsertionDropped,
     /// Clients do not break the cycle that concurrent moves form.
     MoveCycle,
     /// When a gap closes, a client applies only the first of the pages that waited for it.
