@@ -23,23 +23,42 @@ def _index_results(history: History) -> ResultIndex:
 
 
 def check_confirmed_results(history: History) -> Iterator[str]:
-    """A read includes every result confirmed at a log index that was seen before the read."""
+    """A read includes every result confirmed at a log index that was seen before the read.
+
+    A campaign's `result_count` includes all results, but a seed's `execution_count` includes only
+    those that its verdict rests on.
+    """
     results = _index_results(history)
     timeline = build_log_timeline(history)
+    submissions = history.get_submissions()
     # The store confirms and discards the results of a canceled campaign.
     cancellations = history.get_first_request_times("cancel_campaign")
-    for call in history.select_answered_calls("list_verdicts"):
+    for call in history.select_answered_calls("list_verdicts", "get_campaign"):
         campaign = call.arguments["campaign"]
-        if call.end > cancellations.get(campaign, math.inf):
+        if campaign not in submissions or call.end > cancellations.get(campaign, math.inf):
             continue
         log_index = timeline.get_maximum_before(call.start)
-        for seed, _, _, execution_count in call.answer:
-            confirmed_count = sum(index <= log_index for index in results[campaign][seed].values())
-            if execution_count < confirmed_count:
-                yield (
-                    f"{call}: seed {seed} has "
-                    f"{execution_count} of {confirmed_count} confirmed results"
-                )
+        confirmed_counts = {
+            seed: sum(index <= log_index for index in executions.values())
+            for seed, executions in results[campaign].items()
+        }
+        if call.method == "get_campaign":
+            count, expected_count = (
+                call.answer["counts"]["result_count"],
+                sum(confirmed_counts.values()),
+            )
+            if count < expected_count:
+                yield f"{call}: the campaign has {count} of {expected_count} confirmed results"
+            continue
+        spec = submissions[campaign].arguments
+        for seed, verdict, _, count in call.answer:
+            expected_count = confirmed_counts.get(seed, 0)
+            expected_verdict, _ = history.baseline[spec["workload"]][seed]
+            required_count = spec["execution_count"] if expected_verdict == "pass" else 2
+            if count < min(expected_count, required_count):
+                yield f"{call}: seed {seed} has {count} of {expected_count} confirmed results"
+            elif verdict is None and expected_count >= required_count:
+                yield f"{call}: seed {seed} is pending after {expected_count} confirmed results"
 
 
 def check_result_counts(history: History) -> Iterator[str]:

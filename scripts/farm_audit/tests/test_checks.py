@@ -95,9 +95,9 @@ class CheckTest(unittest.TestCase):
         self.assert_no_violation()
 
     def test_stale_read_concurrent_with_the_write_is_allowed(self) -> None:
-        self.scenario.calls.insert(
-            2, replace(self.scenario.calls[2], answer=create_overview("queued"), end=240)
-        )
+        answer = create_overview("queued")
+        stale_read = replace(self.scenario.calls[2], answer=answer, start=105, log_id=[1, 2])
+        self.scenario.calls.insert(2, replace(stale_read, end=260))
         self.assert_no_violation()
 
     def test_deleted_campaign_may_be_missing(self) -> None:
@@ -152,7 +152,17 @@ class CheckTest(unittest.TestCase):
 
     def test_lost_result_that_no_client_saw(self) -> None:
         self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [(1, 7, "e")]))
-        self.assert_violation(worker_records.check_confirmed_results, "2 of 3 confirmed")
+        self.assert_violation(worker_records.check_confirmed_results, "4 of 5 confirmed")
+
+    def test_surplus_result_is_counted_only_for_the_campaign(self) -> None:
+        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [(1, 7, "e")]))
+        self.scenario.calls[2].answer = create_overview(result_count=5)
+        self.assert_no_violation()
+
+    def test_confirmed_results_without_verdict(self) -> None:
+        self.add_call("list_verdicts", PAGE, [[7, None, "aa", 2], PENDING])
+        self.assert_violation(worker_records.check_confirmed_results, "seed 7 is pending")
+        self.assert_violation(worker_records.check_confirmed_results, "seed 8 has 0 of 2")
 
     def test_resent_result_counted_twice(self) -> None:
         self.add_call("get_campaign", CAMPAIGN, create_overview(result_count=5))
