@@ -46,7 +46,8 @@ The claim is an abstract socket name, so it is unique across workers and ends wi
 quota nothing is pinned, because other containers' claims are not visible.
 
 On 8 cores of a machine with a load average of 80, alternating runs gave 179, 199 and 269 seeds a second a
-core with pinning, and 170, 235 and 252 without. It costs nothing measurable there.
+core with pinning, and 170, 235 and 252 without. It costs nothing measurable there. Its gain on an idle
+machine is known only from the `taskset` row above, not from a run of the built-in pinning.
 
 ## What remains
 
