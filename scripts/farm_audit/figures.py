@@ -1,6 +1,7 @@
 """Summarizes the load, the faults and the latencies. No figure affects the exit status."""
 
 import bisect
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -54,11 +55,16 @@ def _format_resumption_times(history: History) -> Iterator[str]:
         gap = max(later - earlier for earlier, later in zip(ends, ends[1:], strict=False))
         yield f"longest interval without a confirmed write: {gap / 1000:.0f} ms"
     durations = defaultdict(list)
-    for fault in history.faults:
-        origin = fault.end if fault.is_total_outage else fault.start
+    next_starts = [*(fault.start for fault in history.faults[1:]), math.inf]
+    for fault, next_start in zip(history.faults, next_starts, strict=False):
         later_writes = writes[bisect.bisect(writes, (fault.start, 0)) :]
-        if later_writes:
-            label = f"{'end' if fault.is_total_outage else 'start'} of {fault.kind}"
-            durations[label].append(min(end for _, end in later_writes) - origin)
+        if not later_writes:
+            continue
+        resumption = min(end for _, end in later_writes)
+        origin = fault.end if fault.is_total_outage else fault.start
+        label = f"{'end' if fault.is_total_outage else 'start'} of {fault.kind}"
+        if resumption > next_start:
+            label = "faults that the next one followed before any write"
+        durations[label].append(resumption - origin)
     for label, values in sorted(durations.items()):
         yield f"next confirmed write after the {label}: {_format_distribution(values)}"
