@@ -31,7 +31,9 @@ by the two full reads, so in half of the seeds.
 
 A retry loop that starts on day one would hit the event limit long before the barrier and become a
 harness error, which is neither shrunk nor grouped. Each event carries the length of its causal chain
-since the last step or delayed timer; past 50,000 it is a `settlement` failure at once. The drain
+since the last step or delayed timer; past 5,000, or 20 an edit, it is a `settlement` failure at once.
+The limit was 50,000 at first, but automerge-repo takes about 10 ms an event, so 3 of 2,000 seeds with
+a real message loop reached the 5-minute CPU timeout instead of failing `settlement`. The drain
 limit reports the same kind, because shrinking moves a loop from one limit to the other. A flood that
 doubles at each hop before the barrier still ends as `event_limit` or `memory_limit`.
 

@@ -18,9 +18,9 @@ use crate::result::{HarnessError, HarnessErrorReason, Violation};
 use crate::time::VirtualTime;
 use crate::trace::{DropCause, Handler, Observer, TraceEvent};
 
-/// The longest causal chain without a delayed timer, unless the plan has very many edits.
-const MAX_CAUSAL_DEPTH: u32 = 50_000;
-const MAX_CAUSAL_DEPTH_PER_EDIT: u32 = 10;
+/// The longest causal chain without a delayed timer, unless the plan has many edits.
+const MAX_CAUSAL_DEPTH: u32 = 5_000;
+const MAX_CAUSAL_DEPTH_PER_EDIT: u32 = 20;
 
 /// Why an execution ends before it has passed.
 pub(super) enum Abort {
