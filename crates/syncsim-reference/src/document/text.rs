@@ -92,9 +92,7 @@ impl Text {
         let (mut position, mut remainder) = (Position::default(), None);
         if let Some(TextAnchor { insertion, offset }) = anchor {
             let previous_byte = offset.checked_sub(1);
-            let Some(found) =
-                previous_byte.and_then(|byte| self.find_span(position, insertion, byte))
-            else {
+            let Some(found) = previous_byte.and_then(|byte| self.find_span(insertion, byte)) else {
                 return;
             };
             remainder = self.spans[found.index].split_off(offset);
@@ -122,12 +120,12 @@ impl Text {
 
     /// Deletes `range`, which concurrent edits may have split into several spans.
     pub fn delete_range(&mut self, range: TextRange) {
-        let (mut position, mut start) = (Position::default(), range.start);
+        let mut start = range.start;
         while start < range.end {
-            let Some(found) = self.find_span(position, range.insertion, start) else {
+            let Some(found) = self.find_span(range.insertion, start) else {
                 return;
             };
-            position = self.isolate_range(found, start, range.end);
+            let position = self.isolate_range(found, start, range.end);
             let span = &mut self.spans[position.index];
             let length = std::mem::take(&mut span.visible_length) as usize;
             self.content
@@ -136,21 +134,19 @@ impl Text {
         }
     }
 
-    /// Finds, from `position` on, the span that holds the byte at `offset` of `insertion`.
-    fn find_span(
-        &self,
-        mut position: Position,
-        insertion: OperationId,
-        offset: u32,
-    ) -> Option<Position> {
-        for span in &self.spans[position.index..] {
-            if span.insertion == insertion && offset < span.end {
-                return Some(position);
-            }
-            position.index += 1;
-            position.offset += span.visible_length as usize;
-        }
-        None
+    /// Finds the span that holds the byte at `offset` of `insertion`. The search starts at the end,
+    /// where most edits are, and so reads only the spans that the edit then shifts.
+    #[inline(always)]
+    fn find_span(&self, insertion: OperationId, offset: u32) -> Option<Position> {
+        let mut visible_offset = self.content.len();
+        let index = self.spans.iter().rposition(|span| {
+            visible_offset -= span.visible_length as usize;
+            span.insertion == insertion && (span.start..span.end).contains(&offset)
+        })?;
+        Some(Position {
+            index,
+            offset: visible_offset,
+        })
     }
 
     /// Splits the span at `position` at the offsets `start` and `end` of its insertion, and returns
