@@ -1,6 +1,7 @@
 //! The CRDT of one notebook. Operations commute if each arrives once and after those that its
 //! author had seen, which the backend's log guarantees.
 
+mod note_index;
 mod text;
 
 use std::collections::BTreeSet;
@@ -10,6 +11,7 @@ use smol_str::SmolStr;
 use syncsim::model::notebook::{Note, NoteEdit, resolve_parent};
 use syncsim::{EngineError, EngineResult, ItemId};
 
+use self::note_index::NoteIndex;
 use self::text::Text;
 use crate::operation::{AuthorId, Change, Operation, OperationId};
 
@@ -41,8 +43,7 @@ struct NoteState {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Document {
-    /// Ascending.
-    note_ids: Vec<ItemId>,
+    note_ids: NoteIndex,
     /// In the order of `note_ids`, which is separate so that a search touches little memory.
     notes: Vec<NoteState>,
     /// The greatest timestamp of any applied operation.
@@ -99,7 +100,7 @@ impl Document {
         let id = operation.id;
         self.timestamp = self.timestamp.max(id.timestamp);
         let index = match (
-            self.note_ids.binary_search(&operation.note),
+            self.note_ids.search_cached(operation.note),
             &operation.change,
         ) {
             (Ok(index), _) => index,
@@ -136,6 +137,7 @@ impl Document {
     pub fn list_notes(&self) -> Vec<ItemId> {
         let visible = self
             .note_ids
+            .get_ids()
             .iter()
             .zip(&self.notes)
             .filter(|(_, note)| !note.is_deleted.value);
@@ -162,7 +164,7 @@ impl Document {
     }
 
     fn get_visible_note(&self, id: ItemId) -> Option<&NoteState> {
-        let note = &self.notes[self.note_ids.binary_search(&id).ok()?];
+        let note = &self.notes[self.note_ids.search(id).ok()?];
         (!note.is_deleted.value).then_some(note)
     }
 }
