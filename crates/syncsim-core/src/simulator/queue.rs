@@ -3,7 +3,7 @@
 //! Items leave in the order of their times, and in insertion order for equal times.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use crate::time::VirtualTime;
 
@@ -23,7 +23,7 @@ struct Entry<T> {
 }
 
 /// The time, sequence and index of an entry.
-type SortKey = Reverse<(u64, u64, u32)>;
+type SortKey = (u64, u64, u32);
 
 struct Wheel {
     /// Valid only for occupied slots.
@@ -69,10 +69,11 @@ pub(super) struct EventQueue<T> {
     next_sequence: u64,
     /// The tick of the entries in `due`. Both wheels are aligned to their spans around it.
     tick: u64,
-    due: BinaryHeap<SortKey>,
+    /// Ascending.
+    due: VecDeque<SortKey>,
     near: Wheel,
     far: Wheel,
-    overflow: BinaryHeap<SortKey>,
+    overflow: BinaryHeap<Reverse<SortKey>>,
 }
 
 impl<T: Copy> EventQueue<T> {
@@ -82,7 +83,7 @@ impl<T: Copy> EventQueue<T> {
             free_head: NO_ENTRY,
             next_sequence: 1,
             tick: 0,
-            due: BinaryHeap::new(),
+            due: VecDeque::new(),
             near: Wheel::new(),
             far: Wheel::new(),
             overflow: BinaryHeap::new(),
@@ -103,9 +104,7 @@ impl<T: Copy> EventQueue<T> {
     #[inline(always)]
     pub(super) fn pop(&mut self) -> Option<(VirtualTime, T)> {
         let index = loop {
-            // `BinaryHeap::pop` is not inlined, and the heap is usually empty.
-            if let Some(&Reverse((_, _, index))) = self.due.peek() {
-                self.due.pop();
+            if let Some((_, _, index)) = self.due.pop_front() {
                 break index;
             }
             let (head, slot_ticks) = if let Some(head) = self.near.take_first_slot() {
@@ -152,16 +151,26 @@ impl<T: Copy> EventQueue<T> {
             index = self.entries.len() as u32;
             self.entries.push(entry);
         }
-        self.distribute_entry(index);
+        if let Some(key) = self.distribute_entry(index) {
+            self.insert_due_key(key);
+        }
     }
 
+    /// The key usually belongs at one of the ends, where an insertion shifts nothing.
+    #[inline(never)]
+    fn insert_due_key(&mut self, key: SortKey) {
+        let index = self.due.partition_point(|other| *other < key);
+        self.due.insert(index, key);
+    }
+
+    /// Links the entry, or returns its key if it belongs in `due`.
     #[inline(always)]
-    fn distribute_entry(&mut self, index: u32) {
+    fn distribute_entry(&mut self, index: u32) -> Option<SortKey> {
         let entry = &mut self.entries[index as usize];
         let tick = entry.time >> TICK_BITS;
         let differing_bits = tick ^ self.tick;
         if tick <= self.tick {
-            self.due.push(Reverse((entry.time, entry.sequence, index)));
+            return Some((entry.time, entry.sequence, index));
         } else if differing_bits >> SLOT_BITS == 0 {
             entry.next = self.near.link(tick, index);
         } else if differing_bits >> (2 * SLOT_BITS) == 0 {
@@ -170,13 +179,22 @@ impl<T: Copy> EventQueue<T> {
             self.overflow
                 .push(Reverse((entry.time, entry.sequence, index)));
         }
+        None
     }
 
+    /// Entries of equal times are linked in insertion order or its reverse, which sort in linear time.
     fn redistribute_slot(&mut self, mut index: u32) {
+        // `due` is empty. Clearing it moves its start to that of its buffer, so it stays contiguous.
+        self.due.clear();
         while let Some(entry) = self.entries.get(index as usize) {
             let next = entry.next;
-            self.distribute_entry(index);
+            if let Some(key) = self.distribute_entry(index) {
+                self.due.push_back(key);
+            }
             index = next;
+        }
+        if self.due.len() > 1 {
+            self.due.make_contiguous().sort_unstable();
         }
     }
 
@@ -189,7 +207,9 @@ impl<T: Copy> EventQueue<T> {
             && (time >> TICK_BITS ^ self.tick) >> (2 * SLOT_BITS) == 0
         {
             self.overflow.pop();
-            self.distribute_entry(index);
+            if let Some(key) = self.distribute_entry(index) {
+                self.due.push_back(key);
+            }
         }
         Some(())
     }
