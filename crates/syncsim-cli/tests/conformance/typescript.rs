@@ -1,11 +1,15 @@
 //! The TypeScript SDK, its project template and the example of its manual.
 
 use std::fs;
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::process::Command;
 
+use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_executor::{Build, BuildTarget, ExecutorError, build_project};
+use syncsim_core::runner::ExecutionLimits;
+use syncsim_core::trace::TraceEvent;
+use syncsim_executor::{Build, BuildTarget, ExecutorError, PlanSource, build_project};
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, read_scenario,
@@ -86,6 +90,24 @@ fn every_test_of_the_simulated_globals_passes_with_a_repeatable_hash() {
         "{counts:?}"
     );
     assert_eq!(execute_seed(&mut executor, &scenario, 0), result);
+}
+
+#[test]
+fn logged_error_has_source_lines_only() {
+    let mut executor = SDK_TEST.start_executor(&[]).unwrap();
+    let scenario = create_minimal_scenario();
+    let mut log = String::new();
+    let source = PlanSource::Seed(&scenario, Seed(0));
+    let attempt = executor.trace(source, ExecutionLimits::default(), &mut |record| {
+        if let TraceEvent::Log { message } = record.event {
+            log.push_str(&message);
+        }
+        ControlFlow::Continue(())
+    });
+    attempt.unwrap();
+    assert_contains(&log, "logged Error: created by the engine\n");
+    assert_contains(&log, "(src/platform.ts:");
+    assert!(!log.contains("js:"), "{log}");
 }
 
 #[test]

@@ -5,7 +5,6 @@ import { SourceMap, type SourceMapPayload } from "node:module";
 import { Script } from "node:vm";
 
 const BUNDLE_FILE = "engine.js";
-const FRAME_PATTERN = /^\s*at (?:(.*) \()?(?:async )?engine\.js:(\d+):(\d+)\)?$/;
 
 let script: Script | undefined;
 let sourceMap: SourceMap | undefined;
@@ -23,24 +22,12 @@ export function getWasmModule(fileName: string): object {
   return module;
 }
 
-export interface SourceFrame {
-  functionName: string;
-  /** `file:line`, relative to the project directory. */
-  location: string;
-}
-
-/** Returns the frames of `stack` that are in the project's sources or dependencies. */
-export function mapStack(stack: string): SourceFrame[] {
+/** Returns the `file:line` of a position in the bundle, unless that is generated code. */
+export function findSourceLocation(line: number, column: number): string | undefined {
   sourceMap ??= new SourceMap(
     JSON.parse(readFileSync(`${BUNDLE_FILE}.map`, "utf8")) as SourceMapPayload,
   );
-  const frames = [];
-  for (const text of stack.split("\n")) {
-    const [, functionName = "<anonymous>", line, column] = FRAME_PATTERN.exec(text) ?? [];
-    if (line === undefined) continue;
-    const entry = sourceMap.findEntry(Number(line) - 1, Number(column) - 1);
-    if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:")) continue;
-    frames.push({ functionName, location: `${entry.originalSource}:${entry.originalLine + 1}` });
-  }
-  return frames;
+  const entry = sourceMap.findEntry(line - 1, column - 1);
+  if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:")) return undefined;
+  return `${entry.originalSource}:${entry.originalLine + 1}`;
 }

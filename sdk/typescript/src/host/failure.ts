@@ -2,8 +2,8 @@
 
 import { inspect } from "node:util";
 
-import { mapStack } from "./bundle.js";
 import type { Failure } from "./protocol.js";
+import { describeFrame, mapStack } from "./stack.js";
 
 /** The use of an API whose behavior would not be a function of the seed. */
 export class UnsupportedError extends Error {
@@ -38,7 +38,7 @@ export function describeFailure(thrown: unknown): Failure {
   return {
     kind,
     message: `${kind}: ${message}`,
-    details: frames.map((frame) => `at ${frame.functionName} (${frame.location})`),
+    details: frames.map(describeFrame),
     is_unsupported: thrown instanceof UnsupportedError || advice !== undefined,
   };
 }

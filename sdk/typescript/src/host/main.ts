@@ -8,6 +8,7 @@ import { Definition } from "./definition.js";
 import { INCOMPATIBLE_HOST_STATUS, type Request, type Response } from "./protocol.js";
 import { RunningNode } from "./running-node.js";
 import { getActiveRuntime } from "./runtime.js";
+import { formatStack } from "./stack.js";
 import { prepareSharedGlobals } from "./web/shared.js";
 
 async function serveRequests(): Promise<never> {
@@ -50,6 +51,8 @@ function delayOptimization(): void {
 checkNodeVersion(process.argv[2]);
 delayOptimization();
 Error.stackTraceLimit = 30;
+// Node also calls it for every context that has none of its own.
+Error.prepareStackTrace = formatStack;
 prepareSharedGlobals();
 process.on("uncaughtException", (error) => getActiveRuntime().reportUncaught("error", error));
 process.on("unhandledRejection", (error) =>

@@ -225,6 +225,21 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     assert.match(String(await reason), /ignored/);
   },
 
+  async "a stack trace has no path of the host and no frame of Node"(node) {
+    const engineError = await new Promise<Error>((resolve) => {
+      setTimeout(() => resolve(new Error("created by the engine")));
+    });
+    const hostError = await crypto.subtle
+      .digest("none", new Int8Array())
+      .catch((error: unknown) => error);
+    for (const stack of [engineError.stack, (hostError as Error).stack]) {
+      assert.match(String(stack), /^\w*Error: .*\n {4}at /);
+      assert.doesNotMatch(String(stack), /\/|node:/);
+      hashValues(node, stack);
+    }
+    console.error("logged", engineError);
+  },
+
   "resolveParent breaks a cycle at its lowest note"() {
     const parents = [1, 2, 3, 1];
     assert.deepEqual(

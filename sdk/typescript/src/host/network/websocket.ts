@@ -1,6 +1,7 @@
 /** One end of a WebSocket, with the browser's interface and that of the `ws` package. */
 
 import { EventEmitter } from "node:events";
+import { inspect } from "node:util";
 
 import type { Connection } from "../../node.js";
 import { copyBytes } from "../bytes.js";
@@ -54,6 +55,11 @@ export class WebSocketEnd extends EventEmitter {
     connection.onMessage = (payload) => this.#receiveFrame(decodeFrame(payload));
     connection.onClose = (reason) =>
       this.#finishClose(reason === "closed_by_peer" ? this.#sentStatus : undefined);
+  }
+
+  /** Keeps the listeners and other internals out of a logged socket or event. */
+  [inspect.custom](): string {
+    return `WebSocket { url: ${inspect(this.url)}, readyState: ${this.readyState} }`;
   }
 
   addEventListener(type: string, listener: DomListener, options?: { once?: boolean }): void {

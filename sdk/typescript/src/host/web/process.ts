@@ -4,6 +4,7 @@ import { EventEmitter } from "node:events";
 import { format } from "node:util";
 
 import type { Runtime } from "../runtime.js";
+import { mapLoggedFrames } from "../stack.js";
 import type { createMonotonicClocks } from "./clocks.js";
 
 const LOG_METHODS = ["debug", "dir", "error", "info", "log", "table", "trace", "warn"];
@@ -18,7 +19,7 @@ const IGNORED_METHODS = [
 ];
 
 function writeLog(runtime: Runtime, ...values: unknown[]): void {
-  runtime.emitEffect({ type: "log", message: format(...values) });
+  runtime.emitEffect({ type: "log", message: mapLoggedFrames(format(...values)) });
 }
 
 /** Its output goes to the trace, where `syncsim trace` shows it. */
