@@ -3,8 +3,8 @@
 set -euo pipefail
 
 sdk=sdk/typescript
-projects=("$sdk" "$sdk/test" "$sdk/template" conformance/typescript adapters/yjs adapters/automerge-repo)
-scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo
+projects=("$sdk" "$sdk/test" "$sdk/template" conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase)
+scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo adapters/tinybase
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 
 # The template is checked against the SDK at the path where a build would write it.
@@ -12,7 +12,7 @@ mkdir -p "$sdk/template/.syncsim/sdk"
 trap 'rm -r "$sdk/template/.syncsim"' EXIT
 cp -r "$sdk/src" "$sdk/template/.syncsim/sdk"
 
-sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/automerge-repo/reproduce.js)
+sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce.js)
 prettier --config "$sdk/.prettierrc.json" --check "${sources[@]}"
 for project in "${projects[@]}"; do
     tsc --project "$project"

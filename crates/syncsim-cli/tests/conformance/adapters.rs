@@ -13,6 +13,7 @@ static YJS: Project = Project::new("adapters/yjs", BuildTarget::Native);
 static YJS_13_5_10: Project = Project::new("adapters/yjs/13.5.10", BuildTarget::Native);
 static YJS_13_5_11: Project = Project::new("adapters/yjs/13.5.11", BuildTarget::Native);
 static AUTOMERGE_REPO: Project = Project::new("adapters/automerge-repo", BuildTarget::Native);
+static TINYBASE: Project = Project::new("adapters/tinybase", BuildTarget::Native);
 
 fn read_shrunk_plan(path: &str) -> Plan {
     let failure = Failure::from_json(&std::fs::read_to_string(resolve_path(path)).unwrap());
@@ -68,6 +69,37 @@ fn saved_automerge_repo_plans_fail() {
         ("unhandled_timeout", Oracle::EngineError),
     ] {
         let plan = read_shrunk_plan(&format!("adapters/automerge-repo/failures/{name}.json"));
+        assert_eq!(
+            get_failed_oracle(&mut executor, &plan),
+            Some(expected),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn tinybase_passes_with_a_periodic_resync_and_correct_clocks() {
+    let scenario = read_scenario("sdk/typescript/template/scenario.toml");
+    let mut executor = TINYBASE
+        .start_executor(&[("resync_seconds", "240")])
+        .unwrap();
+    let results = [0, 1, 2, 0].map(|seed| execute_seed(&mut executor, &scenario, seed));
+    assert_eq!(results[0], results[3]);
+    for result in results {
+        assert_eq!(result.outcome, Outcome::Pass);
+        assert!(result.coverage.checked_edit_count > 0);
+    }
+}
+
+#[test]
+fn saved_tinybase_plans_fail() {
+    let mut executor = TINYBASE.start_executor(&[]).unwrap();
+    for (name, expected) in [
+        ("timeout", Oracle::Convergence),
+        ("clock_ahead", Oracle::Convergence),
+        ("clock_set_back", Oracle::Durability),
+    ] {
+        let plan = read_shrunk_plan(&format!("adapters/tinybase/failures/{name}.json"));
         assert_eq!(
             get_failed_oracle(&mut executor, &plan),
             Some(expected),
