@@ -11,19 +11,35 @@ use crate::arguments::EngineArguments;
 use crate::error::{CliError, CliResult};
 
 const REFERENCE_ENGINE_NAME: &str = "reference";
+/// A directory that has one of these paths is an engine project.
+const PROJECT_MARKER_PATHS: [&str; 3] = ["vendor/syncsim", ".syncsim/sdk", "src/engine.ts"];
 
 pub fn get_current_executable() -> CliResult<PathBuf> {
     std::env::current_exe()
         .map_err(|error| CliError::Harness(format!("cannot find the syncsim executable: {error}")))
 }
 
+/// In an engine project there is no default, because a pass of the reference engine would look
+/// like a pass of the project.
+fn get_default_engine() -> CliResult<&'static Path> {
+    match PROJECT_MARKER_PATHS
+        .iter()
+        .find(|path| Path::new(path).exists())
+    {
+        Some(path) => Err(CliError::InvalidInput(format!(
+            "the current directory is an engine project, because it has {path}; pass --engine . to test it, or --engine {REFERENCE_ENGINE_NAME}"
+        ))),
+        None => Ok(Path::new(REFERENCE_ENGINE_NAME)),
+    }
+}
+
 impl EngineArguments {
     /// Returns the build of `--engine`. Each `--engine-option` overrides an option of a build file.
     pub fn load_build(&self) -> CliResult<Build> {
-        let path = self
-            .engine
-            .as_deref()
-            .unwrap_or(Path::new(REFERENCE_ENGINE_NAME));
+        let path = match &self.engine {
+            Some(path) => path,
+            None => get_default_engine()?,
+        };
         let build = if path.as_os_str() == REFERENCE_ENGINE_NAME {
             Build::open_reference()?
         } else if path.is_dir() {

@@ -14,7 +14,8 @@ use crate::input::load_scenario;
 #[derive(Args)]
 #[command(next_help_heading = "Engine")]
 pub struct EngineArguments {
-    /// `reference`, a project directory, or a file made by `syncsim build` [default: reference]
+    /// `reference`, a project directory, or a file made by `syncsim build` [default: reference,
+    /// except in a project directory]
     #[arg(long)]
     pub engine: Option<PathBuf>,
     /// An option for the engine; the reference engine takes bug=NAME[,NAME] and leak=NAME

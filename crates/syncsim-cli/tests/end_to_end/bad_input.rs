@@ -119,3 +119,23 @@ fn truncated_or_newer_failure_file_gets_a_clear_error() {
         2
     );
 }
+
+#[test]
+fn engine_has_no_default_in_a_project_directory() {
+    for language in ["rust", "typescript"] {
+        let workspace = Workspace::new();
+        workspace.run_command(&format!("init notes --language {language}"), 0);
+        let replay_in_project = |options: &str| {
+            let arguments = format!("replay --seed 0 --scenario ../small.toml {options}");
+            let mut command = workspace.create_command(&arguments);
+            command
+                .current_dir(workspace.get_path("notes"))
+                .output()
+                .unwrap()
+        };
+        let output = replay_in_project("");
+        assert_eq!(output.status.code(), Some(2), "{language}");
+        assert_contains(&String::from_utf8_lossy(&output.stderr), "pass --engine .");
+        assert!(replay_in_project("--engine reference").status.success());
+    }
+}
