@@ -10,22 +10,26 @@ use syncsim_core::runner::Divergence;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
-use crate::text::{escape_control_characters, format_timestamp};
+use crate::text::{escape_control_characters, format_quantity, format_timestamp};
 
 /// The number of payload bytes that a line shows. JSON Lines output has all of them.
-const PAYLOAD_PREVIEW_BYTES: usize = 64;
+pub const DEFAULT_MAX_PAYLOAD_BYTES: usize = 128;
 
 /// Displays a record on one line: event index, virtual time, node and event.
 pub struct TraceLine<'a> {
     pub record: &'a TraceRecord<'a>,
     /// The plan's steps, which describe a `Step` record.
     pub steps: &'a NumberedSteps,
+    pub max_payload_bytes: usize,
 }
 
 /// Displays an event without its time and node.
 pub struct EventText<'a>(pub &'a TraceEvent<'a>);
 
-struct PayloadPreview<'a>(&'a [u8]);
+struct PayloadPreview<'a> {
+    payload: &'a [u8],
+    max_size_bytes: usize,
+}
 
 impl Display for TraceLine<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -48,13 +52,23 @@ impl Display for TraceLine<'_> {
                 escape_control_characters(&step.describe_action())
             );
         }
-        EventText(&record.event).fmt(formatter)
+        EventText(&record.event).write_event(formatter, self.max_payload_bytes)
     }
 }
 
 impl Display for EventText<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        self.write_event(formatter, DEFAULT_MAX_PAYLOAD_BYTES)
+    }
+}
+
+impl EventText<'_> {
+    fn write_event(&self, formatter: &mut Formatter<'_>, max_payload_bytes: usize) -> fmt::Result {
         let escape = escape_control_characters;
+        let preview = |payload| PayloadPreview {
+            payload,
+            max_size_bytes: max_payload_bytes,
+        };
         match self.0 {
             TraceEvent::Step { step } => write!(formatter, "plan step with ID {} is due", step.0),
             TraceEvent::Started => formatter.write_str("started"),
@@ -106,11 +120,7 @@ impl Display for EventText<'_> {
                 payload,
                 ..
             } => {
-                write!(
-                    formatter,
-                    "sent {message} to {to}, {}",
-                    PayloadPreview(payload)
-                )
+                write!(formatter, "sent {message} to {to}, {}", preview(payload))
             }
             TraceEvent::MessageDelivered {
                 message,
@@ -121,7 +131,7 @@ impl Display for EventText<'_> {
                 write!(
                     formatter,
                     "received {message} from {from}, {}",
-                    PayloadPreview(payload)
+                    preview(payload)
                 )
             }
             TraceEvent::MessageDropped { message, to, cause } => {
@@ -169,25 +179,30 @@ impl Display for EventText<'_> {
 
 impl Display for PayloadPreview<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let length = self.0.len();
-        let ellipsis = if length > PAYLOAD_PREVIEW_BYTES {
-            "…"
-        } else {
-            ""
-        };
-        write!(formatter, "{length} bytes: ")?;
-        match decode_text_payload(self.0, PAYLOAD_PREVIEW_BYTES) {
-            Some(text) => write!(formatter, "{}{ellipsis}", escape_control_characters(text)),
-            None => write!(
-                formatter,
-                "{}{ellipsis}",
-                self.0[..length.min(PAYLOAD_PREVIEW_BYTES)].escape_ascii()
-            ),
+        let Self {
+            payload,
+            max_size_bytes,
+        } = *self;
+        write!(
+            formatter,
+            "{}: ",
+            format_quantity(payload.len() as u64, "byte")
+        )?;
+        match decode_text_payload(payload, max_size_bytes) {
+            Some(text) => formatter.write_str(&escape_control_characters(text))?,
+            None => payload[..payload.len().min(max_size_bytes)]
+                .escape_ascii()
+                .fmt(formatter)?,
         }
+        if payload.len() > max_size_bytes {
+            formatter.write_str("…")?;
+        }
+        Ok(())
     }
 }
 
-/// Returns the first `max_size_bytes` of `payload`, if those are text without control characters.
+/// Returns the first `max_size_bytes` of `payload`, if those are text. Line breaks and tabs are
+/// its only control characters.
 pub(crate) fn decode_text_payload(payload: &[u8], max_size_bytes: usize) -> Option<&str> {
     let prefix = &payload[..payload.len().min(max_size_bytes)];
     let text = prefix.utf8_chunks().next()?.valid();
@@ -196,7 +211,8 @@ pub(crate) fn decode_text_payload(payload: &[u8], max_size_bytes: usize) -> Opti
     } else {
         0
     };
-    (prefix.len() - text.len() <= max_cut_bytes && !text.contains(char::is_control)).then_some(text)
+    let is_binary = |character: char| character.is_control() && !"\t\n\r".contains(character);
+    (prefix.len() - text.len() <= max_cut_bytes && !text.contains(is_binary)).then_some(text)
 }
 
 /// Returns the outcome with its oracle or reason, and the trace hash.

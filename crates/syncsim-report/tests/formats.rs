@@ -11,6 +11,7 @@ use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::Summary;
 use syncsim_report::text::escape_control_characters;
+use syncsim_report::trace_text::EventText;
 
 use crate::fixture::*;
 
@@ -98,6 +99,26 @@ fn incomplete_and_convergence_only_campaigns_are_labeled() {
     (summary.complete, summary.engine.checks_convergence_only) = (false, true);
     for text in render_all(&summary) {
         assert!(text.contains("convergence only") && text.contains("incomplete"));
+    }
+}
+
+#[test]
+fn payload_with_a_line_break_is_text_on_one_line() {
+    let cases: [(&[u8], &str); 3] = [
+        (b"A", "1 byte: A"),
+        (b"Q\n{\"a\":1}", r#"9 bytes: Q\n{"a":1}"#),
+        (b"\0\"", r#"2 bytes: \x00\""#),
+    ];
+    for (bytes, expected) in cases {
+        let mut records = create_heartbeat(0).into_iter();
+        let text = records.find_map(|mut record| {
+            let TraceEvent::MessageSent { payload, .. } = &mut record.event else {
+                return None;
+            };
+            *payload = bytes.into();
+            Some(EventText(&record.event).to_string())
+        });
+        assert!(text.as_ref().unwrap().ends_with(expected), "{text:?}");
     }
 }
 

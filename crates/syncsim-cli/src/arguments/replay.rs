@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use syncsim_core::id::{NodeId, Seed};
+use syncsim_report::trace_text::DEFAULT_MAX_PAYLOAD_BYTES;
 
 use super::value::{parse_event_range, parse_node, parse_seed};
 use super::{EngineArguments, ScenarioArgument};
@@ -83,6 +84,9 @@ pub struct TraceArguments {
     /// Print JSON Lines
     #[arg(long)]
     pub json: bool,
+    /// Cut the payload of each message after this many bytes
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_MAX_PAYLOAD_BYTES, conflicts_with = "json")]
+    pub max_payload_bytes: usize,
     #[command(flatten)]
     pub plan: PlanArguments,
     #[command(flatten)]

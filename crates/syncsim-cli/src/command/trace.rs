@@ -39,7 +39,8 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
                         "{}",
                         TraceLine {
                             record: &record,
-                            steps: &steps
+                            steps: &steps,
+                            max_payload_bytes: arguments.max_payload_bytes,
                         }
                     ),
                 };

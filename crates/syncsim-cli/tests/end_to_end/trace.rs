@@ -40,6 +40,25 @@ fn run_replay_and_trace_give_one_hash() {
 }
 
 #[test]
+fn max_payload_bytes_decides_where_payloads_are_cut() {
+    let workspace = Workspace::new();
+    let count_cut_payloads = |max_payload_bytes: usize| {
+        let command = format!("{TRACE} --max-payload-bytes {max_payload_bytes}");
+        let text = workspace.run_command(&command, 0).stdout;
+        text.lines().filter(|line| line.ends_with('…')).count()
+    };
+    let payload_sizes: Vec<usize> = read_records(&workspace, "")
+        .iter()
+        .filter_map(|record| Some(record["payload"].as_str()?.len() / 2))
+        .collect();
+    let largest_size = *payload_sizes.iter().max().unwrap();
+    for limit in [0, largest_size - 1, largest_size] {
+        let expected = payload_sizes.iter().filter(|&&size| size > limit).count();
+        assert_eq!(count_cut_payloads(limit), expected, "limit {limit}");
+    }
+}
+
+#[test]
 fn filters_select_exactly_their_records() {
     let workspace = Workspace::new();
     let records = read_records(&workspace, "");
