@@ -223,7 +223,10 @@ impl Client<NotebookModel> for InjectingClient {
             _ => self.client.apply_edit(context, notebook, id, edit)?,
         }
         if self.defects.has_bug(Bug::AckBeforeSync) {
-            self.client.unsynced_edits.clear();
+            // That bug acts on this queue, and one bug must not switch another off.
+            if !self.defects.has_bug(Bug::LateSnapshotDropsEdit) {
+                self.client.unsynced_edits.clear();
+            }
             context.acknowledge_edit(id, AcknowledgementLevel::Local);
         }
         Ok(())

@@ -8,6 +8,7 @@ use super::MAX_SMALL_STEP_COUNT;
 use super::edit_values::change_edit;
 use super::steps::remove_step_chunks;
 use crate::contract::{EditKind, FaultKind};
+use crate::distribution::Distribution;
 use crate::id::{NodeId, StepId};
 use crate::plan::{Action, Plan, Step, UnsyncedWrites, is_fault_allowed};
 use crate::random::Probability;
@@ -20,8 +21,16 @@ const LARGE_EDIT_BYTES: [u32; 3] = [256, 2_048, 32_768];
 const MAX_SINGLE_EDIT_COUNT: usize = 4;
 /// The backend restarts at the end of this many longest faults.
 const MAX_RESTART_COUNT: usize = 4;
+const LONG_SYNC_LATENCIES: [VirtualDuration; 5] = [
+    VirtualDuration::from_secs(20),
+    VirtualDuration::from_secs(8),
+    VirtualDuration::from_secs(3),
+    VirtualDuration::from_secs(1),
+    VirtualDuration::from_millis(300),
+];
 
 pub(super) fn amplify_steps(search: &mut Search<'_, '_>) -> SearchResult {
+    lengthen_syncs(search)?;
     restart_backend(search)?;
     enable_fault_points(search)?;
     enlarge_edits(search)
@@ -38,6 +47,18 @@ fn try_amplification(
         }
         Ok(())
     })
+}
+
+/// Widens the window of a race with a sync, so that the failure survives more changes of timing.
+fn lengthen_syncs(search: &mut Search<'_, '_>) -> SearchResult {
+    for id in search.list_step_ids(|step| matches!(step.action, Action::SyncLatency { .. })) {
+        for latency in LONG_SYNC_LATENCIES.map(Distribution::Constant) {
+            if search.try_step_change(id, |step| step.action = Action::SyncLatency { latency })? {
+                break;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Empties the backend's caches whenever a client returns from a long fault.
