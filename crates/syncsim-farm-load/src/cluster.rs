@@ -11,7 +11,7 @@ use syncsim_farm_protocol::config::{
 };
 use syncsim_farm_protocol::id::StoreId;
 use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::NodeRole;
+use syncsim_farm_protocol::message::{NodeRole, NodeStatus};
 use tokio::time::sleep;
 
 use crate::child::ChildProcess;
@@ -118,17 +118,13 @@ impl Cluster {
         Ok(self.client.get_confirmed_log_id().term)
     }
 
-    /// Waits until the node has recovered and applied all that was confirmed a moment ago.
-    pub async fn wait_until_caught_up(&mut self, id: StoreId) -> Result<()> {
+    /// Waits until the node votes and answers, and returns its status.
+    pub async fn wait_until_recovered(&mut self, id: StoreId) -> Result<NodeStatus> {
         loop {
-            self.find_leader().await?;
-            let confirmed = self.client.get_confirmed_log_id();
-            sleep(10 * POLL_INTERVAL).await;
             if let Ok(status) = self.client.get_node_status(id).await
                 && status.role != NodeRole::Recovering
-                && status.last_applied >= Some(confirmed)
             {
-                return Ok(());
+                return Ok(status);
             }
             let process = self.nodes[id as usize - 1]
                 .as_mut()
@@ -137,6 +133,19 @@ impl Cluster {
                 process.0.try_wait()?.is_none(),
                 "store node {id} has exited"
             );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the node has applied all that was confirmed a moment ago.
+    pub async fn wait_until_caught_up(&mut self, id: StoreId) -> Result<()> {
+        loop {
+            self.find_leader().await?;
+            let confirmed = self.client.get_confirmed_log_id();
+            sleep(10 * POLL_INTERVAL).await;
+            if self.wait_until_recovered(id).await?.last_applied >= Some(confirmed) {
+                return Ok(());
+            }
         }
     }
 

@@ -66,7 +66,11 @@ pub async fn run_benchmark(arguments: Arguments) -> Result<()> {
     cluster.kill_node(follower);
     evict_from_page_cache(&cluster, follower)?;
     cluster.start_node(follower)?;
-    let label = "until a killed node has restarted from a cold page cache and caught up";
+    let label = "until a killed node has restarted from a cold page cache";
+    fleet
+        .measure_during(label, cluster.wait_until_recovered(follower))
+        .await?;
+    let label = "from then until it has caught up";
     fleet
         .measure_during(label, cluster.wait_until_caught_up(follower))
         .await?;

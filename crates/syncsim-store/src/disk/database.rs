@@ -12,6 +12,7 @@ use super::{Disk, DiskFile};
 use crate::error::StoreError;
 
 const CHECKSUM_BYTES: usize = 8;
+const PREFETCH_BYTES: u64 = 8 << 20;
 
 /// Opens the database `name` and verifies all its pages, or creates it. The name of a new database
 /// is durable after [`Disk::sync_directory`].
@@ -33,6 +34,7 @@ pub(crate) fn open_database(
     }
     // The previous process may have ended between a write and its fsync.
     file.sync()?;
+    prefetch_file(&*file)?;
     Database::builder()
         .set_cache_size(cache_bytes)
         .set_check_integrity_on_open(true)
@@ -41,6 +43,17 @@ pub(crate) fn open_database(
             StoreError::Corrupt(reason) => StoreError::Corrupt(format!("{name}: {reason}")),
             error => error,
         })
+}
+
+/// Reads a large file in order, which fills the page cache many times faster than the verification
+/// would: it reads one page at a time, in the order of the keys.
+fn prefetch_file(file: &dyn DiskFile) -> Result<(), StoreError> {
+    let mut buffer = Vec::new();
+    for index in 0..file.get_length()? / PREFETCH_BYTES {
+        buffer.resize(PREFETCH_BYTES as usize, 0);
+        file.read_at(index * PREFETCH_BYTES, &mut buffer)?;
+    }
+    Ok(())
 }
 
 /// Creates an empty database, in place of any file with that name.
