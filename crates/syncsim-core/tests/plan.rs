@@ -325,3 +325,25 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn log_normal_client_count_stays_within_the_membership_limit() {
+    let text = "
+        client_count = { log_normal = { median = 90, p99 = 99 } }
+        edit_count = 1
+        notebooks = [
+            { notebook_count = 10000, member_count = 1000 },
+            { notebook_count = 50, member_count = 1000 },
+            { notebook_count = 50, member_count = 1000 },
+        ]";
+    let scenario = Scenario::parse(text).unwrap();
+    // The first seed whose client count is far enough above `p99` to exhaust the limit.
+    let small_scenario = Scenario {
+        notebooks: Scenario::default().notebooks,
+        ..scenario.clone()
+    };
+    let generate =
+        |scenario, seed| generate_plan(scenario, &Contract::default(), Seed(seed)).unwrap();
+    let seed = (0..10_000).find(|&seed| generate(&small_scenario, seed).clients.len() > 100);
+    assert_eq!(generate(&scenario, seed.unwrap()).validate(), Ok(()));
+}

@@ -59,10 +59,12 @@ impl Notebooks {
         let mut membership_budget = MAX_MEMBERSHIP_COUNT as u32 - reserved_count;
         for (index, tier) in scenario.notebooks.iter().enumerate() {
             let key = key.derive(index as u64);
+            // Each later tier needs at least one membership.
+            let tier_budget = membership_budget - (scenario.notebooks.len() - index - 1) as u32;
             let member_count = tier
                 .member_count
                 .sample(key.derive_named("member_count"))
-                .clamp(1, client_count);
+                .clamp(1, client_count.min(tier_budget));
             let notebook_count = match &tier.notebook_count {
                 _ if features.is_swarm() && weights[index] == 0 => 0,
                 Some(count) => count
@@ -70,8 +72,8 @@ impl Notebooks {
                     .clamp(1, MAX_NOTEBOOK_COUNT),
                 None => client_count.div_ceil(member_count),
             };
-            let notebook_count = notebook_count.min((membership_budget / member_count).max(1));
-            membership_budget = membership_budget.saturating_sub(notebook_count * member_count);
+            let notebook_count = notebook_count.min(tier_budget / member_count);
+            membership_budget -= notebook_count * member_count;
             let clients = shuffle_clients(key.derive_named("members"), client_count);
             let mut clients = clients.into_iter().cycle();
             let start = notebooks.members.len();
