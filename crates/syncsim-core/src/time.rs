@@ -128,11 +128,27 @@ impl fmt::Display for ClockOffset {
     }
 }
 
+/// Parses a duration such as `1h 30m`. Use it instead of `humantime::parse_duration`, which panics
+/// if the terms add up to exactly 2^64 seconds.
+pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    let (mut rest, mut total) = (text, Duration::ZERO);
+    while let Some(unit_start) = rest.find(char::is_alphabetic) {
+        let unit_length = rest[unit_start..].find(|character: char| !character.is_alphabetic());
+        let (term, tail) =
+            rest.split_at(unit_length.map_or(rest.len(), |length| unit_start + length));
+        // The call on the whole text reports an invalid term, with its offset in `text`.
+        let term = humantime::parse_duration(term).unwrap_or_default();
+        total = (total.checked_add(term)).ok_or(humantime::DurationError::NumberOverflow)?;
+        rest = tail;
+    }
+    humantime::parse_duration(text)
+}
+
 impl std::str::FromStr for VirtualDuration {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        humantime::parse_duration(text.trim())
+        parse_duration(text.trim())
             .map(Self::from)
             .map_err(|error| format!("invalid duration {text:?}: {error}"))
     }

@@ -159,3 +159,23 @@ fn reference_page_names_every_key_and_its_example_parses() {
         .unwrap();
     Scenario::parse(example).unwrap();
 }
+
+#[test]
+fn durations_whose_terms_overflow_are_rejected() {
+    for duration in [
+        "18446744073709551615s 1000ms",
+        "18446744073709551615s999999999ns1ns",
+        "0.5s 18446744073709551615.5s",
+        "307445734561825860m 15s 1000000µs",
+        "18446744073709551615s 1000ms 5",
+        "18446744073709551615s 1000ms 5 parsecs",
+    ] {
+        for text in [
+            format!("duration = \"{duration}\""),
+            format!("clocks.offset = \"-{duration}\""),
+        ] {
+            let message = Scenario::parse(&text).unwrap_err().message;
+            assert!(message.contains("too large"), "{text}: {message}");
+        }
+    }
+}

@@ -21,7 +21,7 @@ pub fn parse_seed(text: &str) -> Result<Seed, String> {
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text) {
+    match syncsim_core::time::parse_duration(text) {
         Ok(duration) if (Duration::from_millis(1)..=MAX_DURATION).contains(&duration) => {
             Ok(duration)
         }
@@ -78,5 +78,10 @@ mod tests {
         assert_eq!(parse_node("client 3"), Ok(ClientId(3).into()));
         assert_eq!(parse_node("3"), Ok(ClientId(3).into()));
         assert!(parse_node("server").is_err());
+    }
+
+    #[test]
+    fn duration_that_overflows_is_rejected() {
+        assert!(parse_duration("18446744073709551615s 1000ms").is_err());
     }
 }

@@ -28,7 +28,7 @@ pub struct Arguments {
     cluster: ClusterArguments,
     #[arg(long, default_value_t = 1000)]
     worker_count: u64,
-    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "200ms", value_parser = syncsim_core::time::parse_duration)]
     execution_time: Duration,
     /// The teams that each submit one campaign of 1,000 seeds, with its own build
     #[arg(long, default_value_t = 46)]

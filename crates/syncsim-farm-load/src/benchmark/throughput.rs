@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The results a second that the workers can produce
     #[arg(long, default_value_t = 220_000)]
     result_rate: u64,
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "15s", value_parser = syncsim_core::time::parse_duration)]
     duration: Duration,
     /// The size of an incompressible build that is uploaded afterwards
     #[arg(long, default_value_t = MAX_BUILD_BYTES)]

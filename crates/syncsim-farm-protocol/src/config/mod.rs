@@ -9,7 +9,8 @@ mod generate;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use syncsim_core::time::VirtualDuration;
 
 pub use self::file::{ConfigError, ConfigFile};
 pub use self::generate::{FarmDirectory, FarmOptions};
@@ -86,12 +87,20 @@ impl Default for AdmissionConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct SchedulerConfig {
     /// A worker that sends no request for this long loses its leases.
-    #[serde(with = "humantime_serde")]
+    #[serde(
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "deserialize_duration"
+    )]
     pub lease_timeout: Duration,
     /// How many workers download a build from each worker. 0 makes all of them download from the
     /// store nodes, which suits workers that cannot reach each other; it is slower in a large fleet
     /// (journal/build-distribution.md).
     pub chunk_tree_fanout: u32,
+}
+
+/// Unlike `humantime_serde::deserialize`, this returns an error for every overflow.
+fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    VirtualDuration::deserialize(deserializer).map(Duration::from)
 }
 
 impl Default for SchedulerConfig {
@@ -217,5 +226,19 @@ impl ConfigFile for ClientConfig {
     fn resolve_paths(&mut self, directory: &Path) {
         self.farm.resolve_paths(directory);
         self.state_file = self.state_file.take().map(|path| directory.join(path));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lease_timeout_that_overflows_is_rejected() {
+        let parse_config =
+            |value| toml::from_str::<SchedulerConfig>(&format!("lease_timeout = '{value}'"));
+        assert_eq!(parse_config("1m 30s").unwrap().lease_timeout.as_secs(), 90);
+        let error = parse_config("18446744073709551615s 1000ms").unwrap_err();
+        assert!(error.message().contains("too large"), "{error}");
     }
 }
