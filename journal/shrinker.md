@@ -6,8 +6,9 @@ A failing plan has 5,000 edits, 200 clients and thousands of faults, and the aim
 steps for at most 10 executions' worth of CPU time. Plain halving cannot do that: with four necessary steps
 its first levels alone cost about 12 full executions (calculated), because each candidate is still large.
 
-Figures here are from `scripts/benchmark-detection shrinking` on seeds from 0, on a shared machine. The
-figures in docs/bug-detection.md are from other seeds.
+Figures here are from `scripts/benchmark-detection shrinking` on seeds from 0 and from 1000000, on a shared
+machine. The second range was meant for the report, but its outliers led to another pass, so the tables in
+docs/bug-detection.md are from a third.
 
 ## What was chosen
 
@@ -32,7 +33,11 @@ removals do not change. Once the plan is small they become "the next message", s
 | The same. | Add a backend restart where a client returns, and keep it if more steps go. Stop when 128 chunks are all necessary. | p95 of 12 steps, maximum 20, none partial, p95 cost 77. |
 | A crash after the "3rd next acknowledgement" kept two edits that only used up the count. | Move a counted fault to a later step with a lower count. | Not measured by itself. |
 | Concurrent titles kept whichever fault had made them concurrent: 148 of 175 failures were in the main group. | Remove a fault and give the last edits one time. | 168 of 175. |
-| 1 of 184 `arrival_order_tiebreak` plans stayed at 110 steps. Its title edits reached their item only by fallback. | Slice to the item's edits and make them simultaneous. | None at first (103 steps), because the slice went by stated targets. It now also takes the edits of the witness's kind. |
+| 1 of 184 `arrival_order_tiebreak` plans stayed at 110 steps. Its title edits reached their item only by fallback. | Slice to the item's edits and make them simultaneous. | None at first (103 steps), because the slice went by stated targets. With the edits of the witness's kind too: maximum 8. |
+| 4 of 500 `duplicate_applied` plans of full_scale.toml stayed at 67 steps. The 64 edits only split a push in two. | After that slice, try one fault at each message. | The seed that still stalled went to 4 steps. |
+| `compaction_deletes_snapshot` on `release`: p95 of 70 steps, which only filled the log to its threshold. | Merge a run of edits into one insertion of the same volume, and also enlarge the last edits. | p95 of 10 steps; `snapshot_omits_gap` 32 to 10; `utf16_index` maximum 31 to 4. |
+| One `snapshot_omits_gap` plan of 40 stayed above 1,000 steps. | 32 chunks instead of 8 after an amplification. | None; reverted. |
+| The rare bug is a race with a sync, and stayed at 12 to 1,673 steps. | Make syncs long and constant. | Of eight seeds, 57 to 16, 34 to 14, and little on four. The two above 1,000 steps ended larger. Still open. |
 
 The benchmark first ran the engine in its own process. A fork costs more than a whole small candidate, so
 that understated the cost: on `quick` the median was 10 original executions in-process and about 50 with
@@ -58,3 +63,14 @@ the oracle finds, which changes often while the cause stays the same.
 Generating small plans from the remaining ingredients would escape most local minima. But it would find the
 easiest bug with that failure kind, not the seed's bug, and so hide the rare one. For the same reason the
 pass that makes all edits of an item simultaneous runs only above 36 steps.
+
+## The order of groups
+
+`ack_before_sync` alone gave 16 groups in 400 seeds, because any fault that keeps an edit off the network
+will do. Ordering groups by their distance from those already listed still filled the first ten with them.
+But all 16 have a client crash. A group that lacks a step kind which three quarters of its failure kind's
+failures have now follows directly after the other failure kinds.
+
+The first campaign of 50,000 seeds with that bug and the rare one showed no rare failure at all. The shrinker
+was the suspect, and was not the cause: the seeds that failed on the rare bug alone and had no other failure
+passed. The injection of `ack_before_sync` emptied the queue that the rare bug acts on.

@@ -61,7 +61,7 @@ define_section! {
         edit_count: Count = Constant(100),
         duration: Period = Constant(VirtualDuration::from_secs(HOUR)),
         /// Whether each seed enables only a subset of the fault kinds, edit kinds and tiers. It
-        /// finds bugs that another feature hides (journal/swarm-and-aimed-faults.md). It is off by
+        /// reaches bugs that another fault or bug hides (journal/swarm-and-aimed-faults.md). It is off by
         /// default so that a file gets the faults that it states; turn it on for long campaigns.
         swarm: bool = false,
         /// The fraction of the counted faults that is aimed at a sensitive moment.
