@@ -54,3 +54,14 @@ a much faster model. A stale read needs a deposed leader that still answers, but
 1.5 s without a majority and an election takes at least 1.2 s, so the window is short.
 
 A seed costs about 0.2 CPU seconds, for 5 to 25 virtual seconds of faults.
+
+## What it missed
+
+It checked progress only after the faults had stopped. The history checker with real processes then
+found that a leader which could send but not receive stalled saving for 8 s. A test that measures
+failover in virtual time reproduced it: 28 of 40 seeds took over 3 s, some over 60 s.
+
+openraft's `quorum_loss_probe_interval` was meant to cover this, but it pauses a leader's messages for
+1.6 s at a time, and followers need 1.2 to 1.6 s of silence, or more if their log is behind. Now a
+leader whose append went unanswered sends only status requests, which reset no election timer, until
+one is answered. All 40 seeds take under 3 s.

@@ -76,7 +76,7 @@ impl Team {
         Ok(())
     }
 
-    async fn submit_campaign(&mut self) -> Result<(), ClientError> {
+    pub async fn submit_campaign(&mut self) -> Result<(), ClientError> {
         self.submission_count += 1;
         let name = format!("{}-{}", self.name, self.submission_count);
         // Teams share a few builds and scenarios, so that campaigns have equal inputs.

@@ -7,6 +7,7 @@ mod client;
 mod cluster;
 mod disk;
 mod engine;
+mod failover;
 mod fault_injector;
 mod final_check;
 mod history;
@@ -27,6 +28,7 @@ use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Team;
+pub use crate::failover::LeaderFault;
 use crate::fault_injector::FaultInjector;
 use crate::world::World;
 
@@ -80,30 +82,49 @@ fn install_panic_hook() {
     });
 }
 
-/// Runs one seed. Even seeds have 3 store nodes, and odd seeds 5.
-pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
-    install_panic_hook();
-    FIRST_PANIC.take();
+/// Runs `scenario` under virtual time. Even seeds have 3 store nodes, and odd seeds 5.
+fn run_in_world<T>(
+    seed: u64,
+    defect: Option<Defect>,
+    scenario: impl AsyncFnOnce(&World) -> T,
+) -> T {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().start_paused(true).build();
-    let mut report = runtime
+    runtime
         .expect("a runtime without I/O starts")
         .block_on(async {
             let world = World::new(seed, 3 + 2 * (seed % 2), defect);
-            tokio::select! {
-                biased;
-                result = run_farm(&world) => {
-                    if let Err(error) = result {
-                        world.history.report_violation(error.to_string());
-                    }
-                }
-                () = wait_for_violation(&world) => {}
-            }
+            let output = scenario(&world).await;
             world.network.lock_state().servers.clear();
-            world.history.get_report()
-        });
+            output
+        })
+}
+
+/// Runs one seed's workload and faults.
+pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
+    install_panic_hook();
+    FIRST_PANIC.take();
+    let mut report = run_in_world(seed, defect, async |world| {
+        tokio::select! {
+            biased;
+            result = run_farm(world) => {
+                if let Err(error) = result {
+                    world.history.report_violation(error.to_string());
+                }
+            }
+            () = wait_for_violation(world) => {}
+        }
+        world.history.get_report()
+    });
     report.violation = report.violation.or(FIRST_PANIC.take());
     report
+}
+
+/// Returns the virtual time for which `fault` keeps a farm from saving.
+pub fn measure_failover(seed: u64, fault: LeaderFault) -> Duration {
+    run_in_world(seed, None, async |world| {
+        failover::measure_outage(world, fault).await
+    })
 }
 
 /// Runs `seeds` on `job_count` threads, until `handle_report` returns `false`.

@@ -1,8 +1,9 @@
 //! The farm keeps its guarantees under faults, and the simulation notices when it does not.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use syncsim_farm_simulation::{Defect, run_seed, run_seeds};
+use syncsim_farm_simulation::{Defect, LeaderFault, measure_failover, run_seed, run_seeds};
 
 const JOB_COUNT: usize = 2;
 
@@ -36,6 +37,20 @@ fn a_seed_repeats_its_history() {
     for seed in 0..4 {
         assert_eq!(run_seed(seed, None), run_seed(seed, None), "seed {seed}");
     }
+}
+
+#[test]
+fn saving_resumes_within_three_virtual_seconds_of_a_leader_fault() {
+    let mut slow_failovers = Vec::new();
+    for fault in [
+        LeaderFault::PowerLoss,
+        LeaderFault::InboundBlocked,
+        LeaderFault::OutboundBlocked,
+    ] {
+        let outages = (0..40).map(|seed| (fault, seed, measure_failover(seed, fault)));
+        slow_failovers.extend(outages.filter(|&(_, _, outage)| outage > Duration::from_secs(3)));
+    }
+    assert_eq!(slow_failovers, []);
 }
 
 fn assert_defect_is_found(defect: Defect, symptoms: &[&str]) {

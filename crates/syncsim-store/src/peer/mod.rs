@@ -73,6 +73,12 @@ pub(crate) enum PeerError {
     Store(#[from] StoreError),
 }
 
+impl PeerError {
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self, Self::Transport(_) | Self::Timeout)
+    }
+}
+
 struct BootState {
     own_id: BootId,
     vector: BootVector,
@@ -247,14 +253,13 @@ impl Peers {
     /// Logs only changes, because a dead peer fails several requests a second.
     fn log_reachability(&self, target: StoreId, error: Option<&PeerError>) {
         let mut unreachable_ids = self.unreachable_ids.lock().unwrap();
+        let error = error.filter(|error| error.is_unanswered());
         match error {
-            Some(error @ (PeerError::Transport(_) | PeerError::Timeout)) => {
-                if unreachable_ids.insert(target) {
-                    tracing::warn!("store node {target} is unreachable: {error}");
-                }
+            Some(error) if unreachable_ids.insert(target) => {
+                tracing::warn!("store node {target} is unreachable: {error}");
             }
-            _ if unreachable_ids.remove(&target) => {
-                tracing::info!("store node {target} is reachable")
+            None if unreachable_ids.remove(&target) => {
+                tracing::info!("store node {target} is reachable");
             }
             _ => {}
         }

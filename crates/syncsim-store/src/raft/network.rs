@@ -25,6 +25,7 @@ impl NetworkFactory {
             node: self.0.clone(),
             target,
             channel,
+            was_answered: true,
         }
     }
 }
@@ -45,6 +46,8 @@ pub(crate) struct NetworkClient {
     node: Arc<Node>,
     target: u64,
     channel: PeerChannel,
+    /// Whether the last append got an answer.
+    was_answered: bool,
 }
 
 impl NetworkClient {
@@ -154,7 +157,14 @@ impl RaftNetworkV2<TypeConfig> for NetworkClient {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
-        Ok(self.send_entries(request).await?)
+        // Every append resets the follower's election timer. A leader that cannot hear the answers
+        // would thus block the election of its successor, so it probes with another request.
+        if !self.was_answered {
+            self.node.peers.get_status(self.target).await?;
+        }
+        let result = self.send_entries(request).await;
+        self.was_answered = !result.as_ref().is_err_and(PeerError::is_unanswered);
+        Ok(result?)
     }
 
     async fn vote(
