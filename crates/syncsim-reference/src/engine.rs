@@ -1,6 +1,7 @@
 //! The engine's entry point and contract.
 
 use syncsim::model::notebook::NotebookModel;
+use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim::{
     BackendConfig, ClientConfig, Context, Contract, Engine, EngineOptions, EngineResult,
 };
@@ -85,4 +86,12 @@ impl Engine for ReferenceEngine {
     ) -> EngineResult<ReferenceBackend> {
         ReferenceBackend::start(context, config, self.defects)
     }
+}
+
+/// The task function of this engine's runners. It instantiates the simulator in this crate, so that
+/// one codegen unit holds both. Other engines need only `define_main!(TheEngine)`.
+#[inline(never)]
+pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
+    let engine = ReferenceEngine::configure(task.get_options())?;
+    task.run(&engine, "reference")
 }

@@ -26,4 +26,4 @@ mod protocol;
 pub use self::backend::ReferenceBackend;
 pub use self::client::InjectingClient;
 pub use self::defects::{Bug, Leak};
-pub use self::engine::ReferenceEngine;
+pub use self::engine::{ReferenceEngine, run_task};

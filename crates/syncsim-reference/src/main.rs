@@ -1,3 +1,3 @@
 //! The runner that `syncsim build` makes of this package, such as for `--target wasm`.
 
-syncsim::define_main!(syncsim_reference::ReferenceEngine, name = "reference");
+syncsim::define_main!(select: syncsim_reference::run_task);
