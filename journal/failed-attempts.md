@@ -52,3 +52,15 @@ an attempt would let one broken worker exhaust seeds at the speed of its failure
 would retry forever a seed that kills its runner. The worker tries three new runners, each of which must
 pass its self-test. If one does not start, the worker rejects the build for 10 s and reports nothing about
 the seed. If all start and die on this seed, that is one attempt.
+
+## Timeouts while shrinking
+
+A code review found one path from a host fault to a verdict. Candidates run under a short timeout, 20 times
+the original's CPU time plus 5 s, which also lowers the limit for a blocked process to 2 s. A candidate that
+times out is rejected. But the two executions that verify the shrunk plan took the same path, and a missing
+result there counted as a mismatch. A stall of 2 s at that moment would have changed a `fail` to
+`nondeterminism`, in every retained campaign with that seed. It was not seen in a run.
+
+Treating every timeout as a failed attempt would keep an engine with hanging candidates from being shrunk.
+So the shrinker now tells its executor which plans have failed before. Those run under the full limits,
+and their timeout is a failed attempt.

@@ -234,6 +234,30 @@ fn executor_error_ends_the_search() {
 }
 
 #[test]
+fn timeout_of_the_shrunk_plan_is_an_error_and_not_nondeterminism() {
+    /// Only the first execution ends before its timeout.
+    struct StarvedExecutor(std::option::IntoIter<Judgment>);
+    impl CandidateExecutor for StarvedExecutor {
+        type Error = &'static str;
+
+        fn get_contract(&self) -> Contract {
+            Contract::default()
+        }
+
+        fn execute_candidate(&mut self, _: &Plan, _: Option<&mut Vec<FiredFault>>) -> Judgment {
+            self.0.next().unwrap_or(Ok(None))
+        }
+
+        fn execute_failing_plan(&mut self, _: &Plan) -> Judgment {
+            self.0.next().unwrap_or(Err("timeout"))
+        }
+    }
+    let mut executor = StarvedExecutor(Some(fail_if(true)).into_iter());
+    let outcome = shrink_plan(&mut executor, &create_plan(1), ShrinkOptions::default());
+    assert_eq!(outcome, Err("timeout"));
+}
+
+#[test]
 fn partial_plan_is_never_larger_than_an_earlier_one() {
     /// Fails while a random condition remains, or else with all of 1,000 explicit faults.
     struct ExplicitFaultExecutor;

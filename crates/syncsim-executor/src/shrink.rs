@@ -19,12 +19,13 @@ const CANDIDATE_TIMEOUT_MARGIN_MILLIS: u64 = 5_000;
 const MAX_HANDLER_TIMEOUT_MILLIS: u64 = 10_000;
 const MIN_HANDLER_TIMEOUT_MILLIS: u64 = 100;
 
-/// The inner error means that the original plan gave no result, or that a candidate was killed.
+/// The inner error means that the original or the shrunk plan gave no result, or that a candidate
+/// was killed.
 type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
 type Interruption = Result<FailedAttempt, ExecutorError>;
 
 impl Executor {
-    /// The inner error means that the original plan gave no result, or that a candidate was killed.
+    /// The inner error is a failed attempt, which says nothing about the failure.
     pub fn shrink(
         &mut self,
         source: PlanSource<'_>,
@@ -77,7 +78,7 @@ fn shrink_with_handler_timeout(
         ..create_settings(limits)
     };
     let execute = |session: &mut Session, plan: &Plan, timeout_millis| {
-        Candidates::new(session, get_settings(timeout_millis)).execute_candidate(plan, None)
+        Candidates::new(session, get_settings(timeout_millis)).execute_failing_plan(plan)
     };
     let longest_millis = MAX_HANDLER_TIMEOUT_MILLIS.min(limits.cpu_timeout_millis / 2);
     let expected = execute(session, plan, longest_millis)?;
@@ -107,8 +108,8 @@ fn shrink_with_handler_timeout(
 struct Candidates<'a> {
     session: &'a mut Session,
     settings: TaskSettings,
-    /// The first candidate is the original plan.
-    has_executed_original: bool,
+    /// Derived from the CPU time of the original plan.
+    candidate_timeout_millis: Option<u64>,
 }
 
 impl<'a> Candidates<'a> {
@@ -116,7 +117,7 @@ impl<'a> Candidates<'a> {
         Self {
             session,
             settings,
-            has_executed_original: false,
+            candidate_timeout_millis: None,
         }
     }
 }
@@ -133,32 +134,40 @@ impl CandidateExecutor for Candidates<'_> {
         plan: &Plan,
         mut fired_faults: Option<&mut Vec<FiredFault>>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
-        self.settings.streams_fired_faults = fired_faults.is_some();
+        let mut settings = self.settings;
+        settings.streams_fired_faults = fired_faults.is_some();
+        let limit_millis = &mut settings.limits.cpu_timeout_millis;
+        *limit_millis = (*limit_millis).min(self.candidate_timeout_millis.unwrap_or(u64::MAX));
         let collect_fault = |message: TaskMessage<'_>| {
             if let (TaskMessage::FiredFault(fault), Some(faults)) = (message, &mut fired_faults) {
                 faults.push(fault);
             }
         };
         let attempt =
-            self.session
-                .execute_to_end(PlanSource::Plan(plan), self.settings, collect_fault);
-        let is_original = !std::mem::replace(&mut self.has_executed_original, true);
+            (self.session).execute_to_end(PlanSource::Plan(plan), settings, collect_fault);
         match attempt.map_err(Err)? {
-            Attempt::Completed(report) => {
-                if is_original {
-                    let timeout_millis = report.cpu_micros / 1_000 * CANDIDATE_TIMEOUT_FACTOR
-                        + CANDIDATE_TIMEOUT_MARGIN_MILLIS;
-                    let limit_millis = &mut self.settings.limits.cpu_timeout_millis;
-                    *limit_millis = timeout_millis.min(*limit_millis);
-                }
-                Ok(Some(report.result))
-            }
+            Attempt::Completed(report) => Ok(Some(report.result)),
             // A candidate that hangs does not fail in the same way. But a kill says nothing about
             // the candidate, and rejecting it would make the shrunk plan depend on the host.
-            Attempt::Failed(attempt)
-                if attempt.cause == AttemptFailureCause::CpuTimeout && !is_original =>
-            {
+            Attempt::Failed(attempt) if attempt.cause == AttemptFailureCause::CpuTimeout => {
                 Ok(None)
+            }
+            Attempt::Failed(attempt) => Err(Ok(attempt)),
+        }
+    }
+
+    fn execute_failing_plan(
+        &mut self,
+        plan: &Plan,
+    ) -> Result<Option<ExecutionResult>, Interruption> {
+        let attempt = (self.session).execute_to_end(PlanSource::Plan(plan), self.settings, |_| {});
+        match attempt.map_err(Err)? {
+            Attempt::Completed(report) => {
+                self.candidate_timeout_millis.get_or_insert(
+                    report.cpu_micros / 1_000 * CANDIDATE_TIMEOUT_FACTOR
+                        + CANDIDATE_TIMEOUT_MARGIN_MILLIS,
+                );
+                Ok(Some(report.result))
             }
             Attempt::Failed(attempt) => Err(Ok(attempt)),
         }

@@ -7,7 +7,7 @@ mod search;
 
 use serde::{Deserialize, Serialize};
 
-use self::search::{Execute, Search, Stopped};
+use self::search::{Execute, ExecutionKind, Search, Stopped};
 use crate::contract::Contract;
 use crate::failure::{ShrinkStatus, ShrunkFailure};
 use crate::plan::Plan;
@@ -28,6 +28,15 @@ pub trait CandidateExecutor {
         plan: &Plan,
         fired_faults: Option<&mut Vec<FiredFault>>,
     ) -> Result<Option<ExecutionResult>, Self::Error>;
+
+    /// Executes a plan that has failed before: the original at first, and the shrunk plan at last.
+    /// Any other outcome counts as nondeterminism, so a timeout must be an error and not `None`.
+    fn execute_failing_plan(
+        &mut self,
+        plan: &Plan,
+    ) -> Result<Option<ExecutionResult>, Self::Error> {
+        self.execute_candidate(plan, None)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,16 +61,18 @@ pub fn shrink_plan<X: CandidateExecutor>(
 ) -> Result<ShrinkOutcome, X::Error> {
     let contract = executor.get_contract();
     let mut executor_error = None;
-    let mut execute = |plan: &Plan, fired_faults: Option<&mut Vec<FiredFault>>| {
+    let mut execute = |plan: &Plan, kind: ExecutionKind<'_>| {
         if executor_error.is_some() {
             return Err(Stopped);
         }
-        executor
-            .execute_candidate(plan, fired_faults)
-            .map_err(|error| {
-                executor_error = Some(error);
-                Stopped
-            })
+        let result = match kind {
+            ExecutionKind::Candidate(faults) => executor.execute_candidate(plan, faults),
+            ExecutionKind::FailingPlan => executor.execute_failing_plan(plan),
+        };
+        result.map_err(|error| {
+            executor_error = Some(error);
+            Stopped
+        })
     };
     let outcome = match run_search(&mut execute, contract, plan, options) {
         Ok(shrunk_failure) => ShrinkOutcome::Shrunk(Box::new(shrunk_failure)),

@@ -29,8 +29,14 @@ const BASE_EVENT_LIMIT: u64 = 20_000;
 pub(super) struct Stopped;
 
 pub(super) type SearchResult<T = ()> = Result<T, Stopped>;
+pub(super) enum ExecutionKind<'a> {
+    /// The vector, if there is one, receives the faults that fired.
+    Candidate(Option<&'a mut Vec<FiredFault>>),
+    FailingPlan,
+}
+
 pub(super) type Execute<'a> =
-    dyn FnMut(&Plan, Option<&mut Vec<FiredFault>>) -> SearchResult<Option<ExecutionResult>> + 'a;
+    dyn FnMut(&Plan, ExecutionKind<'_>) -> SearchResult<Option<ExecutionResult>> + 'a;
 
 #[derive(Clone)]
 struct FailingPlan {
@@ -61,7 +67,7 @@ impl<'a, 'e> Search<'a, 'e> {
         plan: &Plan,
         options: ShrinkOptions,
     ) -> Result<Self, String> {
-        let result = execute(plan, None).ok().flatten();
+        let result = execute(plan, ExecutionKind::FailingPlan).ok().flatten();
         let Some(ExecutionResult {
             outcome: Outcome::Fail(violation),
             event_count,
@@ -224,7 +230,7 @@ impl<'a, 'e> Search<'a, 'e> {
         let event_limit =
             original_limit.min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count);
         plan.event_limit = event_limit;
-        let result = self.execute_counted(plan, fired_faults)?;
+        let result = self.execute_counted(plan, ExecutionKind::Candidate(fired_faults))?;
         plan.event_limit = original_limit;
         // An execution without a result has used a whole CPU timeout.
         let work = result
@@ -239,9 +245,9 @@ impl<'a, 'e> Search<'a, 'e> {
     fn execute_counted(
         &mut self,
         plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        kind: ExecutionKind<'_>,
     ) -> SearchResult<Option<ExecutionResult>> {
-        let result = (self.execute)(plan, fired_faults)?;
+        let result = (self.execute)(plan, kind)?;
         self.execution_count += 1;
         self.event_count += result.as_ref().map_or(0, |result| result.event_count);
         Ok(result)
@@ -259,7 +265,11 @@ impl<'a, 'e> Search<'a, 'e> {
             .take()
             .filter(|_| status == ShrinkStatus::Partial);
         let plan = smaller_plan.as_ref().unwrap_or(&self.best).plan.clone();
-        let [first, second] = [(); 2].map(|()| self.execute_counted(&plan, None).ok().flatten());
+        let [first, second] = [(); 2].map(|()| {
+            self.execute_counted(&plan, ExecutionKind::FailingPlan)
+                .ok()
+                .flatten()
+        });
         match (&first, &second) {
             (
                 Some(ExecutionResult {
