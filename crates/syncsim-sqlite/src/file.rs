@@ -134,8 +134,7 @@ pub fn delete_file(name: &str, should_sync_directory: bool) -> VfsResult<()> {
     access_node(|context| {
         context.delete_file(name);
         if should_sync_directory {
-            // Any sync makes deletions durable, and this scope covers none of SQLite's files.
-            context.sync_blocking(SyncScope::KeyValueStore);
+            context.sync_blocking(SyncScope::Directory);
         }
     })
 }

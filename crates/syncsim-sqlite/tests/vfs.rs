@@ -90,6 +90,29 @@ fn transaction_is_atomic_at_every_storage_operation() {
 }
 
 #[test]
+fn directory_sync_makes_the_commit_durable_but_not_the_key_value_store() {
+    let client = async || {
+        let database = open_database("delete")?;
+        let has_value = runtime::with_context(|context| context.get_value(b"key").is_some());
+        let row_count = query_text(&database, "SELECT count(*) FROM items")?;
+        record_line(format!("{row_count} {has_value}"));
+        runtime::with_context(|context| context.put_value(b"key", b"unsynced"));
+        database.execute_batch("PRAGMA synchronous = EXTRA; INSERT INTO items VALUES (1)")?;
+        std::future::pending().await
+    };
+    let crash = Action::Crash {
+        node: CLIENT,
+        trigger: None,
+        unsynced_writes: UnsyncedWrites::Lose,
+        downtime: VirtualDuration::from_secs(1),
+    };
+    assert_eq!(
+        list_lines(vec![(1_000, crash)], client),
+        ["0 false", "1 false"]
+    );
+}
+
+#[test]
 fn connections_of_one_node_lock_each_other_out() {
     for journal_mode in JOURNAL_MODES {
         let client = async move || {

@@ -28,6 +28,8 @@ pub enum SyncScope {
     All,
     File(FileId),
     KeyValueStore,
+    /// Nothing else, like an `fsync` of the directory.
+    Directory,
 }
 
 /// The log of the key-value store, which has no name in the directory.
@@ -166,6 +168,7 @@ impl Disk {
             SyncScope::KeyValueStore => self.inodes[KEY_VALUE_FILE.0 as usize]
                 .file
                 .commit(end_sequence),
+            SyncScope::Directory => {}
             SyncScope::All => self.dirty_files.retain(|file| {
                 let inode = &mut self.inodes[file.0 as usize];
                 inode.file.commit(end_sequence);
