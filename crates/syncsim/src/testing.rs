@@ -85,13 +85,15 @@ impl TestRunner {
 
     /// Asserts that the plan of a failure file, or of every `*.json` in a directory, now passes.
     ///
-    /// It executes the shrunk plan, or the seed's whole plan if the failure was not shrunk.
+    /// It executes the shrunk plan, or the seed's whole plan if the failure was not shrunk. The
+    /// directory may be empty, as it is in a new project.
     #[track_caller]
     pub fn assert_saved_failures_pass(&mut self, path: impl AsRef<Path>) {
         self.assert_saved_failures(path.as_ref(), false);
     }
 
     /// Asserts that the same plans still fail their saved oracle, as those of a known bug do.
+    /// There must be at least one.
     #[track_caller]
     pub fn assert_saved_failures_fail(&mut self, path: impl AsRef<Path>) {
         self.assert_saved_failures(path.as_ref(), true);
@@ -99,7 +101,13 @@ impl TestRunner {
 
     #[track_caller]
     fn assert_saved_failures(&mut self, path: &Path, expects_failure: bool) {
-        for path in list_failure_files(path) {
+        let paths = list_failure_files(path);
+        assert!(
+            !expects_failure || !paths.is_empty(),
+            "{} contains no failure file (*.json)",
+            path.display()
+        );
+        for path in paths {
             let failure = require_value(Failure::from_json(&read_file(&path)), &path);
             let outcome = self.execute_twice(match &failure.shrunk_failure {
                 Some(shrunk) => PlanSource::Plan(&shrunk.plan),
