@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 macro_rules! define_id {
     ($(#[$documentation:meta])* $name:ident, $label:literal) => {
@@ -110,28 +110,7 @@ macro_rules! define_wide_integer {
             }
         }
 
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                if serializer.is_human_readable() {
-                    serializer.collect_str(self)
-                } else {
-                    self.0.serialize(serializer)
-                }
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                if !deserializer.is_human_readable() {
-                    return <$integer>::deserialize(deserializer).map(Self);
-                }
-                let text = String::deserialize(deserializer)?;
-                text.parse().map_err(|error| {
-                    let name = stringify!($name);
-                    serde::de::Error::custom(format!("invalid {name} {text:?}: {error}"))
-                })
-            }
-        }
+        crate::implement_text_serde!($name);
     };
 }
 

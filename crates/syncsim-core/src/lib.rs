@@ -18,5 +18,6 @@ pub mod runner;
 pub mod scenario;
 pub mod shrink;
 pub mod simulator;
+mod text_serde;
 pub mod time;
 pub mod trace;

@@ -3,36 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
-
-/// Implements serde as the `Display` text in JSON and TOML, and as the raw value in postcard.
-macro_rules! implement_text_serde {
-    ($name:ident, $raw:ty, $to_raw:expr, $from_raw:expr) => {
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                if serializer.is_human_readable() {
-                    serializer.collect_str(self)
-                } else {
-                    $to_raw(self.0).serialize(serializer)
-                }
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                if !deserializer.is_human_readable() {
-                    return <$raw>::deserialize(deserializer).map($from_raw).map(Self);
-                }
-                let text = String::deserialize(deserializer)?;
-                text.parse().map_err(|error| {
-                    let name = stringify!($name);
-                    serde::de::Error::custom(format!("invalid {name} {text:?}: {error}"))
-                })
-            }
-        }
-    };
-}
+use syncsim_core::implement_text_serde;
 
 macro_rules! define_random_id {
     ($(#[$documentation:meta])* $name:ident) => {
@@ -54,7 +27,7 @@ macro_rules! define_random_id {
             }
         }
 
-        implement_text_serde!($name, [u8; 8], u64::to_le_bytes, u64::from_le_bytes);
+        implement_text_serde!($name, to_raw = u64::to_le_bytes, from_raw = u64::from_le_bytes);
     };
 }
 
@@ -157,7 +130,7 @@ impl FromStr for Digest {
     }
 }
 
-implement_text_serde!(Digest, [u8; 32], <[u8; 32]>::from, <[u8; 32]>::from);
+implement_text_serde!(Digest);
 
 /// The `count` consecutive seeds that start at `first`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
