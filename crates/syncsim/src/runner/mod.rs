@@ -150,8 +150,3 @@ pub fn abandon_execution(message: &str) -> ! {
 pub fn report_unsupported_call(text: &str) -> ! {
     terminate_task(|| TerminationCause::UnsupportedCall(format!("{text:.4000}")))
 }
-
-/// Ends the execution with the harness error `memory_limit`.
-pub fn report_memory_limit() -> ! {
-    terminate_task(|| TerminationCause::MemoryLimit)
-}
