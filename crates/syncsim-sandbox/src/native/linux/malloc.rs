@@ -30,6 +30,10 @@ fn get_layout(alignment: usize, size: usize) -> Option<Layout> {
 }
 
 /// Writes the header into `allocation`, which is null or has `layout`, and returns the block.
+///
+/// # Safety
+///
+/// `layout` must come from `get_layout`, with an alignment of at least `MIN_ALIGNMENT`.
 unsafe fn write_header(allocation: *mut u8, layout: Layout) -> *mut c_void {
     if allocation.is_null() {
         return null_mut();
@@ -43,6 +47,10 @@ unsafe fn write_header(allocation: *mut u8, layout: Layout) -> *mut c_void {
 }
 
 /// Returns the allocation and the layout of a live block of the C heap.
+///
+/// # Safety
+///
+/// `block` must come from `write_header`, and must not have been freed.
 unsafe fn read_header(block: *mut c_void) -> (*mut u8, Layout) {
     // SAFETY: `write_header` produced the block.
     unsafe {

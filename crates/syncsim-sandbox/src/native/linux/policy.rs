@@ -66,6 +66,10 @@ pub unsafe fn answer_filtered_call(number: c_long, arguments: Arguments) -> c_lo
 }
 
 /// Returns `None` for a call that is neither answered nor known to be nondeterministic.
+///
+/// # Safety
+///
+/// The arguments must be valid for the call.
 unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
     let [first, second, third, fourth, ..] = arguments;
     let is_entropy_descriptor = first as c_int == ENTROPY_DESCRIPTOR;
@@ -92,6 +96,10 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
 }
 
 /// A task has one core. Caches and concurrent maps size their shards by that number.
+///
+/// # Safety
+///
+/// `address` must be writable for `byte_count` bytes.
 unsafe fn answer_affinity(address: usize, byte_count: usize) -> c_long {
     if byte_count == 0 {
         return -c_long::from(libc::EINVAL);
@@ -115,6 +123,10 @@ fn read_clock(clock: libc::clockid_t) -> u64 {
 }
 
 /// Writes a `timespec` or a `timeval`, which differ only in the unit of their second field.
+///
+/// # Safety
+///
+/// `address` must be 0, or aligned and writable for two 64-bit fields.
 unsafe fn write_time(address: usize, micros: u64, units_per_microsecond: u64) -> c_long {
     let fields = [
         micros / 1_000_000,
@@ -127,6 +139,9 @@ unsafe fn write_time(address: usize, micros: u64, units_per_microsecond: u64) ->
     0
 }
 
+/// # Safety
+///
+/// `path_address` must be the address of a C string.
 unsafe fn open_file(path_address: usize) -> c_long {
     // SAFETY: the caller passes a C string.
     let path = unsafe { CStr::from_ptr(with_exposed_provenance_mut(path_address)) };
