@@ -26,7 +26,8 @@ def check_confirmed_results(history: History) -> Iterator[str]:
     """A read includes every result confirmed at a log index that was seen before the read.
 
     A campaign's `result_count` includes all results, but a seed's `execution_count` includes only
-    those that its verdict rests on.
+    those that its verdict rests on. So the loss of a surplus result shows only in the total, where
+    a result that was saved but not confirmed can offset it.
     """
     results = _index_results(history)
     timeline = build_log_timeline(history)
