@@ -179,16 +179,16 @@ class FaultInjector:
 
     def _form_stale_majority(self) -> None:
         """Joins a lagging minority with a node that lost its disk: a majority without the data."""
-        victim, *others = self._shuffle_stores()
+        replaced_node, *others = self._shuffle_stores()
         current, lagging = others[: self._max_minority_size], others[self._max_minority_size :]
         self._farm.network.set_blocked_links(self._get_partition_links(lagging))
         self._kind = "isolate_minority"
         self._hold_fault(lagging, lagging)
-        self._farm.kill_node(victim)
-        self._lose_disk(victim)
+        self._farm.kill_node(replaced_node)
+        self._lose_disk(replaced_node)
         links = self._get_partition_links(current)
         self._farm.network.set_blocked_links(links, resets_connections=True)
-        self._farm.start_node(victim)
+        self._farm.start_node(replaced_node)
         self._kind = "stale_majority"
-        self._hold_fault([victim, *lagging], [victim, *current])
+        self._hold_fault([replaced_node, *lagging], [replaced_node, *current])
         self._heal_network()

@@ -13,7 +13,7 @@ use syncsim_core::trace::NullObserver;
 use syncsim_reference::{Bug, ReferenceEngine};
 
 const WRITER: ClientId = ClientId(0);
-const VICTIM: ClientId = ClientId(1);
+const LATE_CLIENT: ClientId = ClientId(1);
 
 fn create_edit(client: ClientId, kind: EditKind, size_bytes: u32) -> Action {
     Action::Edit(EditIntent {
@@ -38,8 +38,11 @@ fn create_fault(from: NodeId, to: NodeId, fault: MessageFault) -> Action {
 }
 
 fn create_plan() -> Plan {
-    let (backend, victim, to_duration) =
-        (NodeId::Backend, VICTIM.into(), VirtualDuration::from_secs);
+    let (backend, late_client, to_duration) = (
+        NodeId::Backend,
+        LATE_CLIENT.into(),
+        VirtualDuration::from_secs,
+    );
     let crash = Action::Crash {
         node: backend,
         trigger: None,
@@ -51,15 +54,24 @@ fn create_plan() -> Plan {
         (1, create_edit(WRITER, EditKind::CreateNote, 1)),
         (2, create_edit(WRITER, EditKind::InsertText, 500)),
         (10, crash),
-        // A copy of the victim's first request is delayed, and a second request supersedes it.
+        // A copy of the late client's first request is delayed, and a second request supersedes it.
         (
             99,
-            create_fault(victim, backend, MessageFault::Duplicate(to_duration(20))),
+            create_fault(
+                late_client,
+                backend,
+                MessageFault::Duplicate(to_duration(20)),
+            ),
         ),
-        (100, Action::JoinLate { client: VICTIM }),
-        (103, create_edit(VICTIM, EditKind::CreateNote, 1)),
-        // The backend compacts again, and the victim waits for that page.
-        (105, create_fault(backend, victim, MessageFault::Drop)),
+        (
+            100,
+            Action::JoinLate {
+                client: LATE_CLIENT,
+            },
+        ),
+        (103, create_edit(LATE_CLIENT, EditKind::CreateNote, 1)),
+        // The backend compacts again, and the late client waits for that page.
+        (105, create_fault(backend, late_client, MessageFault::Drop)),
         (105, create_edit(WRITER, EditKind::InsertText, 8_000)),
         (107, create_edit(WRITER, EditKind::CreateNote, 1)),
         // The response to the copy arrives during the sync of an edit whose push is lost.
@@ -69,8 +81,8 @@ fn create_plan() -> Plan {
                 latency: Distribution::Constant(to_duration(5)),
             },
         ),
-        (119, create_fault(victim, backend, MessageFault::Drop)),
-        (119, create_edit(VICTIM, EditKind::CreateNote, 1)),
+        (119, create_fault(late_client, backend, MessageFault::Drop)),
+        (119, create_edit(LATE_CLIENT, EditKind::CreateNote, 1)),
     ];
     let steps = steps
         .into_iter()
@@ -83,7 +95,7 @@ fn create_plan() -> Plan {
     let notebooks = vec![NotebookId(0)];
     let (scenario, contract) = (Scenario::get_preset("quick").unwrap(), Default::default());
     Plan {
-        clients: [WRITER, VICTIM]
+        clients: [WRITER, LATE_CLIENT]
             .map(|id| ClientPlan {
                 id,
                 notebooks: notebooks.clone(),

@@ -1,7 +1,7 @@
 //! SQLite's random number generator is process-global, so this test has a process of its own.
 
 #[path = "../../syncsim/tests/runtime/script.rs"]
-#[allow(dead_code)]
+#[allow(dead_code, reason = "the other tests use the rest")]
 mod script;
 
 use std::time::Duration;

@@ -198,7 +198,7 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Runs `explore`, which may accept larger plans, and keeps its result only if that has fewer
     /// steps than the best plan had before.
-    pub fn try_detour(
+    pub fn try_exploration(
         &mut self,
         explore: impl FnOnce(&mut Self) -> SearchResult,
     ) -> SearchResult<bool> {

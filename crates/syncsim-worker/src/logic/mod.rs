@@ -84,7 +84,7 @@ impl Shell<'_> {
         };
         let is_poll = exchange.worker.wait_millis > 0;
         self.backend.observe_exchange(ExchangeEvent::Sent(exchange));
-        // News cancels a long poll. Leases in its lost reply are released by the next request.
+        // An urgent update cancels a long poll. The next request releases its reply's leases.
         let Some(result) = self
             .run_tasks_until(client.try_call_leader(&request), is_poll)
             .await
@@ -106,12 +106,12 @@ impl Shell<'_> {
         let log_id = client.get_confirmed_log_id();
         self.backend
             .observe_exchange(ExchangeEvent::Confirmed(exchange, log_id));
-        let was_fruitless = is_poll && response.is_empty();
+        let was_empty_poll = is_poll && response.is_empty();
         self.logic
             .handle_response(exchange.batches.len(), response, Instant::now());
         let interval = match self.logic.count_idle_jobs() {
             0 => HEARTBEAT_INTERVAL,
-            _ if was_fruitless => MIN_POLL_INTERVAL,
+            _ if was_empty_poll => MIN_POLL_INTERVAL,
             _ => return Ok(()),
         };
         self.run_tasks_until(sleep_until(started_at + interval), true)
@@ -149,17 +149,17 @@ impl Shell<'_> {
         Ok(())
     }
 
-    /// Runs jobs and downloads until `future` completes. With `stops_on_news`, it returns `None` as
-    /// soon as there is something to tell the leader.
+    /// Runs jobs and downloads until `future` completes. With `stops_on_urgent_update`, it returns
+    /// `None` as soon as there is something to tell the leader.
     async fn run_tasks_until<T>(
         &mut self,
         future: impl Future<Output = T>,
-        stops_on_news: bool,
+        stops_on_urgent_update: bool,
     ) -> Option<T> {
         let mut future = std::pin::pin!(future);
         loop {
             self.run_commands();
-            if stops_on_news && self.logic.has_news() {
+            if stops_on_urgent_update && self.logic.has_urgent_update() {
                 return None;
             }
             tokio::select! {

@@ -100,13 +100,13 @@ impl Outbox {
         self.sealed_batches
             .extend(open_batches.into_values().map(seal_batch));
         let mut request_bytes = 0;
-        let has_room = |sealed: &&SizedBatch| {
+        let fits_in_request = |sealed: &&SizedBatch| {
             request_bytes += sealed.size_bytes;
             request_bytes - sealed.size_bytes < BATCH_BYTES
         };
         self.sealed_batches
             .iter()
-            .take_while(has_room)
+            .take_while(fits_in_request)
             .map(|sealed| sealed.batch.clone())
             .collect()
     }

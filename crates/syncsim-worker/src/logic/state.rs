@@ -69,7 +69,7 @@ pub(super) struct WorkerLogic {
     builds: BuildTable,
     outbox: Outbox,
     /// Whether something has happened that the leader should learn at once.
-    has_news: bool,
+    has_urgent_update: bool,
     pub commands: Vec<Command>,
 }
 
@@ -84,14 +84,14 @@ impl WorkerLogic {
             timings: BTreeMap::new(),
             builds: BuildTable::default(),
             outbox: Outbox::new(options.machine, random),
-            has_news: false,
+            has_urgent_update: false,
             commands: Vec::new(),
             options,
         }
     }
 
-    pub fn has_news(&self) -> bool {
-        self.has_news
+    pub fn has_urgent_update(&self) -> bool {
+        self.has_urgent_update
     }
 
     pub fn count_idle_jobs(&self) -> u32 {
@@ -105,7 +105,7 @@ impl WorkerLogic {
 
     pub fn create_request(&mut self, now: Instant) -> ExchangeRequest {
         self.evict_unused(now);
-        self.has_news = false;
+        self.has_urgent_update = false;
         self.sequence += 1;
         if let Some(local) = self.find_next_isolated_lease() {
             local.progress = LeaseProgress::Announced;
@@ -151,7 +151,7 @@ impl WorkerLogic {
         now: Instant,
     ) {
         self.outbox.remove_batches(batch_count);
-        self.has_news |= self.outbox.has_sealed_batch();
+        self.has_urgent_update |= self.outbox.has_sealed_batch();
         for local in &mut self.leases {
             if local.progress == LeaseProgress::Announced {
                 local.progress = LeaseProgress::Runnable;
@@ -179,7 +179,7 @@ impl WorkerLogic {
         now: Instant,
     ) {
         self.builds.set_result(key, result, now);
-        self.has_news = true;
+        self.has_urgent_update = true;
     }
 
     pub fn handle_job_output(&mut self, slot_index: usize, output: JobOutput, now: Instant) {
@@ -232,7 +232,7 @@ impl WorkerLogic {
             || self.has_lease(lease.id)
             || !self.builds.use_build(&build_key, now)
         {
-            self.has_news = true;
+            self.has_urgent_update = true;
             return;
         }
         let progress = if lease.is_isolated {
@@ -246,7 +246,7 @@ impl WorkerLogic {
             build_key,
             progress,
         });
-        self.has_news |= self.find_next_isolated_lease().is_some();
+        self.has_urgent_update |= self.find_next_isolated_lease().is_some();
     }
 
     fn has_lease(&self, id: LeaseId) -> bool {
@@ -264,7 +264,7 @@ impl WorkerLogic {
 
     fn remove_leases(&mut self, predicate: impl Fn(&LocalLease) -> bool) {
         for local in self.leases.extract_if(.., |local| predicate(local)) {
-            self.has_news = true;
+            self.has_urgent_update = true;
             if let LeaseProgress::Running { slot_index } = local.progress {
                 self.slots[slot_index].busy_since = None;
                 self.commands.push(Command::CancelJob { slot_index });

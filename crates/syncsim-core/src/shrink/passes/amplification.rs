@@ -40,7 +40,7 @@ fn try_amplification(
     search: &mut Search<'_, '_>,
     amplify_plan: impl FnOnce(&mut Plan),
 ) -> SearchResult<bool> {
-    search.try_detour(|search| {
+    search.try_exploration(|search| {
         if search.try_change(amplify_plan)? {
             let is_large = search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT;
             remove_step_chunks(search, if is_large { 8 } else { usize::MAX })?;
