@@ -54,6 +54,8 @@ kept for its slightly lower time and because deleted text now leaves memory and 
 
 ## What remains
 
+execution-speed.md continues from here.
+
 The heap's peak is 74 MB: simulated files 28, text 15, spans 10, notes 8. About a third of each is the
 spare capacity of vectors, and doubling the files is the likely source of much of the `memmove` time. Two larger
 designs were estimated and not built:
