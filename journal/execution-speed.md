@@ -41,6 +41,11 @@ itself. Misses of a 1 MiB cache stayed at 4.4 million throughout: nothing here r
 is why the gain is smaller when all cores are busy. The note cache trades a chain of dependent loads, which
 `perf annotate` showed at 2.5% of the time, for a branch; its net gain is unproven.
 
+With six of seven bugs tried, 1,500 seeds of `small.toml` also kept their hashes. `duplicate_applied` did not:
+two spans then share an ID, and the search from the end finds the other one. The same number of seeds fail
+(1,497), but 10 instead of 396 fail `convergence`, and most of the others `model`. On 20 seeds of
+`full_scale.toml`, all still fail, 6 instead of 20 in `convergence`.
+
 ## Compiler options
 
 Commit `9748f93` on the idle VM, three alternating runs of 8 seeds, in CPU ms:
