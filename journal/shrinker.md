@@ -74,3 +74,5 @@ failures have now follows directly after the other failure kinds.
 The first campaign of 50,000 seeds with that bug and the rare one showed no rare failure at all. The shrinker
 was the suspect, and was not the cause: the seeds that failed on the rare bug alone and had no other failure
 passed. The injection of `ack_before_sync` emptied the queue that the rare bug acts on.
+With that fixed, the rare bug was the fourth of 34 groups in 1,500 seeds around a known rare failure. The
+50,000 seeds were not run again.
