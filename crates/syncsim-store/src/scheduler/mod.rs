@@ -84,8 +84,11 @@ impl SchedulerHandle {
                 None => drop(shell.held_requests.insert(id, sender)),
             }
         });
-        if let Ok(response) = receiver.try_recv() {
-            return response;
+        match receiver.try_recv() {
+            Ok(response) => return response,
+            // The scheduler is closed. Polling the receiver again would panic.
+            Err(oneshot::error::TryRecvError::Closed) => return ExchangeResponse::default(),
+            Err(oneshot::error::TryRecvError::Empty) => {}
         }
         let _guard = HeldRequest {
             handle: self,
