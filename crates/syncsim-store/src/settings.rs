@@ -23,7 +23,7 @@ impl Default for Settings {
         Self {
             checkpoint_interval: Duration::from_secs(2),
             checkpoint_bytes: 8 << 20,
-            retained_log_bytes: 64 << 20,
+            retained_log_bytes: 1 << 30,
             log_cache_bytes: 32 << 20,
             state_cache_bytes: 256 << 20,
             snapshot_chunk_bytes: 2 << 20,

@@ -15,7 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The leader keeps the log for a follower that has answered within this time.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A follower that lags by this many times `retained_log_bytes` gets a snapshot instead.
-const MAX_LAG_FACTOR: u64 = 64;
+const MAX_LAG_FACTOR: u64 = 4;
 
 /// Samples that map a log size to a log index.
 #[derive(Default)]

@@ -51,12 +51,21 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
     if let Some((&node_id, _)) = restarted_peer {
         return Err(PeerError::Restarted { node_id });
     }
-    let source = (second_round.iter()).max_by_key(|(_, status)| status.last_log_id);
     let votes = second_round.values().filter_map(|status| status.vote);
+    let vote = votes.max_by_key(|vote| vote.leader_id);
+    // The source retains its log during the copy. Raft continues from the leader's log afterwards,
+    // so copying from a follower would lead to a second snapshot.
+    let is_latest_leader = |status: &PeerStatus| {
+        status.is_leader && status.vote.map(|it| it.leader_id) == vote.map(|it| it.leader_id)
+    };
+    let source = (second_round.iter()).max_by_key(|(_, it)| (is_latest_leader(it), it.last_log_id));
     Ok(Target {
         path: RecoveryPath::AllPeers,
-        vote: votes.max_by_key(|vote| vote.leader_id),
-        log_id: source.and_then(|(_, status)| status.last_log_id),
+        vote,
+        log_id: second_round
+            .values()
+            .filter_map(|status| status.last_log_id)
+            .max(),
         source: source.map_or(node.peers.node_id, |(&node_id, _)| node_id),
     })
 }
