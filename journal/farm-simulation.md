@@ -32,7 +32,8 @@ its virtual time.
 
 ## Does it find anything?
 
-It found no violation in the store as first written, so its strength had to be shown by breaking the
+Its first 2,600 seeds found no violation. Later, 2 of 5,000 found a panic in a request that reached
+the scheduler just after its leader had stepped down. Its strength was also measured by breaking the
 store. The first three rows are tests. The others were temporary edits.
 
 | Removed | Seeds with a violation |
