@@ -27,3 +27,19 @@ A 50 MB build on 1,000 workers is 50 GB. From five store nodes at 1 Gbit/s each 
 - Chunks are forwarded as received, so only the store nodes compress. Each worker verifies a chunk before
   it forwards it, and the whole file before it runs it.
 - The worker runs the bytes that it verified, not the cached file, so the cache needs no fsync and no lock.
+
+## Measured on separate machines
+
+A 50 MB build (the runner plus random bytes, so that compression does not help), five store nodes of 4 cores,
+single-core workers, one run each.
+
+| Workers | Chunk tree | Direct download |
+| --- | --- | --- |
+| 50 | 3.5 s | 3.2 s |
+| 994 | 4.6 s | Not obtained |
+
+At 50 workers the tree gains nothing: five nodes serve 2.5 GB about as fast as single-core workers verify and forward
+it. Twenty times the workers cost the tree 1.1 s more. The calculated 1.3 s was too low by a factor of 3.5; the
+calculation had only the link in it, and no CPU. The direct run at 994 workers was lost: one store node did not
+come back, and restarting the other four to change the setting left the farm waiting for it, as the recovery rule
+demands (see [fleet-campaign.md](fleet-campaign.md)).
