@@ -31,5 +31,10 @@ the shrunk plan passed on the correct engine.
 One miss: four `duplicate_applied` seeds (352, 398, 403, 434) stayed at 67 or 68 steps, above the
 limit of 36.
 
+On `4566d38` those four shrink to 10 steps or fewer, but two other seeds (478, 487) stay above the limit.
+
+`adapters/yrs` passed 1,000 seeds of `small.toml` and 31 of 32 of `full_scale.toml`. The failure is yrs 0.28.2's own: a
+reordered update stays pending. That run was on the development machine, on the adapter's own commit.
+
 With one worker and the leader killed about 8 s into a campaign of 6,000 seeds, `verdicts.jsonl` was
 byte for byte that of the undisturbed run.
