@@ -59,3 +59,24 @@ offset, and the engine's own read.
 - A wrong guess: that test first demanded that only a lost title or move may go unnoticed. It failed on a
   lost creation of a note that was deleted later. In an engine that ignores cyclic moves, that changed
   another note's parent to a value which was valid too. The test now compares everything but registers.
+
+## Requiring an update to win
+
+Under `UpdateWins` an absent item passed whenever any deletion existed, so an engine in which deletions win
+passed too. The harness cannot see what a deleting author had received, only what it read.
+
+| Rule for an update that must keep the item | Result |
+| --- | --- |
+| Every update executed after the last deletion | Rejected on paper. A write may lose to a concurrent write that the deleting author did see, and then change nothing on a backend. |
+| Every update that the deleting author's read does not reflect | Rejected on paper. A deleted insertion and a move that was ignored are not reflected either. |
+| Every required update whose absence from that read would be a `missing_edit` or a resurrection, for each deletion | Chosen. It reuses the checks of a final state, and runs only at the end, so an edit costs no more. |
+
+An observed-remove variant of the replaying engine passes 600 histories with lost and rejected edits. The
+delete-wins variant fails 82 of 100 histories under that policy, and failed none before. A third policy, in which
+either may win, was not added, because a new variant changes the runner protocol's layout.
+
+## A carry is not a loss
+
+Seeds 478 and 487 of full_scale.toml with `duplicate_applied` shrank badly because their failure kind was wrong. An
+increment was applied four times, which left a 0 in its digit and was reported as `missing_edit`. The shrinker then
+had to keep exactly four applications. A digit above 1 now excuses the zeros below it, and still fails `model`.

@@ -104,7 +104,7 @@ pub enum ConflictScope {
 pub enum DeletionPolicy {
     #[default]
     DeleteWins,
-    /// An update that is concurrent with a deletion may keep the item.
+    /// An update that is concurrent with a deletion keeps the item.
     UpdateWins,
 }
 

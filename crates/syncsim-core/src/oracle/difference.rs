@@ -26,7 +26,7 @@ pub(super) fn describe_clients(clients: &[ClientId]) -> String {
     }
 }
 
-/// Adds the witness and the diff of the first item that differs. Each variant has a label.
+/// Names the first item that differs in the message, and adds its witness and diff. Each variant has a label.
 pub(super) fn attach_difference<M: Model>(
     violation: &mut Violation,
     model: &M,
@@ -51,6 +51,7 @@ pub(super) fn attach_difference<M: Model>(
     let Some(&item) = differing_items.iter().min() else {
         return;
     };
+    violation.message += &format!("; the first difference is in {item}");
     let difference =
         model.describe_difference(item, first.state.get(&item), second.state.get(&item));
     (violation.witness.item, violation.witness.edit) = (Some(item), difference.edit);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use syncsim_core::contract::{ConflictPolicy, EditKind};
+use syncsim_core::contract::{ConflictPolicy, DeletionPolicy, EditKind};
 use syncsim_core::id::{ItemId, Seed};
 use syncsim_core::ledger::Requirement;
 use syncsim_core::model::notebook::{Note, NotebookModel};
@@ -22,15 +22,23 @@ struct Execution {
 }
 
 impl Execution {
-    /// Clients receive random subsets of the operations, in no causal order, and lose some again.
     fn generate(seed: u64) -> Self {
+        Self::generate_with_policy(seed, DeletionPolicy::DeleteWins)
+    }
+
+    /// Clients receive random subsets of the operations, in no causal order, and lose some again.
+    fn generate_with_policy(seed: u64, deletion: DeletionPolicy) -> Self {
         let key = RandomKey::from_seed(Seed(seed));
         let mut execution = Self {
-            harness: Harness::new(ConflictPolicy::default()),
+            harness: Harness::new(ConflictPolicy {
+                deletion,
+                ..ConflictPolicy::default()
+            }),
             variant: Variant {
                 anchors_right: seed & 1 != 0,
                 ignores_cyclic_moves: seed & 2 != 0,
                 hides_deleted_parents: seed & 4 != 0,
+                is_update_wins: deletion == DeletionPolicy::UpdateWins,
             },
             operations: Vec::new(),
         };
@@ -63,7 +71,13 @@ impl Execution {
                 .iter()
                 .map(|&edit| execution.operations[edit].0);
             let timestamp = timestamps.max().unwrap_or(0) + 1;
-            let operation = Operation::new(note_edit, &seen, execution.variant);
+            let operation = Operation::new(
+                edit,
+                note_edit,
+                &seen,
+                received[client].clone(),
+                execution.variant,
+            );
             execution.operations.push((timestamp, operation));
             received[client].insert(edit);
         }
@@ -80,8 +94,9 @@ impl Execution {
 
 #[test]
 fn correct_engines_pass_with_lost_optional_and_rejected_edits() {
-    for seed in 0..600 {
-        let mut execution = Execution::generate(seed);
+    let policies = [DeletionPolicy::DeleteWins, DeletionPolicy::UpdateWins];
+    for (seed, deletion) in (0..600).flat_map(|seed| policies.map(|deletion| (seed, deletion))) {
+        let mut execution = Execution::generate_with_policy(seed, deletion);
         let state = execution.replay_subset(|_| true);
         let checked_count = execution.harness.check_state(&state).unwrap();
         assert!(
@@ -108,6 +123,18 @@ fn correct_engines_pass_with_lost_optional_and_rejected_edits() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn engine_in_which_deletions_win_fails_under_update_wins() {
+    let fails = |&seed: &u64| {
+        let mut execution = Execution::generate_with_policy(seed, DeletionPolicy::UpdateWins);
+        execution.variant.is_update_wins = false;
+        let state = execution.replay_subset(|_| true);
+        execution.harness.check_state(&state).is_err()
+    };
+    let failure_count = (0..100).filter(fails).count();
+    assert!(failure_count >= 75, "{failure_count}");
 }
 
 fn clear_registers(mut state: State) -> State {

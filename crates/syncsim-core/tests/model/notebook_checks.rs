@@ -231,6 +231,15 @@ fn items_of_no_edit_or_of_another_notebook_fail() {
 }
 
 #[test]
+fn an_increment_that_is_applied_four_times_is_not_missing() {
+    let (mut harness, states) = run_default_sequence(&vec![(IncrementCounter, 0); 3]);
+    let carried = change_note(&states[3], 0, |note| note.counter += 3);
+    assert_eq!(harness.get_outcome(&carried), "model duplicated_value 2");
+    let with_loss = change_note(&carried, 0, |note| note.counter -= 16);
+    assert_eq!(harness.get_outcome(&with_loss), "durability missing_edit 3");
+}
+
+#[test]
 fn a_full_counter_fits_a_json_number_and_takes_no_further_increment() {
     let (mut harness, states) = run_default_sequence(&vec![(IncrementCounter, 0); 27]);
     let note = &states[27][&ItemId(0)];

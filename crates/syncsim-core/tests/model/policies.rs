@@ -6,6 +6,7 @@ use syncsim_core::ledger::Requirement::{Optional, Rejected};
 
 use crate::harness::create_intent;
 use crate::notebook_checks::{change_note, run_sequence};
+use crate::replica::State;
 
 fn create_policy(scope: ConflictScope, deletion: DeletionPolicy) -> ConflictPolicy {
     ConflictPolicy {
@@ -114,9 +115,81 @@ fn only_a_concurrent_update_may_keep_a_deleted_note() {
                 expected,
                 "{scope:?} {deletion:?}"
             );
-            assert_eq!(harness.get_outcome(&states[2]), "pass");
+            let expected = if deletion == UpdateWins {
+                "durability missing_edit 3"
+            } else {
+                "pass"
+            };
+            assert_eq!(harness.get_outcome(&states[2]), expected);
             harness.set_requirement(3, Rejected);
             assert_eq!(harness.get_outcome(&states[1]), "model resurrected_item 2");
         }
+    }
+}
+
+#[test]
+fn a_deletion_must_not_win_over_a_concurrent_update() {
+    use ConflictScope::*;
+    use DeletionPolicy::*;
+    for (scope, deletion, must_keep) in [
+        (PerField, DeleteWins, false),
+        (PerField, UpdateWins, true),
+        (PerRow, DeleteWins, false),
+        (PerRow, UpdateWins, true),
+        (ServerWins, UpdateWins, false),
+    ] {
+        for kind in [SetTitle, SetTag, IncrementCounter, InsertText, DeleteText] {
+            for update_edit in [3, 4] {
+                let edits = [(InsertText, 0), (InsertText, 0)];
+                let (mut harness, states) = run_sequence(create_policy(scope, deletion), &edits);
+                for edit in [3, 4] {
+                    let intent = if edit == update_edit {
+                        create_intent(1, kind.clone(), 0, 0)
+                    } else {
+                        create_intent(2, DeleteNote, 0, 0)
+                    };
+                    harness.make_edit(&states[2], intent);
+                }
+                // Under `PerRow`, this deletion of text repeats an earlier version, as a move does.
+                let expected = if must_keep && (scope, &kind) != (PerRow, &DeleteText) {
+                    format!("durability missing_edit {update_edit}")
+                } else {
+                    "pass".into()
+                };
+                let actual = harness.get_outcome(&State::new());
+                assert_eq!(actual, expected, "{scope:?} {deletion:?} {kind:?}");
+                harness.set_requirement(update_edit, Optional);
+                assert_eq!(harness.get_outcome(&State::new()), "pass");
+            }
+        }
+    }
+}
+
+#[test]
+fn any_deletion_that_saw_the_update_may_win() {
+    let policy = create_policy(ConflictScope::PerField, DeletionPolicy::UpdateWins);
+    let (mut harness, states) = run_sequence(policy, &[(SetTitle, 0)]);
+    harness.make_edit(&states[0], create_intent(2, DeleteNote, 0, 0));
+    harness.make_edit(&states[1], create_intent(3, DeleteNote, 0, 0));
+    harness.set_requirement(3, Optional);
+    assert_eq!(harness.get_outcome(&State::new()), "pass");
+    harness.set_requirement(3, Rejected);
+    assert_eq!(
+        harness.get_outcome(&State::new()),
+        "durability missing_edit 1"
+    );
+}
+
+#[test]
+fn a_deletion_with_a_later_wall_clock_may_win() {
+    for (deletion_millis, expected) in [(0, "durability missing_edit 1"), (2_000_000, "pass")] {
+        let policy = ConflictPolicy {
+            registers: RegisterPolicy::WallClock,
+            ..create_policy(ConflictScope::PerField, DeletionPolicy::UpdateWins)
+        };
+        let (mut harness, states) = run_sequence(policy, &[(SetTitle, 0)]);
+        harness.wall_clock_millis = deletion_millis;
+        harness.make_edit(&states[0], create_intent(2, DeleteNote, 0, 0));
+        assert_eq!(harness.get_outcome(&State::new()), expected);
     }
 }

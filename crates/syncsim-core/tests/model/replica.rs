@@ -16,12 +16,17 @@ pub struct Variant {
     pub ignores_cyclic_moves: bool,
     /// Whether a deleted parent is shown as none.
     pub hides_deleted_parents: bool,
+    /// Whether an update that no deleting author had received keeps a note.
+    pub is_update_wins: bool,
 }
 
 /// An edit whose offsets are replaced by the atoms that they referred to.
 #[derive(Clone, Debug)]
 pub struct Operation {
     pub edit: NoteEdit,
+    number: usize,
+    /// The numbers of the operations that its author had received.
+    received: BTreeSet<usize>,
     anchor: Option<String>,
     atoms: Vec<String>,
 }
@@ -31,7 +36,13 @@ fn split_atoms(text: &str) -> Vec<String> {
 }
 
 impl Operation {
-    pub fn new(edit: NoteEdit, seen: &State, variant: Variant) -> Self {
+    pub fn new(
+        number: usize,
+        edit: NoteEdit,
+        seen: &State,
+        received: BTreeSet<usize>,
+        variant: Variant,
+    ) -> Self {
         let (anchor, atoms) = match &edit {
             NoteEdit::InsertText { note, offset, text } => {
                 let (before, after) = seen[note].body.split_at(offset.bytes);
@@ -54,6 +65,8 @@ impl Operation {
         };
         Self {
             edit,
+            number,
+            received,
             anchor,
             atoms,
         }
@@ -68,16 +81,25 @@ pub fn replay_operations<'a>(
 ) -> State {
     let mut notes = State::new();
     let mut sequences: BTreeMap<ItemId, Vec<&String>> = BTreeMap::new();
-    let (mut deleted_atoms, mut deleted_notes) = (BTreeSet::new(), BTreeSet::new());
+    let mut deleted_atoms = BTreeSet::new();
+    // By note: the operations that its deleting authors had received, and all its other operations.
+    let mut deleted_operations: BTreeMap<ItemId, BTreeSet<usize>> = BTreeMap::new();
+    let mut updates: BTreeMap<ItemId, BTreeSet<usize>> = BTreeMap::new();
     for operation in operations {
         let id = operation.edit.get_note_id();
+        if !matches!(operation.edit, NoteEdit::DeleteNote { .. }) {
+            updates.entry(id).or_default().insert(operation.number);
+        }
         match &operation.edit {
             NoteEdit::InsertText { .. } => {
                 insert_atoms(sequences.entry(id).or_default(), operation, variant);
             }
             NoteEdit::DeleteText { .. } => deleted_atoms.extend(&operation.atoms),
             NoteEdit::DeleteNote { .. } => {
-                deleted_notes.insert(id);
+                deleted_operations
+                    .entry(id)
+                    .or_default()
+                    .extend(&operation.received);
             }
             NoteEdit::MoveNote { parent, .. }
                 if variant.ignores_cyclic_moves
@@ -89,7 +111,10 @@ pub fn replay_operations<'a>(
             }
         }
     }
-    notes.retain(|id, _| !deleted_notes.contains(id));
+    notes.retain(|id, _| {
+        (deleted_operations.get(id))
+            .is_none_or(|deleted| variant.is_update_wins && !updates[id].is_subset(deleted))
+    });
     let stored = notes.clone();
     for (id, note) in &mut notes {
         let atoms = sequences.remove(id).into_iter().flatten();

@@ -82,6 +82,11 @@ fn convergence_names_the_edit_and_the_clients() {
         (Some(EditId(0)), &[AUTHOR, READER][..])
     );
     assert!(
+        (violation.message).ends_with("; the first difference is in item 0"),
+        "{}",
+        violation.message
+    );
+    assert!(
         violation.details[0].contains("acknowledged `local` at 1s 5ms"),
         "{:?}",
         violation.details

@@ -55,6 +55,13 @@ impl ElementSet {
         self.insertion_indexes.len()
     }
 
+    /// Returns, for each element of the set, how often it is among `elements`.
+    pub fn count_occurrences(&self, elements: impl Iterator<Item = ElementIndex>) -> Vec<u32> {
+        let mut occurrence_counts = vec![0; self.get_element_count()];
+        elements.for_each(|element| occurrence_counts[element as usize] += 1);
+        occurrence_counts
+    }
+
     /// Returns the edit that inserted `element`, and the element's offset in its run.
     pub fn get_origin(&self, element: ElementIndex) -> (EditId, u32) {
         let insertion = &self.insertions[self.get_insertion_index(element)];
@@ -146,6 +153,42 @@ impl ElementSet {
             }
         }
         is_unanchored
+    }
+
+    /// Returns the required edits that would have changed a state with `occurrence_counts`, had its
+    /// reader seen them. It omits those that rest on an insertion which may be lost.
+    pub fn list_unseen_edits(&self, occurrence_counts: &[u32], report: &Report<'_>) -> Vec<EditId> {
+        let statuses = self.classify_insertions(&vec![0; self.get_element_count()], report);
+        let is_visible = |&element: &ElementIndex| occurrence_counts[element as usize] > 0;
+        let mut is_removed = vec![false; self.get_element_count()];
+        let mut edits = Vec::new();
+        // A removal that loses by the wall clock leaves its element visible.
+        let may_lose_by_clock = self.has_timestamps && report.uses_wall_clock();
+        for Removal { edit, elements } in &self.removals {
+            let is_target = |element: &ElementIndex| {
+                is_visible(element) && !statuses[self.get_insertion_index(*element)].may_be_lost
+            };
+            let has_targets = !elements.is_empty() && elements.iter().all(is_target);
+            if has_targets && report.is_required(*edit) && !may_lose_by_clock {
+                edits.push(*edit);
+            }
+            for &element in elements {
+                is_removed[element as usize] = true;
+            }
+        }
+        for (insertion, status) in self.insertions.iter().zip(&statuses) {
+            let elements = to_slice_range(&insertion.elements);
+            if !status.may_be_lost
+                && insertion.neighbors.iter().flatten().all(is_visible)
+                && occurrence_counts[elements.clone()]
+                    .iter()
+                    .all(|&count| count == 0)
+                && is_removed[elements].contains(&false)
+            {
+                edits.push(insertion.edit);
+            }
+        }
+        edits
     }
 
     fn get_insertion_index(&self, element: ElementIndex) -> usize {

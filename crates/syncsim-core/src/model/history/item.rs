@@ -19,6 +19,10 @@ pub trait FieldHistory: Sized {
     /// Returns updates that an author who sees `item` has certainly received.
     fn list_reflected_edits(&self, item: &Self::Item) -> BTreeSet<EditId>;
 
+    /// Returns required updates that an author who sees `item` has certainly not seen, and that
+    /// would have changed it. A move is never among them, because an engine may ignore it.
+    fn list_unseen_edits(&self, item: &Self::Item, report: &Report<'_>) -> BTreeSet<EditId>;
+
     /// Checks the final state of a visible item under [`ConflictScope::PerField`].
     fn check_fields(&self, item: &Self::Item, report: &mut Report<'_>);
 
@@ -34,21 +38,23 @@ pub trait FieldHistory: Sized {
     fn hash_version(item: &Self::Item) -> u128;
 }
 
-struct Deletion {
+struct Deletion<I> {
     edit: EditId,
     /// The number of updates that were executed before it, on any client.
     earlier_update_count: usize,
     /// Recorded only under [`DeletionPolicy::UpdateWins`].
     reflected_edits: BTreeSet<EditId>,
+    /// The version that its author saw. Recorded only under [`DeletionPolicy::UpdateWins`].
+    seen_item: Option<I>,
 }
 
-pub struct ItemHistory<F> {
+pub struct ItemHistory<F: FieldHistory> {
     pub notebook: NotebookId,
     pub creation: EditId,
     pub fields: F,
     policy: ConflictPolicy,
     updates: Vec<EditId>,
-    deletions: Vec<Deletion>,
+    deletions: Vec<Deletion<F::Item>>,
     /// The item as one register, unless the scope is per field. The value `None` is a deletion.
     versions: Option<Register<Option<u128>>>,
 }
@@ -89,13 +95,13 @@ impl<F: FieldHistory> ItemHistory<F> {
     }
 
     pub fn record_deletion(&mut self, edit: EditId, seen: &F::Item) {
+        let seen_item = Some(seen).filter(|_| self.policy.deletion == DeletionPolicy::UpdateWins);
         self.deletions.push(Deletion {
             edit,
             earlier_update_count: self.updates.len(),
-            reflected_edits: match self.policy.deletion {
-                DeletionPolicy::DeleteWins => BTreeSet::new(),
-                DeletionPolicy::UpdateWins => self.fields.list_reflected_edits(seen),
-            },
+            reflected_edits: (seen_item.map(|item| self.fields.list_reflected_edits(item)))
+                .unwrap_or_default(),
+            seen_item: seen_item.cloned(),
         });
         if let Some(versions) = &mut self.versions {
             versions.record_write(edit, &Some(F::hash_version(seen)), None);
@@ -107,19 +113,59 @@ impl<F: FieldHistory> ItemHistory<F> {
         (self.deletions.first()).map_or(self.creation, |deletion| deletion.edit)
     }
 
-    /// An absent item takes its updates with it, so they are not checked.
+    /// An absent item takes its updates with it, so only those that must keep it are checked.
     pub(super) fn check_absent(&self, report: &mut Report<'_>) {
-        let mut deletions = (self.deletions.iter()).filter(|entry| !report.is_rejected(entry.edit));
-        match (deletions.next(), deletions.next()) {
-            (None, _) if report.is_required(self.creation) => {
-                report.add(FailureKind::MissingEdit, &[self.creation], || {
-                    let creation = self.creation;
-                    format!("it is absent, but {creation} created it and no edit deleted it")
-                });
-            }
-            (Some(deletion), None) => report.count_checked(deletion.edit),
-            _ => {}
+        let deletions: Vec<_> = (self.deletions.iter())
+            .filter(|deletion| !report.is_rejected(deletion.edit))
+            .collect();
+        if let [deletion] = deletions[..] {
+            report.count_checked(deletion.edit);
         }
+        let creation = self.creation;
+        if !report.is_required(creation) {
+            return;
+        }
+        let Some(deletion) = deletions.first().map(|deletion| deletion.edit) else {
+            return report.add(FailureKind::MissingEdit, &[creation], || {
+                format!("it is absent, but {creation} created it and no edit deleted it")
+            });
+        };
+        let winning_updates = (deletions.iter())
+            .map(|deletion| self.list_winning_updates(deletion, report))
+            .reduce(|first, second| &first & &second);
+        if let Some(&update) = winning_updates.iter().flatten().next() {
+            report.add(FailureKind::MissingEdit, &[update, deletion], || {
+                format!(
+                    "it is absent, but {update} updated it concurrently with its deletion by \
+                     {deletion}, and the conflict policy is `update_wins`"
+                )
+            });
+        }
+    }
+
+    /// Returns the updates that must keep the item in spite of `deletion`.
+    fn list_winning_updates(
+        &self,
+        deletion: &Deletion<F::Item>,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId> {
+        let mut updates = match (&deletion.seen_item, &self.versions) {
+            (Some(item), None) => self.fields.list_unseen_edits(item, report),
+            (Some(item), Some(versions)) if self.policy.scope == ConflictScope::PerRow => {
+                // A move repeats the version that its author saw, and an engine may ignore it.
+                let may_be_ignored =
+                    |hash: &Option<u128>| hash.is_none() || versions.is_repeated(hash);
+                let seen_hash = Some(F::hash_version(item));
+                (versions.list_unseen_edits(&seen_hash, report, may_be_ignored)).collect()
+            }
+            _ => BTreeSet::new(),
+        };
+        // One client's edits may be ordered by an outbox that its reads do not show.
+        updates.retain(|&update| {
+            !report.has_same_author(update, deletion.edit)
+                && (!report.uses_wall_clock() || report.has_later_wall_clock(update, deletion.edit))
+        });
+        updates
     }
 
     pub(super) fn check_present(&self, item: &F::Item, report: &mut Report<'_>) {
@@ -140,7 +186,7 @@ impl<F: FieldHistory> ItemHistory<F> {
     }
 
     /// Returns true if the item must be absent, whichever of its versions is the final one.
-    fn must_win(&self, deletion: &Deletion, report: &Report<'_>) -> bool {
+    fn must_win(&self, deletion: &Deletion<F::Item>, report: &Report<'_>) -> bool {
         report.is_required(deletion.edit)
             && match (self.policy.scope, self.policy.deletion) {
                 (ConflictScope::ServerWins, _) => false,
@@ -152,7 +198,7 @@ impl<F: FieldHistory> ItemHistory<F> {
             }
     }
 
-    fn has_competing_update(&self, deletion: &Deletion, report: &Report<'_>) -> bool {
+    fn has_competing_update(&self, deletion: &Deletion<F::Item>, report: &Report<'_>) -> bool {
         let wins_by_clock =
             |edit| report.uses_wall_clock() && !report.has_later_wall_clock(deletion.edit, edit);
         wins_by_clock(self.creation)

@@ -28,7 +28,7 @@ use crate::plan::Plan;
 use crate::result::{Coverage, Violation};
 
 /// The edits of one execution, by item.
-pub(super) struct History<F> {
+pub(super) struct History<F: FieldHistory> {
     policy: ConflictPolicy,
     items: BTreeMap<ItemId, Box<ItemHistory<F>>>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,

@@ -79,6 +79,24 @@ impl<V: Clone + Ord> Register<V> {
             .map(|index| self.writes[index].edit)
     }
 
+    /// Returns the required writes that must win over `value`, so that a reader of `value` has not
+    /// seen them. A merely concurrent write may have lost without a trace.
+    pub fn list_unseen_edits(
+        &self,
+        value: &V,
+        report: &Report<'_>,
+        may_be_ignored: impl Fn(&V) -> bool,
+    ) -> impl Iterator<Item = EditId> {
+        let index = self.find_index(value);
+        let writes = index.map(|index| self.list_superseding_writes(index, report, may_be_ignored));
+        writes.into_iter().flatten().map(|write| write.edit)
+    }
+
+    /// Returns true if several edits wrote `value`.
+    pub fn is_repeated(&self, value: &V) -> bool {
+        self.indexes.get(value) == Some(&None)
+    }
+
     /// Judges a final value. `is_final` selects the written values that would be shown as it, and
     /// `may_be_ignored` those that the engine need not apply.
     pub fn resolve(
@@ -98,8 +116,9 @@ impl<V: Clone + Ord> Register<V> {
                 }
                 continue;
             }
-            let Some(superseding) = self.find_superseding_write(index, report, &may_be_ignored)
-            else {
+            let mut superseding_writes =
+                self.list_superseding_writes(index, report, &may_be_ignored);
+            let Some(superseding) = superseding_writes.next() else {
                 return Resolution::Valid(write.edit);
             };
             if !matches!(resolution, Resolution::Stale { .. }) {
@@ -164,33 +183,32 @@ impl<V: Clone + Ord> Register<V> {
         self.indexes.get(value).copied().flatten()
     }
 
-    /// Returns a required write that must win over the write at `index`.
-    fn find_superseding_write(
+    /// Returns the required writes that must win over the write at `index`.
+    fn list_superseding_writes(
         &self,
         index: usize,
         report: &Report<'_>,
-        may_be_ignored: &impl Fn(&V) -> bool,
-    ) -> Option<&Write<V>> {
-        let must_apply =
-            |write: &Write<V>| report.is_required(write.edit) && !may_be_ignored(&write.value);
-        let mut later_writes = self.writes[index + 1..].iter();
-        if report.policy.scope == ConflictScope::ServerWins {
-            // The backend drops a write to any version but its own, whatever the clocks say.
-            return later_writes.find(|write| write.seen_index == Some(index) && must_apply(write));
-        }
-        if report.uses_wall_clock() {
-            let edit = self.writes[index].edit;
-            let mut updates = self.writes[1..].iter();
-            return updates
-                .find(|write| report.has_later_wall_clock(write.edit, edit) && must_apply(write));
-        }
+        may_be_ignored: impl Fn(&V) -> bool,
+    ) -> impl Iterator<Item = &Write<V>> {
+        // The backend drops a write to any version but its own, whatever the clocks say.
+        let is_server_ordered = report.policy.scope == ConflictScope::ServerWins;
+        let is_clock_ordered = report.uses_wall_clock() && !is_server_ordered;
+        let first_index = if is_clock_ordered { 1 } else { index + 1 };
         // Entry `offset` tells whether the write at `index + offset` descends from `index`.
         let mut is_descendant = vec![true];
-        later_writes.find(|write| {
-            let seen_offset = write.seen_index.and_then(|seen| seen.checked_sub(index));
-            let descends = index == 0 || seen_offset.is_some_and(|offset| is_descendant[offset]);
-            is_descendant.push(descends);
-            descends && must_apply(write)
+        self.writes[first_index..].iter().filter(move |write| {
+            let supersedes = if is_server_ordered {
+                write.seen_index == Some(index)
+            } else if is_clock_ordered {
+                report.has_later_wall_clock(write.edit, self.writes[index].edit)
+            } else {
+                let seen_offset = write.seen_index.and_then(|seen| seen.checked_sub(index));
+                let descends =
+                    index == 0 || seen_offset.is_some_and(|offset| is_descendant[offset]);
+                is_descendant.push(descends);
+                descends
+            };
+            supersedes && report.is_required(write.edit) && !may_be_ignored(&write.value)
         })
     }
 }

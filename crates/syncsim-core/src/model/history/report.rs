@@ -95,6 +95,11 @@ impl<'a> Report<'a> {
         get_millis(edit) > get_millis(other)
     }
 
+    pub fn has_same_author(&self, edit: EditId, other: EditId) -> bool {
+        let get_author = |edit| Some(self.ledger.get_record(edit)?.client);
+        get_author(edit) == get_author(other)
+    }
+
     /// Returns true if one client made both edits without a restart in between.
     pub fn has_same_process(&self, edit: EditId, other: EditId) -> bool {
         let get_process = |edit| {

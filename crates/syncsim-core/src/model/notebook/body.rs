@@ -81,6 +81,11 @@ impl BodyHistory {
         list_elements(&self.runs, body).map(|element| self.atoms.get_origin(element).0)
     }
 
+    pub fn list_unseen_edits(&self, body: &str, report: &Report<'_>) -> Vec<EditId> {
+        let occurrence_counts = (self.atoms).count_occurrences(list_elements(&self.runs, body));
+        self.atoms.list_unseen_edits(&occurrence_counts, report)
+    }
+
     pub fn check_body(&self, body: &str, report: &mut Report<'_>) {
         let mut occurrence_counts = vec![0; self.atoms.get_element_count()];
         let mut positions = vec![None; self.atoms.get_element_count()];

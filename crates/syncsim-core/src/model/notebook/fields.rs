@@ -47,6 +47,10 @@ impl NoteFields {
             .then(|| self.increments.get_origin(element).0)
     }
 
+    fn list_tag_elements(&self, tags: &BTreeSet<String>) -> impl Iterator<Item = ElementIndex> {
+        (tags.iter()).filter_map(|tag| self.tag_elements.get(tag).copied())
+    }
+
     fn count_increments(&self, counter: u64) -> Vec<u32> {
         (0..self.increments.get_element_count())
             .map(|index| (counter >> (2 * index)) as u32 % 4)
@@ -54,12 +58,20 @@ impl NoteFields {
     }
 
     fn check_counter(&self, counter: u64, report: &mut Report<'_>) {
-        let counts = self.count_increments(counter);
+        let mut counts = self.count_increments(counter);
         if counter >> (2 * counts.len()) != 0 {
             // The digits of such a sum, which may be negative, do not identify increments.
             return report.add(FailureKind::UnknownValue, &[], || {
                 format!("its counter is {counter}, which is more than all of its increments")
             });
+        }
+        // An increment that is applied four times carries into the next digit and leaves a 0.
+        if let Some(index) = counts.iter().rposition(|&count| count > 1) {
+            for (element, count) in (0..).zip(&mut counts[..index]) {
+                if report.is_required(self.increments.get_origin(element).0) {
+                    *count = (*count).max(1);
+                }
+            }
         }
         self.increments
             .check_occurrences(&counts, report, &|element| {
@@ -114,9 +126,8 @@ impl FieldHistory for NoteFields {
     }
 
     fn list_reflected_edits(&self, note: &Note) -> BTreeSet<EditId> {
-        let tags = (note.tags.iter())
-            .filter_map(|tag| self.tag_elements.get(tag))
-            .map(|&element| self.tags.get_origin(element).0);
+        let tags =
+            (self.list_tag_elements(&note.tags)).map(|element| self.tags.get_origin(element).0);
         let increments = (0..)
             .zip(self.count_increments(note.counter))
             .filter(|&(_, count)| count > 0)
@@ -126,6 +137,18 @@ impl FieldHistory for NoteFields {
             .chain(self.body.list_reflected_edits(&note.body))
             .chain(tags)
             .chain(increments)
+            .collect()
+    }
+
+    fn list_unseen_edits(&self, note: &Note, report: &Report<'_>) -> BTreeSet<EditId> {
+        let tag_counts = self
+            .tags
+            .count_occurrences(self.list_tag_elements(&note.tags));
+        let increment_counts = self.count_increments(note.counter);
+        (self.title.list_unseen_edits(&note.title, report, |_| false))
+            .chain(self.body.list_unseen_edits(&note.body, report))
+            .chain(self.tags.list_unseen_edits(&tag_counts, report))
+            .chain(self.increments.list_unseen_edits(&increment_counts, report))
             .collect()
     }
 

@@ -54,6 +54,14 @@ impl FieldHistory for ColumnHistory {
             .collect()
     }
 
+    fn list_unseen_edits(&self, row: &Row, report: &Report<'_>) -> BTreeSet<EditId> {
+        (self.0.iter().zip(COLUMN_NAMES))
+            .flat_map(|(register, column)| {
+                register.list_unseen_edits(get_value(row, column), report, |_| false)
+            })
+            .collect()
+    }
+
     fn check_fields(&self, row: &Row, report: &mut Report<'_>) {
         for (register, column) in self.0.iter().zip(COLUMN_NAMES) {
             register.check_text(column, get_value(row, column), report);
