@@ -4,8 +4,8 @@ set -euo pipefail
 
 if ! command -v "${CHROMIUM:-chromium}" >/dev/null; then
   if [[ $EUID -ne 0 && -z ${CI:-} ]]; then
-    echo "SKIPPED: the browser test of report.html needs Chromium; install it or set CHROMIUM." >&2
-    exit 0
+    echo "error: the browser test of report.html needs Chromium; install it, or set CHROMIUM to its path." >&2
+    exit 1
   fi
   as_root=()
   [[ $EUID -eq 0 ]] || as_root=(sudo)
