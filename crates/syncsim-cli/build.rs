@@ -19,8 +19,6 @@ fn main() {
 
     let mut rust_files = FileList::new();
     add_files(&mut rust_files, "", &crate_directory.join("templates/rust"));
-    // Cargo removes the packages that the project does not use, and keeps the tested versions.
-    add_files(&mut rust_files, "Cargo.lock", &root.join("Cargo.lock"));
     add_rust_sdk(&mut rust_files, &root, &output_directory);
     write_file_list(&output_directory.join("rust_project.rs"), rust_files);
 

@@ -3,6 +3,7 @@
 mod bad_input;
 mod farm;
 mod fault_tolerance;
+mod init;
 mod nondeterminism;
 mod output_directory;
 mod overload;
