@@ -10,12 +10,13 @@ use syncsim_core::runner::Divergence;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
-use crate::text::{escape_control_characters, format_quantity, format_timestamp};
+use crate::text::{escape_control_characters, escape_lines, format_quantity, format_timestamp};
 
 /// The number of payload bytes that a line shows. JSON Lines output has all of them.
 pub const DEFAULT_MAX_PAYLOAD_BYTES: usize = 128;
 
-/// Displays a record on one line: event index, virtual time, node and event.
+/// Displays a record on one line: event index, virtual time, node and event. A log message has one
+/// such line for each of its own.
 pub struct TraceLine<'a> {
     pub record: &'a TraceRecord<'a>,
     /// The plan's steps, which describe a `Step` record.
@@ -38,11 +39,13 @@ impl Display for TraceLine<'_> {
             .node
             .map_or_else(|| "-".to_owned(), |node| node.to_string());
         let time = format_timestamp(record.time.0);
-        write!(
-            formatter,
-            "{:>7} {time:>16} {node:<10} ",
-            record.event_index
-        )?;
+        let prefix = format_args!("{:>7} {time:>16} {node:<10} ", record.event_index);
+        if let TraceEvent::Log { message } = &record.event
+            && message.contains('\n')
+        {
+            return formatter.write_str(&escape_lines(message, &format!("{prefix}log: ")));
+        }
+        formatter.write_fmt(prefix)?;
         if let TraceEvent::Step { step } = record.event
             && let Some((number, step)) = self.steps.find_step(step)
         {
@@ -295,5 +298,35 @@ pub(crate) fn describe_drop(cause: DropCause) -> &'static str {
     match cause {
         DropCause::Fault => "dropped",
         DropCause::Disconnected => "lost with its connection",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::contract::Contract;
+    use syncsim_core::id::{NodeId, Seed};
+    use syncsim_core::plan::generate_plan;
+    use syncsim_core::scenario::Scenario;
+    use syncsim_core::time::VirtualTime;
+
+    use super::*;
+
+    #[test]
+    fn each_line_of_a_log_message_has_the_prefix_of_its_record() {
+        let plan = generate_plan(&Scenario::default(), &Contract::default(), Seed(0)).unwrap();
+        let message = "Outbox {\r\n  length: 2\x1b\n}\n".into();
+        let line = TraceLine {
+            record: &TraceRecord {
+                event_index: 7,
+                time: VirtualTime(0),
+                node: Some(NodeId::Backend),
+                event: TraceEvent::Log { message },
+            },
+            steps: &NumberedSteps::new(&plan),
+            max_payload_bytes: 0,
+        };
+        let expected = ["Outbox {", r"  length: 2\u{1b}", "}"]
+            .map(|text| format!("      7     00:00:00.000 backend    log: {text}"));
+        assert_eq!(line.to_string(), expected.join("\n"));
     }
 }

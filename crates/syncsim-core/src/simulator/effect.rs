@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use super::network::PayloadId;
 use super::node::RunningSync;
 use super::pending::{Cause, Input, Internal};
-use super::storage::{FileId, SyncScope};
+use super::storage::{FileId, KEY_VALUE_FILE, SyncScope, describe_batch};
 use super::world::World;
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId};
@@ -20,6 +20,8 @@ use crate::trace::hasher::Tag;
 
 /// The duration of a sync unless a `SyncLatency` step says otherwise.
 const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
+/// The longest text that names the keys of a batch in a trace.
+const MAX_BATCH_DESCRIPTION_BYTES: usize = 512;
 
 #[derive(Clone, Copy)]
 pub(super) enum Effect {
@@ -163,8 +165,8 @@ impl World {
             operation,
             file,
             offset,
-            length,
             content_hash,
+            ..
         } = effect;
         self.nodes[node as usize].disk.issued_count += 1;
         let label = u64::from(offset) << 24 | u64::from(file.0 & 0x1f_ffff) << 3 | operation as u64;
@@ -178,17 +180,40 @@ impl World {
             StorageOperation::Rename => ("rename", EffectKind::Delete),
         };
         if self.interest.trace {
-            let event = TraceEvent::Storage {
-                operation: Cow::Borrowed(operation),
-                file: Cow::Borrowed(self.nodes[node as usize].disk.get_name(file)),
-                offset: offset.into(),
-                length: length.into(),
-                content_hash,
-            };
-            let record = self.create_record(Some(node), event);
-            self.observer.record_trace(&record);
+            self.trace_storage_change(node, operation, effect);
         }
         kind
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn trace_storage_change(&mut self, node: u32, operation: &str, effect: StorageEffect) {
+        let state = &self.nodes[node as usize];
+        let mut buffer = [0; MAX_BATCH_DESCRIPTION_BYTES];
+        let file = if effect.file == KEY_VALUE_FILE {
+            // The log already ends with the batches whose effects are still deferred.
+            let later_batches = state
+                .deferred_effects
+                .iter()
+                .map(|(effect, _)| match effect {
+                    Effect::Storage(later) if later.file == KEY_VALUE_FILE => later.length as usize,
+                    _ => 0,
+                });
+            let log = state.disk.read_file(KEY_VALUE_FILE);
+            let end = log.len() - later_batches.sum::<usize>();
+            describe_batch(&log[end - effect.length as usize..end], &mut buffer)
+        } else {
+            state.disk.get_name(effect.file)
+        };
+        let event = TraceEvent::Storage {
+            operation: Cow::Borrowed(operation),
+            file: Cow::Borrowed(file),
+            offset: effect.offset.into(),
+            length: effect.length.into(),
+            content_hash: effect.content_hash,
+        };
+        let record = self.create_record(Some(node), event);
+        self.observer.record_trace(&record);
     }
 
     fn start_sync(&mut self, node: u32, scope: SyncScope, sync_number: Option<u32>, cause: Cause) {

@@ -95,7 +95,8 @@ pub enum TraceEvent<'a> {
     TimerFired {
         name: Cow<'a, str>,
     },
-    /// `operation` is `create`, `write`, `truncate`, `delete` or `rename`.
+    /// `operation` is `create`, `write`, `truncate`, `delete` or `rename`. For a batch of the
+    /// key-value store, `file` names its keys.
     Storage {
         operation: Cow<'a, str>,
         file: Cow<'a, str>,

@@ -103,6 +103,35 @@ fn asynchronous_sync_completes_as_an_event_without_blocking() {
 }
 
 #[test]
+fn trace_names_the_keys_of_immediate_and_deferred_batches() {
+    let execution = execute_script(&create_one_edit_plan(), |_, context, call| {
+        if let Call::Edit(_) = call {
+            context.put_value(b"note/1", b"text");
+            context.sync_blocking(SyncScope::All);
+            context.write_batch(&[(b"outbox/\x07", Some(b"")), (b"note/1", None)]);
+            let file = context.open_file("log");
+            context.append_file(file, b"text");
+            context.delete_value(&[b'k'; 600]);
+        }
+    });
+    let files: Vec<&str> = (execution.list_events(AUTHOR_NODE))
+        .filter_map(|(_, event)| match event {
+            TraceEvent::Storage { file, .. } => Some(&**file),
+            _ => None,
+        })
+        .collect();
+    let truncated = format!(r#"(key-value store: delete "{}...)"#, "k".repeat(482));
+    let expected = [
+        r#"(key-value store: put "note/1")"#,
+        r#"(key-value store: put "outbox/\x07", delete "note/1")"#,
+        "log",
+        "log",
+        &truncated,
+    ];
+    assert_eq!(files, expected);
+}
+
+#[test]
 fn edit_on_a_stopped_device_runs_at_its_next_start() {
     let plan = create_plan([
         (500, create_crash(AUTHOR_NODE, None, UnsyncedWrites::Lose)),

@@ -3,6 +3,7 @@
 //! Recovery stops at the first damaged batch, so a crash keeps a prefix of whole batches.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::ops::{Bound, Range};
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,22 +56,15 @@ impl KeyValueIndex {
 
     /// Indexes the batch that spans from `offset` to the end of `log`.
     pub(super) fn insert_batch(&mut self, log: &[u8], offset: usize) {
-        let mut position = offset + HEADER_BYTES;
-        while let (Some(key_length), Some(value_length)) =
-            (read_u32(log, position), read_u32(log, position + 4))
-        {
-            let key = &log[position + ENTRY_HEADER_BYTES..][..key_length as usize];
-            position += ENTRY_HEADER_BYTES + key.len();
-            let previous_range = if value_length == DELETED {
-                self.value_ranges.remove(key)
-            } else {
-                let range = position..position + value_length as usize;
-                position = range.end;
+        for (key, value_range) in list_entries(log, offset) {
+            let previous_range = if let Some(range) = value_range {
                 self.live_bytes += ENTRY_HEADER_BYTES + key.len() + range.len();
                 match self.value_ranges.get_mut(key) {
                     Some(existing) => Some(std::mem::replace(existing, range)),
                     None => self.value_ranges.insert(key.to_vec(), range),
                 }
+            } else {
+                self.value_ranges.remove(key)
             };
             self.live_bytes -=
                 previous_range.map_or(0, |range| ENTRY_HEADER_BYTES + key.len() + range.len());
@@ -105,6 +99,45 @@ impl KeyValueIndex {
             self.insert_batch(log, 0);
         }
     }
+}
+
+/// Yields each key of the batch that spans from `offset` to the end of `log`, with the range of its
+/// value, or `None` for a deletion.
+fn list_entries(log: &[u8], offset: usize) -> impl Iterator<Item = (&[u8], Option<Range<usize>>)> {
+    let mut position = offset + HEADER_BYTES;
+    std::iter::from_fn(move || {
+        let (key_length, value_length) = (read_u32(log, position)?, read_u32(log, position + 4)?);
+        let key = &log[position + ENTRY_HEADER_BYTES..][..key_length as usize];
+        position += ENTRY_HEADER_BYTES + key.len();
+        let value_range =
+            (value_length != DELETED).then(|| position..position + value_length as usize);
+        position += value_range.as_ref().map_or(0, Range::len);
+        Some((key, value_range))
+    })
+}
+
+/// Names the keys of an encoded `batch` in `buffer`, because tracing must not allocate. A
+/// description that does not fit ends with an ellipsis.
+pub(in crate::simulator) fn describe_batch<'a>(batch: &[u8], buffer: &'a mut [u8]) -> &'a str {
+    const TRUNCATED_SUFFIX: &[u8] = b"...)";
+    let capacity = buffer.len();
+    let mut unused = &mut *buffer;
+    let is_complete = write_batch_description(batch, &mut unused).is_ok();
+    let length = capacity - unused.len();
+    if !is_complete {
+        buffer[capacity - TRUNCATED_SUFFIX.len()..].copy_from_slice(TRUNCATED_SUFFIX);
+    }
+    str::from_utf8(&buffer[..length]).expect("escaped keys are ASCII")
+}
+
+fn write_batch_description(batch: &[u8], writer: &mut impl Write) -> io::Result<()> {
+    write!(writer, "(key-value store")?;
+    for (index, (key, value_range)) in list_entries(batch, 0).enumerate() {
+        let separator = if index == 0 { ':' } else { ',' };
+        let verb = value_range.map_or("delete", |_| "put");
+        write!(writer, "{separator} {verb} \"{}\"", key.escape_ascii())?;
+    }
+    write!(writer, ")")
 }
 
 fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use self::file::File;
 use self::key_value::KeyValueIndex;
+pub(super) use self::key_value::describe_batch;
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
 
