@@ -134,6 +134,7 @@ fn uncaught_error_is_an_engine_error_whose_kind_is_its_source_line() {
     for (misuse, error_name) in [
         ("exception_in_timer", "SyntaxError"),
         ("unhandled_rejection", "RangeError"),
+        ("lone_surrogate", "RangeError"),
         ("exit", "Error"),
     ] {
         let Outcome::Fail(violation) = execute_misuse(misuse) else {
@@ -152,6 +153,7 @@ fn state_that_could_hide_a_divergence_is_never_a_pass() {
     for (misuse, expected) in [
         ("slow_read", "waits for a timer"),
         ("map_in_state", "it has a Map at the key"),
+        ("iterator_in_state", "it has a Set Iterator at the key"),
         ("constant_state", "VacuousExecution"),
     ] {
         assert_contains(&format!("{:?}", execute_misuse(misuse)), expected);

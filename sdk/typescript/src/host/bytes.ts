@@ -11,6 +11,11 @@ export function toBuffer(data: unknown): Buffer {
   throw new TypeError(`expected a string, an ArrayBuffer or a typed array, but got ${type}`);
 }
 
+/** Replaces each lone surrogate, as in a string that was cut inside an emoji. UTF-8 has none. */
+export function replaceLoneSurrogates(text: string): string {
+  return text.replace(/\p{Surrogate}/gu, "\ufffd");
+}
+
 export function encodeBase64(data: unknown): string {
   return toBuffer(data).toString("base64");
 }

@@ -20,15 +20,21 @@ function convertEdit(request: EditRequest): object {
   return edit;
 }
 
+/** `type` is the class of `value` as `Object.prototype.toString` names it. */
+function isLostInJson(value: unknown, type: string): boolean {
+  if (typeof value === "number") return !Number.isFinite(value);
+  if (typeof value === "function" || typeof value === "symbol") return true;
+  if (typeof value !== "object" || value === null) return false;
+  if (["Map", "Set", "ArrayBuffer", "Promise"].includes(type)) return true;
+  // Iterators, errors, blobs and the like keep their content outside their enumerable properties.
+  return !/^(Object|String|Number|Boolean)$|Array$/.test(type) && Object.keys(value).length === 0;
+}
+
 /** Copies `value`. What JSON would silently turn into `{}` or `null` could hide a divergence. */
 export function copyAsJson(source: string, value: unknown): unknown {
   const text = JSON.stringify(value ?? null, (key, child: unknown) => {
     const type = Object.prototype.toString.call(child).slice("[object ".length, -1);
-    const isLossy =
-      typeof child === "number"
-        ? !Number.isFinite(child)
-        : ["Map", "Set", "ArrayBuffer", "Promise", "Function", "AsyncFunction"].includes(type);
-    if (!isLossy) return child;
+    if (!isLostInJson(child, type)) return child;
     const description = typeof child === "number" ? String(child) : `a ${type}`;
     throw new TypeError(`${source} must be JSON, but it has ${description} at the key "${key}"`);
   });

@@ -2,6 +2,7 @@
 
 import { inspect } from "node:util";
 
+import { replaceLoneSurrogates } from "./bytes.js";
 import type { Failure } from "./protocol.js";
 import { describeFrame, mapStack } from "./stack.js";
 
@@ -37,7 +38,7 @@ export function describeFailure(thrown: unknown): Failure {
   const kind = frames[0] ? `${name} at ${frames[0].location}` : name;
   return {
     kind,
-    message: `${kind}: ${message}`,
+    message: replaceLoneSurrogates(`${kind}: ${message}`),
     details: frames.map(describeFrame),
     is_unsupported: thrown instanceof UnsupportedError || advice !== undefined,
   };

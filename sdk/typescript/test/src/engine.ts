@@ -40,6 +40,7 @@ export default defineEngine({
         node.assertSometimes(name, true);
       }
     }
+    console.log("a string that is cut inside an emoji:", "😀".slice(0, 1));
     if (node.id === 0) void runTests();
     let isTouched = false;
     return {
@@ -51,6 +52,8 @@ export default defineEngine({
       async readState() {
         if (misuse === "slow_read") await new Promise((resolve) => setTimeout(resolve));
         if (misuse === "map_in_state") return { cards: new Map() };
+        if (misuse === "iterator_in_state")
+          return { isTouched, cards: new Set([node.id]).values() };
         return misuse === "constant_state" ? { cards: [] } : { isTouched };
       },
     };

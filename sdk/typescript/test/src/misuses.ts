@@ -19,5 +19,6 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   indexed_db: () => indexedDB.open("notes"),
   exception_in_timer: () => setTimeout(() => JSON.parse("{") as unknown, 5),
   unhandled_rejection: () => void Promise.reject(new RangeError("nobody waits for this")),
+  lone_surrogate: () => void Promise.reject(new RangeError("😀".slice(0, 1))),
   exit: () => process.exit(0),
 };

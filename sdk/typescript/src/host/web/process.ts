@@ -3,6 +3,7 @@
 import { EventEmitter } from "node:events";
 import { format } from "node:util";
 
+import { replaceLoneSurrogates } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
 import { mapLoggedFrames } from "../stack.js";
 import type { createMonotonicClocks } from "./clocks.js";
@@ -19,7 +20,8 @@ const IGNORED_METHODS = [
 ];
 
 function writeLog(runtime: Runtime, ...values: unknown[]): void {
-  runtime.emitEffect({ type: "log", message: mapLoggedFrames(format(...values)) });
+  const message = replaceLoneSurrogates(mapLoggedFrames(format(...values)));
+  runtime.emitEffect({ type: "log", message });
 }
 
 /** Its output goes to the trace, where `syncsim trace` shows it. */
