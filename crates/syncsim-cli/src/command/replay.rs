@@ -9,11 +9,15 @@ use syncsim_report::text::{format_count, format_quantity};
 use crate::arguments::ReplayArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::load_failure;
-use crate::output::{CampaignRecord, FAILURES_DIRECTORY_NAME};
+use crate::output::{
+    CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, load_summary,
+};
 use crate::replay::{
     Replay, ReplayJson, ReplaySubject, SubjectLoader, format_replay, format_replay_line,
 };
-use crate::terminal::{print_diagnostic, print_error, print_line, print_result, quote_path};
+use crate::terminal::{
+    print_diagnostic, print_error, print_line, print_result, print_warning, quote_path,
+};
 
 /// How many files are replayed in parallel before their results are printed in order.
 const BATCH_FILE_COUNT: usize = 256;
@@ -22,7 +26,7 @@ const BATCH_FILE_COUNT: usize = 256;
 #[derive(Default, Serialize)]
 struct DirectoryReport {
     version: u32,
-    /// The worst outcome of the files.
+    /// The worst outcome of the files and of the campaign's seeds without a file.
     outcome: &'static str,
     pass_count: u64,
     fail_count: u64,
@@ -118,6 +122,7 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
             worst_status = worst_status.max(status);
         }
     }
+    worst_status = worst_status.max(report_unreplayed_seeds(directory, paths.len() as u64));
     report.outcome = worst_status.get_outcome_name();
     print_result(arguments.json, &report, || {
         let (passed, failed) = (
@@ -131,6 +136,38 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
         )
     })?;
     Ok(worst_status)
+}
+
+/// Warns of the seeds of an output directory that neither passed nor have a failure file, and
+/// returns the exit status that they call for.
+fn report_unreplayed_seeds(directory: &Path, failure_file_count: u64) -> ExitStatus {
+    if !matches!(CampaignRecord::load(directory), Ok(Some(_))) {
+        return ExitStatus::Success;
+    }
+    let summary = load_summary(directory);
+    let mut status = ExitStatus::Success;
+    if let Some(count @ 1..) = summary.as_ref().map(|summary| summary.harness_error_count) {
+        status = ExitStatus::HarnessError;
+        print_warning(format_args!(
+            "the campaign has {}, which no failure file replays; see {}",
+            format_quantity(count, "harness error"),
+            directory.join(HARNESS_ERRORS_FILE_NAME).display()
+        ));
+    }
+    let problem = match summary {
+        Some(summary) if summary.fail_count > failure_file_count => format!(
+            "has {} but only {}",
+            format_quantity(summary.fail_count, "failure"),
+            format_quantity(failure_file_count, "failure file")
+        ),
+        Some(summary) if summary.complete => return status,
+        _ => "is incomplete".to_owned(),
+    };
+    print_warning(format_args!(
+        "the campaign {problem}; to judge only its files, replay {}",
+        quote_path(&directory.join(FAILURES_DIRECTORY_NAME))
+    ));
+    ExitStatus::Incomplete
 }
 
 /// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{BuildDigest, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
@@ -110,6 +111,12 @@ impl CampaignRecord {
                 path.display()
             ))),
         }
+    }
+
+    /// Returns true if `failure` has this campaign's build and scenario.
+    pub fn matches_failure(&self, failure: &Failure) -> bool {
+        self.build == failure.build.to_string()
+            && self.scenario == Digest(failure.scenario.compute_digest())
     }
 
     /// Returns the name and value of everything that makes it a different campaign.
@@ -264,8 +271,7 @@ impl OutputDirectory {
 
     /// Returns the summary if the campaign is complete and none of its results has been deleted.
     pub fn load_complete_summary(&self) -> Option<Summary> {
-        let bytes = std::fs::read(self.path.join(SUMMARY_FILE_NAME)).ok()?;
-        let summary: Summary = serde_json::from_slice(&bytes).ok()?;
+        let summary = load_summary(&self.path)?;
         let failure_file_count = self
             .path
             .join(FAILURES_DIRECTORY_NAME)
@@ -281,7 +287,7 @@ impl OutputDirectory {
         ];
         let is_intact = names.iter().all(|name| self.path.join(name).exists())
             && failure_file_count as u64 >= summary.fail_count;
-        (summary.version == SUMMARY_VERSION && summary.complete && is_intact).then_some(summary)
+        (summary.complete && is_intact).then_some(summary)
     }
 
     pub fn get_build_path(&self, digest: BuildDigest) -> PathBuf {
@@ -293,6 +299,13 @@ impl OutputDirectory {
     pub fn get_failure_path(&self, seed: Seed) -> PathBuf {
         self.path.join(get_relative_failure_path(seed))
     }
+}
+
+/// Returns `None` unless `directory` has a readable summary of the current version.
+pub fn load_summary(directory: &Path) -> Option<Summary> {
+    let bytes = std::fs::read(directory.join(SUMMARY_FILE_NAME)).ok()?;
+    let summary: Summary = serde_json::from_slice(&bytes).ok()?;
+    (summary.version == SUMMARY_VERSION).then_some(summary)
 }
 
 pub fn get_relative_failure_path(seed: Seed) -> String {

@@ -16,7 +16,7 @@ use crate::arguments::PlanArguments;
 use crate::engine::{Engine, collect_engine_options};
 use crate::error::{CliError, CliResult};
 use crate::input::load_failure;
-use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord};
+use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, SavedVerdict, find_saved_verdict};
 
 const HANG_KIND: &str = "hang";
 const HANG_CPU_TIMEOUT_MILLIS: u64 = 5_000;
@@ -30,6 +30,8 @@ pub struct ReplaySubject {
     pub scenario: Scenario,
     /// `None` for `--seed`.
     pub saved_failure: Option<(PathBuf, Failure)>,
+    /// The seed's verdict, if the failure file is in the output directory of its campaign.
+    pub saved_verdict: Option<SavedVerdict>,
     is_original: bool,
 }
 
@@ -60,6 +62,7 @@ impl ReplaySubject {
     pub fn replace_failure(self, path: PathBuf, failure: Failure) -> Self {
         Self {
             saved_failure: Some((path, failure)),
+            saved_verdict: None,
             is_original: false,
             ..self
         }
@@ -129,6 +132,7 @@ impl<'a> SubjectLoader<'a> {
             limits: arguments.engine.override_limits(ExecutionLimits::default()),
             seed: arguments.seed.unwrap_or_default(),
             saved_failure: None,
+            saved_verdict: None,
             is_original,
         })
     }
@@ -139,12 +143,14 @@ impl<'a> SubjectLoader<'a> {
             .as_ref()
             .map_or(failure.build, Build::get_digest);
         // The campaign's containment level and limits apply only to the campaign's build.
-        let record = match list_parent_directories(path).last() {
-            Some(directory) if digest == failure.build => {
-                CampaignRecord::load(directory).ok().flatten()
-            }
-            _ => None,
+        let [_, output_directory] = list_parent_directories(path);
+        let record = match digest == failure.build {
+            true => CampaignRecord::load(&output_directory).ok().flatten(),
+            false => None,
         };
+        let saved_verdict = (record.as_ref())
+            .filter(|record| record.matches_failure(&failure))
+            .and_then(|_| find_saved_verdict(&output_directory, failure.seed));
         let saved_level = record
             .as_ref()
             .map(|record| record.environment.containment_level);
@@ -172,6 +178,7 @@ impl<'a> SubjectLoader<'a> {
             seed: failure.seed,
             scenario: failure.scenario.clone(),
             saved_failure: Some((path.to_owned(), failure)),
+            saved_verdict,
             is_original: self.is_original,
         }
         .limit_hang())

@@ -9,6 +9,7 @@ use syncsim_report::text::{escape_control_characters, escape_lines, format_quant
 use syncsim_report::trace_text::{describe_divergence_location, describe_divergence_record};
 
 use super::Replay;
+use super::verification::OriginalVerification;
 use crate::terminal::{BOLD, DIM, GREEN, MAGENTA, RED, apply_style, get_status_style};
 
 /// Returns the plan as numbered steps, the oracle's finding and the comparison with the saved failure.
@@ -178,8 +179,17 @@ fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
         (_, Some(saved)) => saved,
     };
     if is_saved_build {
+        let note = match replay.get_original_verification() {
+            Some(OriginalVerification::Execution) => "",
+            Some(OriginalVerification::SavedVerdict) => {
+                "\nThe whole plan's saved result equals the campaign's verdict; --original executes that plan."
+            }
+            None => {
+                "\nThe whole plan's saved result is not verified; --original executes that plan."
+            }
+        };
         return Some(format!(
-            "Reproduced on the saved build: trace hash {trace_hash} matches."
+            "Reproduced on the saved build: trace hash {trace_hash} matches.{note}"
         ));
     }
     let conclusion = match &replay.outcome {

@@ -9,15 +9,27 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::runner::{Attempt, BuildDigest, Divergence};
 use syncsim_executor::locate_divergence;
+use syncsim_farm_protocol::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
 use syncsim_report::trace_text::describe_result;
 
 use super::{MAX_EXPLAINED_STEP_COUNT, ReplaySubject};
 use crate::error::{CliResult, ExitStatus};
+use crate::output::VERDICTS_FILE_NAME;
 
 /// How many pairs of traced executions are compared to locate a divergence.
 pub const DIVERGENCE_ATTEMPT_COUNT: u32 = 3;
 const REPLAY_VERSION: u32 = 1;
+
+/// What a failure file's top-level oracle and trace hash, which are the whole plan's, agree with.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OriginalVerification {
+    /// An execution of the whole plan on the saved build.
+    Execution,
+    /// The seed's line in `verdicts.jsonl`.
+    SavedVerdict,
+}
 
 pub struct Replay<'a> {
     pub subject: &'a ReplaySubject,
@@ -127,6 +139,20 @@ impl<'a> Replay<'a> {
                 .is_some_and(|result| result.outcome != self.outcome)
     }
 
+    /// Returns `None` if the whole plan's saved result was not verified.
+    pub fn get_original_verification(&self) -> Option<OriginalVerification> {
+        let subject = self.subject;
+        if subject.is_saved_build() != Some(true) || !matches!(self.outcome, Outcome::Fail(_)) {
+            return None;
+        }
+        match subject.get_shrunk_failure() {
+            None => Some(OriginalVerification::Execution),
+            Some(_) => compare_with_saved_verdict(subject)?
+                .ok()
+                .map(|()| OriginalVerification::SavedVerdict),
+        }
+    }
+
     pub fn get_exit_status(&self) -> ExitStatus {
         (&self.outcome).into()
     }
@@ -150,14 +176,48 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
     };
     let saved = describe_result(&Outcome::Fail(Box::new(violation.clone())), trace_hash);
     let actual = summarize_result(result);
-    if saved == actual || matches!(result.outcome, Outcome::HarnessError(_)) {
+    if matches!(result.outcome, Outcome::HarnessError(_)) {
         return result.outcome.clone();
+    }
+    if saved == actual {
+        return match compare_with_saved_verdict(subject) {
+            Some(Err(message)) => create_error(HarnessErrorReason::Nondeterminism, message),
+            _ => result.outcome.clone(),
+        };
     }
     let message = format!(
         "The replay differs from the saved failure, on the same build.\nSaved:  {saved}\nReplay: {actual}\n\
          Either the build is nondeterministic or the failure file was edited."
     );
     create_error(HarnessErrorReason::Nondeterminism, message)
+}
+
+/// Checks the top-level result of a failure file, which executing its shrunk plan does not verify.
+/// Returns `None` if the campaign saved no pass or failure to compare it with.
+fn compare_with_saved_verdict(subject: &ReplaySubject) -> Option<Result<(), String>> {
+    subject.get_shrunk_failure()?;
+    let (_, failure) = subject.saved_failure.as_ref()?;
+    let line = subject.saved_verdict.as_ref()?;
+    let verdict_hash = line.trace_hash?;
+    let verdict = match line.oracle {
+        Some(oracle)
+            if (oracle, verdict_hash) == (failure.violation.oracle, failure.trace_hash) =>
+        {
+            return Some(Ok(()));
+        }
+        Some(oracle) => format!("fail ({oracle})"),
+        None if line.verdict == Verdict::Pass.get_name() => line.verdict.clone(),
+        None => return None,
+    };
+    let saved = describe_result(
+        &Outcome::Fail(Box::new(failure.violation.clone())),
+        failure.trace_hash,
+    );
+    Some(Err(format!(
+        "The failure file differs from the line of seed {} in {VERDICTS_FILE_NAME}.\nFile:    {saved}\n\
+         Verdict: {verdict}, trace hash {verdict_hash}\nOne of them was edited; --original executes the whole plan.",
+        failure.seed
+    )))
 }
 
 /// The output of `replay --json`, and the last line of `trace --json`.
@@ -180,6 +240,7 @@ pub struct ReplayJson {
     failure_file: Option<String>,
     is_saved_build: Option<bool>,
     saved_trace_hash: Option<TraceHash>,
+    original_verified_by: Option<OriginalVerification>,
     divergence: Option<Divergence>,
 }
 
@@ -220,6 +281,7 @@ impl From<&Replay<'_>> for ReplayJson {
                 .map(|(path, _)| Path::display(path).to_string()),
             is_saved_build: subject.is_saved_build(),
             saved_trace_hash: subject.get_saved_result().map(|(_, trace_hash)| trace_hash),
+            original_verified_by: replay.get_original_verification(),
             divergence: replay.divergence.clone(),
         }
     }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::workspace::{FAILING_RUN, Workspace, assert_contains};
+use crate::workspace::{FAILING_RUN, RUN, Workspace, assert_contains};
 
 #[test]
 fn replay_prints_numbered_steps_and_the_finding() {
@@ -89,6 +89,18 @@ fn altered_failure_is_a_harness_error() {
             "differs from the saved failure",
         ),
         (
+            "/trace_hash",
+            json!("1".repeat(32)),
+            "",
+            "differs from the line of seed",
+        ),
+        (
+            "/oracle",
+            json!("settlement"),
+            "",
+            "differs from the line of seed",
+        ),
+        (
             "/build",
             json!("1".repeat(64)),
             "",
@@ -103,6 +115,49 @@ fn altered_failure_is_a_harness_error() {
                 workspace.run_command(&format!("{command} out/failures/altered.json {option}"), 3);
             assert_contains(&(output.stdout + &output.stderr), expected);
         }
+    }
+}
+
+#[test]
+fn replay_says_what_verified_the_result_of_the_whole_plan() {
+    let workspace = Workspace::new();
+    let command = format!("replay {}", workspace.create_failure_file());
+    let get_verification = |option| {
+        workspace.run_json_command(&format!("{command} {option}"), 1)["original_verified_by"].take()
+    };
+    assert_eq!(get_verification("--original"), "execution");
+    assert_eq!(get_verification(""), "saved_verdict");
+    std::fs::remove_file(workspace.get_path("out/verdicts.jsonl")).unwrap();
+    assert_eq!(get_verification(""), json!(null));
+    assert_contains(
+        &workspace.run_command(&command, 1).stdout,
+        "is not verified",
+    );
+}
+
+#[test]
+fn output_directory_with_only_harness_errors_does_not_pass() {
+    let workspace = Workspace::new();
+    let options = "--engine-option leak=entropy --containment off --output-directory out";
+    workspace.run_command(&format!("{RUN} --seed-count 2 {options}"), 3);
+    assert_contains(
+        &workspace.run_command("replay out", 3).stderr,
+        "2 harness errors",
+    );
+    let report = workspace.run_json_command("replay out --engine reference", 3);
+    assert_eq!(report["outcome"], "harness_error");
+}
+
+#[test]
+fn output_directory_without_all_its_results_is_incomplete() {
+    let workspace = Workspace::new();
+    let path = workspace.create_failure_file();
+    workspace.run_command("replay out --engine reference", 0);
+    for (deleted_path, expected) in [(&*path, "but only"), ("out/summary.json", "is incomplete")] {
+        std::fs::remove_file(workspace.get_path(deleted_path)).unwrap();
+        let output = workspace.run_command("replay out --engine reference", 4);
+        assert_contains(&output.stderr, expected);
+        workspace.run_command("replay out/failures --engine reference", 0);
     }
 }
 
