@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 import time
+from typing import Any
 
 
 def misbehave(misbehavior: str, request_id: int) -> None:
@@ -50,11 +51,16 @@ def main() -> None:
     misbehavior = ""
     while line := sys.stdin.readline():
         request = json.loads(line)
-        result: object = None
+        result: Any = None
         if request["type"] == "configure":
             misbehavior = request["options"]["misbehavior"]
             version = 2 if misbehavior == "future_version" else 1
             result = {"protocol_version": version, "name": "misbehaving", "model": "notebook"}
+            if misbehavior == "broken_check":
+                contract = {"edit_kinds": ["touch"], "survived_faults": []}
+                result |= {"model": "custom", "contract": contract, "checks": ["model"]}
+        elif request["type"] == "check":
+            raise RuntimeError("a defect of the check")
         elif request["type"] == "list_items":
             result = "no list" if misbehavior == "invalid_result" else []
         elif request["type"] == "read_notebook":

@@ -100,6 +100,8 @@ pub enum HarnessErrorReason {
     InvalidPlan,
     /// The plan's clients and edits were not all executed, or no edit took effect.
     VacuousExecution,
+    /// The simulator, an oracle or the model panicked or crashed.
+    InternalError,
 }
 
 impl fmt::Display for HarnessErrorReason {

@@ -1,9 +1,11 @@
 //! The reference engine, except that one client performs the option `action` whenever it starts.
-//! The option `client` selects it; the default is client 1.
+//! The option `client` selects it; the default is client 1. The option `model_action` is performed
+//! when the model is created.
 
 mod actions;
 
 use syncsim::model::notebook::NotebookModel;
+use syncsim::model::{Model, Plan};
 use syncsim::{
     BackendConfig, ClientConfig, ClientId, Context, Contract, Engine, EngineOptions, EngineResult,
 };
@@ -12,6 +14,7 @@ use syncsim_reference::ReferenceEngine;
 struct MisbehavingEngine {
     inner: ReferenceEngine,
     action: Option<String>,
+    model_action: Option<String>,
     client: ClientId,
 }
 
@@ -27,6 +30,7 @@ impl Engine for MisbehavingEngine {
         }
         Ok(Self {
             action: options.remove("action"),
+            model_action: options.remove("model_action"),
             client: ClientId(
                 options
                     .remove("client")
@@ -38,6 +42,13 @@ impl Engine for MisbehavingEngine {
 
     fn get_contract(&self) -> Contract {
         self.inner.get_contract()
+    }
+
+    fn create_model(&self, plan: &Plan, contract: &Contract) -> NotebookModel {
+        if let Some(action) = &self.model_action {
+            actions::perform_action(action);
+        }
+        NotebookModel::new(plan, contract)
     }
 
     fn start_client(

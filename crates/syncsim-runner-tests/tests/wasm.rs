@@ -84,6 +84,15 @@ fn crashes_are_engine_errors() {
 }
 
 #[test]
+fn crashes_of_the_model_are_harness_errors() {
+    for action in ["panic", "overflow_stack", "spin"] {
+        let mut executor = start_wasm_executor(&format!("model_action={action}"));
+        let error = get_harness_error(execute_source(&mut executor, get_source(1)));
+        assert_eq!(error.reason, HarnessErrorReason::InternalError, "{action}");
+    }
+}
+
+#[test]
 fn exhausted_fuel_is_an_engine_error() {
     let mut executor = start_wasm_executor("action=spin");
     let result = execute_source(&mut executor, get_source(1));

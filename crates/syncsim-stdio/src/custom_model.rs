@@ -6,6 +6,7 @@ use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
+use syncsim::runner::report_model_error;
 use syncsim_core::contract::{AcknowledgementLevel, Contract};
 use syncsim_core::engine::EngineResult;
 use syncsim_core::id::{EditId, ItemId, NotebookId};
@@ -95,9 +96,8 @@ impl CustomModel {
                 .map(|record| self.summarize_edit(record, session.edit_data.get(&record.id)))
                 .collect(),
         };
-        let finding: Option<Finding> = session.send_query(&request).map_err(|error| {
-            Violation::new(Oracle::EngineError, error.get_kind(), error.to_string())
-        })?;
+        let finding: Option<Finding> = (session.send_query(&request))
+            .unwrap_or_else(|error| report_model_error(&format!("a check failed to run: {error}")));
         let Some(finding) = finding else {
             return Ok(true);
         };

@@ -1,6 +1,7 @@
 //! Deterministic simulation testing for offline-first sync engines.
 
 pub mod ambient;
+pub mod model;
 pub mod runner;
 pub mod runtime;
 #[cfg(unix)]
@@ -12,7 +13,6 @@ pub use syncsim_core::contract::{
 };
 pub use syncsim_core::engine::*;
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId, Seed};
-pub use syncsim_core::model;
 pub use syncsim_core::time::VirtualDuration;
 
 /// Compiles the examples of the engine guide.

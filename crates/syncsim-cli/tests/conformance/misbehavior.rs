@@ -1,7 +1,7 @@
 //! A child process that breaks the stdio protocol gets a clear result, and never a pass.
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::Oracle;
+use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 use syncsim_executor::{BuildTarget, ExecutorError, PlanSource, build_project};
 
@@ -60,6 +60,19 @@ fn exit_or_garbage_is_a_repeatable_engine_error() {
         let [first, second] = [(); 2].map(|()| execute_seed(&mut executor, &scenario, 0));
         assert_eq!(first.trace_hash, second.trace_hash, "{misbehavior}");
     }
+}
+
+#[test]
+fn check_that_crashes_is_a_harness_error() {
+    let mut executor = CHILD
+        .start_executor(&[("misbehavior", "broken_check")])
+        .unwrap();
+    let outcome = execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome;
+    let Outcome::HarnessError(error) = outcome else {
+        panic!("expected a harness error: {outcome:?}");
+    };
+    assert_eq!(error.reason, HarnessErrorReason::InternalError);
+    assert_contains(&error.message, "a defect of the check");
 }
 
 #[test]

@@ -26,6 +26,8 @@ const CLOCK_CALL_COUNT: usize = 10;
 const ENTROPY_CALL_COUNT: usize = 11;
 const CHECKPOINTS: usize = 12;
 const WORD_COUNT: usize = CHECKPOINTS + Checkpoints::COUNT;
+/// A bit of `NODE_AND_HANDLER`, so that the next frame clears it at no cost.
+const IS_IN_MODEL_BIT: u64 = 1 << 63;
 
 /// An array of words with one writer. All zeros is the initial state.
 #[derive(Debug)]
@@ -90,6 +92,18 @@ impl Progress {
         self.store(HASH_HIGH, (frame.trace_hash.0 >> 64) as u64);
         self.store(EDIT_COUNT, frame.edit_count.into());
         self.store(DRAW_COUNT, 0);
+    }
+
+    /// Records that the model or an oracle runs from now until the next frame.
+    pub fn enter_model(&self) {
+        self.store(
+            NODE_AND_HANDLER,
+            self.load(NODE_AND_HANDLER) | IS_IN_MODEL_BIT,
+        );
+    }
+
+    pub fn is_in_model(&self) -> bool {
+        self.load(NODE_AND_HANDLER) & IS_IN_MODEL_BIT != 0
     }
 
     pub fn set_checkpoint(&self, index: usize, trace_hash: TraceHash) {

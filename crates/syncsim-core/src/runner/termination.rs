@@ -5,13 +5,16 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::progress::ProgressSnapshot;
+use super::progress::{Progress, ProgressSnapshot};
 use super::protocol::encode_value;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
 use crate::id::{NodeId, TraceHash};
 use crate::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
+
+/// A part of the path of every source file of this crate, also in a vendored copy.
+const CORE_SOURCE_DIRECTORY: &str = "syncsim-core/src/";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Termination {
@@ -47,9 +50,28 @@ pub enum TerminationCause {
     Timeout(String),
     /// Something outside the engine ended the task.
     Killed(String),
+    /// The simulator, an oracle or the model panicked or crashed, as the text describes.
+    HarnessCrash(String),
 }
 
 impl TerminationCause {
+    /// Returns `HarnessCrash` for a crash that was not in the engine's code, and otherwise `self`.
+    pub fn attribute_crash(self, progress: &Progress) -> Self {
+        let is_in_model = progress.is_in_model();
+        Self::HarnessCrash(match self {
+            Self::Panic { location, message }
+                if is_in_model || location.contains(CORE_SOURCE_DIRECTORY) =>
+            {
+                format!("panic at {location}: {message}")
+            }
+            Self::Crash(name) if is_in_model => name,
+            Self::StackOverflow if is_in_model => "stack overflow".into(),
+            Self::FuelExhausted if is_in_model => "fuel exhausted".into(),
+            Self::Hang if is_in_model => "hang".into(),
+            cause => return cause,
+        })
+    }
+
     /// Returns the timeout of a task that has used `cpu_micros`, if it has expired.
     pub fn check_cpu_timeout(cpu_micros: u64, limits: ExecutionLimits) -> Option<Self> {
         let timeout_millis = limits.cpu_timeout_millis;
@@ -153,6 +175,14 @@ impl Termination {
                 message.extend(lines.map(|line| format!("\n  {line}")));
                 harness_error(HarnessErrorReason::Nondeterminism, message)
             }
+            TerminationCause::HarnessCrash(description) => {
+                let mut message = format!("the simulator or the model crashed: {description}");
+                if let Some(frame) = self.progress.frame {
+                    message += &format!(" (after event {} began)", frame.event_index);
+                }
+                message.extend(frames.iter().map(|frame| format!("\n  {frame}")));
+                harness_error(HarnessErrorReason::InternalError, message)
+            }
             TerminationCause::MemoryLimit => harness_error(
                 HarnessErrorReason::MemoryLimit,
                 format!("the execution exceeded its memory limit {handler}"),
@@ -202,5 +232,32 @@ fn describe_source_line(frames: &[SourceFrame]) -> String {
     match frames.iter().find(|frame| frame.is_engine_code) {
         Some(frame) => format!(" at {}", frame.location.as_ref().unwrap_or(&frame.function)),
         None => String::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn panic_in_the_simulator_is_not_the_engines_even_inside_a_handler() {
+        for (location, is_harness_crash) in [
+            (file!(), true),
+            (
+                "vendor/syncsim/crates/syncsim-core/src/simulator/queue.rs:1",
+                true,
+            ),
+            ("src/simulator/client.rs:1", false),
+        ] {
+            let panic = TerminationCause::Panic {
+                location: location.into(),
+                message: String::new(),
+            };
+            let cause = panic.attribute_crash(&Progress::new());
+            assert_eq!(
+                matches!(cause, TerminationCause::HarnessCrash(_)),
+                is_harness_crash
+            );
+        }
     }
 }

@@ -62,14 +62,18 @@ impl<'a, C> ClientReader<'a, C> {
 impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
     fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
         self.enter_read_handler();
-        self.instance
-            .list_items(&mut Context { world: self.world }, self.notebook)
+        let context = &mut Context { world: self.world };
+        let items = self.instance.list_items(context, self.notebook);
+        self.world.observer.enter_model();
+        items
     }
 
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
         self.enter_read_handler();
-        self.instance
-            .read_item(&mut Context { world: self.world }, self.notebook, item)
+        let context = &mut Context { world: self.world };
+        let item = self.instance.read_item(context, self.notebook, item);
+        self.world.observer.enter_model();
+        item
     }
 }
 
@@ -81,6 +85,7 @@ impl<E: Engine> Simulation<'_, E> {
         };
         let (id, client, notebook) = (EditId(step.id.0), intent.client, intent.notebook);
         self.executed_edit_count += 1;
+        self.world.observer.enter_model();
         let mut reader = ClientReader::new(&mut self.world, &mut self.clients, client, notebook);
         let prepared = self.model.prepare_edit(id, intent, &mut reader);
         let Some(edit) = self.finish_handler(prepared)? else {
@@ -128,6 +133,7 @@ impl<E: Engine> Simulation<'_, E> {
             notebook,
         );
         let state = self.finish_handler(result)?;
+        self.world.observer.enter_model();
         self.has_visible_edit |= self.model.shows_any_edit(notebook, &state);
         Ok(state)
     }

@@ -62,8 +62,9 @@ pub(super) struct Simulation<'a, E: Engine> {
 }
 
 impl<'a, E: Engine> Simulation<'a, E> {
-    pub(super) fn new(engine: &'a E, plan: &'a Plan, observer: Box<dyn Observer>) -> Self {
+    pub(super) fn new(engine: &'a E, plan: &'a Plan, mut observer: Box<dyn Observer>) -> Self {
         let contract = engine.get_contract();
+        observer.enter_model();
         let new_client = ClientId(plan.clients.last().map_or(0, |client| client.id.0 + 1));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for client in &plan.clients {

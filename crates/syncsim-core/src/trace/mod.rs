@@ -86,6 +86,9 @@ pub trait Observer {
     /// Called before every entry into engine code.
     fn enter_handler(&mut self, _frame: &HandlerFrame) {}
 
+    /// Called when the model or an oracle takes over from engine code, until the next handler.
+    fn enter_model(&mut self) {}
+
     fn record_trace(&mut self, _record: &TraceRecord<'_>) {}
 
     /// Receives the engine's log, which is not part of the trace hash, if `Interest::trace` is set.

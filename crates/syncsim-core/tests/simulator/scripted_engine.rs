@@ -1,6 +1,6 @@
 //! An engine whose behavior is one closure, over a model that is a grow-only set.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,7 +14,18 @@ use syncsim_core::plan::{EditIntent, Plan};
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome, Violation};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::time::VirtualTime;
-use syncsim_core::trace::{FiredFault, Interest, Observer, TraceEvent, TraceRecord};
+use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
+
+thread_local! {
+    /// What the `Recorder` was last told; `None` without one.
+    static IS_IN_MODEL: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+/// Asserts that a crash at this point would be attributed to the right code.
+#[track_caller]
+fn assert_is_in_model(expected: bool) {
+    assert_eq!(IS_IN_MODEL.get().unwrap_or(expected), expected);
+}
 
 pub struct SetModel;
 
@@ -24,6 +35,7 @@ impl Model for SetModel {
     type Item = ();
 
     fn new(_: &Plan, _: &Contract) -> Self {
+        assert_is_in_model(true);
         Self
     }
 
@@ -33,6 +45,7 @@ impl Model for SetModel {
         _: &EditIntent,
         _: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<()>> {
+        assert_is_in_model(true);
         Ok(Some(()))
     }
 
@@ -43,6 +56,7 @@ impl Model for SetModel {
         ledger: &Ledger,
         _: &mut Coverage,
     ) -> Result<(), Box<Violation>> {
+        assert_is_in_model(true);
         let mut required = ledger
             .get_records()
             .iter()
@@ -63,6 +77,7 @@ impl Model for SetModel {
         state: &NotebookState<Self>,
         ledger: &Ledger,
     ) -> Result<(), Box<Violation>> {
+        assert_is_in_model(true);
         match state
             .keys()
             .find(|item| ledger.get_record(EditId(item.0)).is_none())
@@ -73,6 +88,7 @@ impl Model for SetModel {
     }
 
     fn describe_difference(&self, item: ItemId, _: Option<&()>, _: Option<&()>) -> Difference {
+        assert_is_in_model(true);
         Difference {
             edit: Some(EditId(item.0)),
             lines: Vec::new(),
@@ -102,6 +118,7 @@ pub struct ScriptedNode(Script, State);
 impl ScriptedEngine {
     fn start_node(&self, context: &mut Context<'_>) -> EngineResult<ScriptedNode> {
         let mut state = State::default();
+        assert_is_in_model(false);
         self.0(&mut state, context, Call::Start);
         Ok(ScriptedNode(self.0.clone(), state))
     }
@@ -142,6 +159,7 @@ impl Engine for ScriptedEngine {
 
 impl Node for ScriptedNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        assert_is_in_model(false);
         self.0(&mut self.1, context, Call::Event(event));
         Ok(())
     }
@@ -155,11 +173,13 @@ impl Client<SetModel> for ScriptedNode {
         id: EditId,
         (): &(),
     ) -> EngineResult<()> {
+        assert_is_in_model(false);
         self.0(&mut self.1, context, Call::Edit(id));
         Ok(())
     }
 
     fn list_items(&mut self, _: &mut Context<'_>, _: NotebookId) -> EngineResult<Vec<ItemId>> {
+        assert_is_in_model(false);
         Ok(self
             .1
             .items
@@ -265,6 +285,14 @@ impl Observer for Recorder {
         }
     }
 
+    fn enter_handler(&mut self, _: &HandlerFrame) {
+        IS_IN_MODEL.set(Some(false));
+    }
+
+    fn enter_model(&mut self) {
+        IS_IN_MODEL.set(Some(true));
+    }
+
     fn record_trace(&mut self, record: &TraceRecord<'_>) {
         let bytes = postcard::to_stdvec(record).unwrap();
         self.0
@@ -341,6 +369,7 @@ pub fn execute_with_contract(
         Rc::new(RefCell::default()),
     );
     let result = execute_plan(&engine, plan, Box::new(Recorder(recording.clone())));
+    IS_IN_MODEL.set(None);
     assert_eq!(
         result,
         execute_plan(&engine, plan, Box::new(syncsim_core::trace::NullObserver))

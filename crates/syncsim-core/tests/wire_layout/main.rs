@@ -53,7 +53,7 @@ fn encoding_matches_the_fixture_of_the_protocol_version() {
     panic!(
         "the layout in {actual_path:?} differs from {fixture_path:?}. If the encoding changed, \
          increment PROTOCOL_VERSION and add the new version's fixture. Edit an existing fixture \
-         only for a renamed type, field or variant."
+         only for a renamed type, field or variant, or to append a variant that only a runner sends."
     );
 }
 

@@ -194,13 +194,11 @@ pub fn run_instance(
     }
     let image = (store.data().progress_address)
         .and_then(|address| memory.data(&store).get(address..)?.first_chunk());
+    let progress = image.map(Progress::from_image).unwrap_or_default();
     Ok(Termination {
-        cause,
+        cause: cause.attribute_crash(&progress),
         backtrace,
-        progress: image
-            .map(Progress::from_image)
-            .unwrap_or_default()
-            .take_snapshot(),
+        progress: progress.take_snapshot(),
         cpu_micros: read_thread_cpu_micros(),
         peak_memory_bytes: (memory.data_size(&store) - initial_bytes) as u64,
     })

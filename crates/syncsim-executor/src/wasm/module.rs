@@ -11,6 +11,7 @@ use super::instance::{InstanceState, create_linker};
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
 
 /// So large that the module's own 1 MiB stack overflows first, which is the same on every host.
+/// Only a recursion that keeps nothing on that stack reaches this limit, at a depth that varies.
 pub const MAX_NATIVE_STACK_BYTES: usize = 32 << 20;
 pub const MAX_BACKTRACE_LENGTH: usize = 128;
 const MAX_CACHED_MODULE_COUNT: usize = 4;

@@ -38,6 +38,23 @@ fn crashes_are_engine_errors_at_their_source_line() {
 }
 
 #[test]
+fn crashes_of_the_model_are_harness_errors() {
+    for (action, expected) in [
+        ("panic", "requested panic with value 7"),
+        ("abort", "crashed: abort"),
+        ("segfault", "crashed: segmentation fault"),
+        ("overflow_stack", "crashed: stack overflow"),
+    ] {
+        for level in [Full, Off] {
+            let mut executor = start_executor(&format!("model_action={action}"), level);
+            let error = get_harness_error(execute_every_way(&mut executor, 1));
+            assert_eq!(error.reason, HarnessErrorReason::InternalError);
+            assert!(error.message.contains(expected), "{level} {error:?}");
+        }
+    }
+}
+
+#[test]
 fn stack_overflow_names_the_recursion() {
     for level in [Full, Reduced, Off] {
         let mut executor = start_executor("action=overflow_stack", level);

@@ -79,7 +79,8 @@ impl Supervisor {
         Ok(Termination {
             cause: interruption
                 .or_else(|| shared.get_cause())
-                .unwrap_or_else(|| describe_wait_status(status)),
+                .unwrap_or_else(|| describe_wait_status(status))
+                .attribute_crash(&shared.progress),
             backtrace: shared.get_backtrace(),
             progress: shared.progress.take_snapshot(),
             cpu_micros: usage.cpu_micros + server_micros.saturating_sub(charged_micros),

@@ -150,3 +150,8 @@ pub fn abandon_execution(message: &str) -> ! {
 pub fn report_unsupported_call(text: &str) -> ! {
     terminate_task(|| TerminationCause::UnsupportedCall(format!("{text:.4000}")))
 }
+
+/// Ends the execution with the harness error `internal_error`, for a model that cannot give an answer.
+pub fn report_model_error(message: &str) -> ! {
+    terminate_task(|| TerminationCause::HarnessCrash(format!("{message:.4000}")))
+}

@@ -76,6 +76,10 @@ impl Observer for TaskObserver {
         }
     }
 
+    fn enter_model(&mut self) {
+        self.progress.enter_model();
+    }
+
     fn record_trace(&mut self, record: &TraceRecord<'_>) {
         run_on_observer_heap(&mut || write_message(&TaskMessage::Trace(record.clone())));
     }
