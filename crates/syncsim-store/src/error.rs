@@ -25,6 +25,15 @@ pub enum StoreError {
     )]
     Corrupt(String),
     #[error(
+        "confirmed data is lost: log.redb ends before log index {log_end_index}, but the entries \
+         before index {confirmed_end_index} were confirmed; restore a backup, or delete the file \
+         `confirmed-log-end` in the data directory to continue without them"
+    )]
+    ConfirmedEntriesLost {
+        log_end_index: u64,
+        confirmed_end_index: u64,
+    },
+    #[error(
         "another process has started as store node {node_id}; run only one process for each node ID"
     )]
     Superseded { node_id: u64 },

@@ -81,7 +81,7 @@ impl Node {
         let is_bootstrap = disk.run(move |disk| claim_disk(disk, identity)).await?;
         let metrics = Metrics::default();
         let ((log, boot_vector, log_writer), state, builds) = futures_util::try_join!(
-            Log::open(&disk, settings.log_cache_bytes),
+            Log::open(&disk, settings.log_cache_bytes, identity.node_count > 1),
             State::open(disk.clone(), settings, metrics.saved_results.clone()),
             BuildFiles::open(disk.clone()),
         )?;

@@ -12,6 +12,7 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use redb::Database;
 use tokio::sync::{mpsc, oneshot};
 
+use super::confirmed_end::ConfirmedEnd;
 use super::log_writer::{self, Change, Completion, LogWriter, Write};
 use super::{Entry, LogId, TypeConfig, Vote};
 use crate::disk::DiskExecutor;
@@ -83,8 +84,17 @@ impl Log {
     pub async fn open(
         disk: &DiskExecutor,
         cache_bytes: u64,
+        has_peers: bool,
     ) -> Result<(Self, BootVector, LogWriter), StoreError> {
         let (database, stored) = disk.run(log_writer::load_log).await?;
+        let end_index = stored.last.next_index();
+        let confirmed_end = match has_peers {
+            true => None,
+            false => Some(
+                disk.run(move |disk| ConfirmedEnd::open(disk, end_index))
+                    .await?,
+            ),
+        };
         let memory = Arc::new(Mutex::new(LogMemory {
             // A committed vote would make Raft wait out a leader lease. No read relies on leases.
             vote: stored.vote.map(super::make_uncommitted),
@@ -103,6 +113,7 @@ impl Log {
             memory: log.memory.clone(),
             database: log.database.clone(),
             disk: disk.clone(),
+            confirmed_end: confirmed_end.map(Arc::new),
             receiver,
             cache_bytes,
         };

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
+use super::confirmed_end::ConfirmedEnd;
 use super::log::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
 use super::{Entry, LogId, TypeConfig, Vote};
 use crate::disk::database::{decode_value, encode_value, open_database};
@@ -57,6 +58,7 @@ pub(crate) struct LogWriter {
     pub(super) memory: Arc<Mutex<LogMemory>>,
     pub(super) database: Arc<Database>,
     pub(super) disk: DiskExecutor,
+    pub(super) confirmed_end: Option<Arc<ConfirmedEnd>>,
     pub(super) receiver: mpsc::UnboundedReceiver<Write>,
     pub(super) cache_bytes: u64,
 }
@@ -85,8 +87,14 @@ impl LogWriter {
                 _ => None,
             });
             if changes.is_empty() || !changes.iter().all(|change| matches!(change, Change::Flush)) {
-                let database = self.database.clone();
-                let commit = move |_: &_| commit_changes(&database, changes);
+                let (database, confirmed_end) = (self.database.clone(), self.confirmed_end.clone());
+                let commit = move |_: &_| {
+                    let has_purged_entries = commit_changes(&database, changes)?;
+                    if let Some((confirmed_end, end_index)) = confirmed_end.zip(flushed_end) {
+                        confirmed_end.save(end_index)?;
+                    }
+                    Ok(has_purged_entries)
+                };
                 has_purged_entries = self.disk.run(commit).await?;
             }
             self.evict_entries(flushed_end);

@@ -1,6 +1,7 @@
 //! openraft's types and settings, and its storage and network traits on this store.
 
 pub(crate) mod compaction;
+mod confirmed_end;
 pub(crate) mod log;
 pub(crate) mod log_writer;
 pub(crate) mod network;
@@ -58,6 +59,14 @@ pub(crate) fn make_uncommitted(vote: Vote) -> Vote {
     Vote {
         committed: false,
         ..vote
+    }
+}
+
+/// Returns the uncommitted vote for the leader that wrote the entry `log_id`.
+pub(crate) fn get_entry_vote(log_id: LogId) -> Vote {
+    Vote {
+        leader_id: log_id.leader_id,
+        committed: false,
     }
 }
 

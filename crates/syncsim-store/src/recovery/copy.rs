@@ -44,7 +44,7 @@ pub(super) async fn copy_until_target(node: &Node, target: &Target) -> Result<()
     Ok(node.log.write(Change::Flush).await?)
 }
 
-async fn raise_vote(node: &Node, vote: Option<Vote>) -> Result<(), StoreError> {
+pub(super) async fn raise_vote(node: &Node, vote: Option<Vote>) -> Result<(), StoreError> {
     let own_leader_id = node.log.get_vote().map(|vote| vote.leader_id);
     match vote.filter(|vote| Some(vote.leader_id) > own_leader_id) {
         Some(vote) => {

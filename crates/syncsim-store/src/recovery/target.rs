@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use crate::node::Node;
 use crate::peer::message::{PeerRequest, PeerResponse, PeerStatus};
 use crate::peer::{PeerChannel, PeerError};
-use crate::raft::{LogId, Vote};
+use crate::raft::{self, LogId, Vote};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryPath {
@@ -115,10 +115,7 @@ async fn request_blank_entry(node: &Node, leader_id: u64) -> Result<Target, Peer
     match (node.peers.call(leader_id, PeerChannel::Control, request)).await? {
         PeerResponse::BlankEntryCommitted(log_id) => Ok(Target {
             path: RecoveryPath::BlankEntry,
-            vote: Some(Vote {
-                leader_id: log_id.leader_id,
-                committed: false,
-            }),
+            vote: Some(raft::get_entry_vote(log_id)),
             log_id: Some(log_id),
             source: leader_id,
         }),

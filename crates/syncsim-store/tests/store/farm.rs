@@ -29,6 +29,8 @@ type RunningNode = (oneshot::Sender<()>, JoinHandle<Result<(), StoreError>>);
 
 pub struct TestFarm {
     pub configs: Vec<StoreConfig>,
+    /// Applies to the nodes that start later.
+    pub settings: Settings,
     pub client: FarmClient,
     pub worker: FarmClient,
     /// They stay open, so that no other test takes a stopped node's port.
@@ -72,6 +74,11 @@ impl TestFarm {
         let worker_config = WorkerConfig::load(&directory.get_worker_config_path()).unwrap();
         Self {
             configs,
+            settings: Settings {
+                checkpoint_interval: Duration::ZERO,
+                retained_log_bytes: 0,
+                ..Settings::default()
+            },
             client: create_client(&load_team_access(&directory, "first")),
             worker: create_client(&worker_config.farm),
             nodes: listeners.iter().map(|_| None).collect(),
@@ -104,16 +111,11 @@ impl TestFarm {
     pub fn start_node(&mut self, id: StoreId) {
         let index = id as usize - 1;
         let (sender, receiver) = oneshot::channel();
-        let settings = Settings {
-            checkpoint_interval: Duration::ZERO,
-            retained_log_bytes: 0,
-            ..Settings::default()
-        };
         let listener = self.listeners[index].try_clone().unwrap();
         let shutdown = async { _ = receiver.await };
         let node = run_store_with_settings(
             self.configs[index].clone(),
-            settings,
+            self.settings,
             Some(listener),
             shutdown,
         );

@@ -2,6 +2,7 @@
 //! combinations of faults.
 
 use std::fs;
+use std::time::Duration;
 
 use syncsim_core::id::TraceHash;
 use syncsim_farm_protocol::limits::BUILD_CHUNK_BYTES;
@@ -97,6 +98,77 @@ async fn a_corrupt_state_file_stops_the_node() {
     farm.start_node(1);
     let error = farm.wait_for_error(1).await;
     assert!(matches!(error, StoreError::Corrupt(_)), "{error}");
+}
+
+/// Returns a stopped farm of one node that has no checkpoint, and its log as a power loss leaves
+/// it. The last commit holds the second campaign, whose idempotency key is `last campaign`.
+async fn create_farm_without_checkpoint() -> (TestFarm, Vec<u8>) {
+    let mut farm = TestFarm::create(1);
+    farm.settings.checkpoint_interval = Duration::MAX;
+    farm.start_node(1);
+    farm.submit_campaign("first campaign", 0, 1).await;
+    farm.submit_campaign("last campaign", 0, 1).await;
+    let log_content = fs::read(farm.get_data_directory(1).join("log.redb")).unwrap();
+    farm.stop_node(1).await;
+    (farm, log_content)
+}
+
+async fn assert_loss_is_reported(farm: &mut TestFarm) {
+    farm.start_node(1);
+    let error = farm.wait_for_error(1).await;
+    assert!(
+        matches!(error, StoreError::ConfirmedEntriesLost { .. }),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn a_damaged_last_commit_stops_a_single_node_until_the_loss_is_accepted() {
+    let (mut farm, mut log_content) = create_farm_without_checkpoint().await;
+    let mut windows = log_content.windows(13);
+    let offset = windows.position(|it| it == b"last campaign").unwrap();
+    log_content[offset] ^= 1;
+    let directory = farm.get_data_directory(1);
+    fs::remove_file(directory.join("log.redb")).unwrap();
+    fs::write(directory.join("log.redb"), log_content).unwrap();
+    // The first start makes redb's rollback permanent.
+    for _ in 0..2 {
+        assert_loss_is_reported(&mut farm).await;
+    }
+    fs::remove_file(directory.join("confirmed-log-end")).unwrap();
+    farm.start_node(1);
+    assert_eq!(farm.client.list_campaigns().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_missing_log_stops_a_single_node_until_the_loss_is_accepted() {
+    let (mut farm, _) = create_farm_without_checkpoint().await;
+    // The checkpoint must have a later term than a node without a vote would choose.
+    farm.settings.checkpoint_interval = Duration::ZERO;
+    farm.start_node(1);
+    farm.submit_campaign("second term", 0, 1).await;
+    let directory = farm.get_data_directory(1);
+    wait_until(async || {
+        let content = fs::read(directory.join("state.redb")).unwrap();
+        content.windows(11).any(|it| it == b"second term")
+    })
+    .await;
+    farm.stop_node(1).await;
+    fs::remove_file(directory.join("log.redb")).unwrap();
+    assert_loss_is_reported(&mut farm).await;
+    fs::remove_file(directory.join("confirmed-log-end")).unwrap();
+    farm.start_node(1);
+    farm.submit_campaign("after the loss", 0, 1).await;
+    assert_eq!(farm.client.list_campaigns().await.unwrap().len(), 4);
+}
+
+#[tokio::test]
+async fn a_torn_confirmed_log_end_is_no_loss() {
+    let (mut farm, _) = create_farm_without_checkpoint().await;
+    let path = farm.get_data_directory(1).join("confirmed-log-end");
+    fs::write(path, [0xff; 16]).unwrap();
+    farm.start_node(1);
+    assert_eq!(farm.client.list_campaigns().await.unwrap().len(), 2);
 }
 
 #[tokio::test]
