@@ -55,6 +55,26 @@ A build is saved on a majority before its manifest commits. That alone has a gap
 file, lose its disk and finish recovery before the manifest is in the log, so it does not know to fetch
 the file. The leader therefore checks for a majority a second time after the commit.
 
+## A single node whose log has lost its end
+
+After a one-phase commit, redb 5.0.1 cannot tell a damaged last commit from an interrupted one, and opens
+the commit before it without an error (`Database::do_repair`). With one flipped bit in the last confirmed
+submission, a single node started and listed one campaign instead of two. A deleted `log.redb` was also
+created anew. For a node with peers, both are an old disk.
+
+| Option | Result |
+| --- | --- |
+| redb's two-phase commit | Also a second fsync. It would miss a deleted file, and a flip of the header bit that selects the commit, which has no checksum. |
+| Stop whenever redb falls back | A power loss during an unconfirmed commit would stop the node too |
+| **A second file with the end of the confirmed log, synced before the confirmation** | Chosen, for farms of one node only |
+
+`syncsim-farm-load throughput --store-count 1`, alternately on a loaded machine: 218,000 results a second
+(all that was offered) with and without it. Commit p99 was 29, 40 and 55 ms with it and 31, 34 and 45 ms without,
+which is within the noise of that machine; the expected cost is one fsync of 0.25 ms.
+
+The test that continues after a deleted log found a second defect: the vote was gone with the log, so the
+node never became the leader. It now takes the vote of its last applied entry.
+
 ## Start-up time
 
 A restarted follower waits out a leader lease, and then an election timeout: 1.2 to 1.6 s with these
