@@ -53,6 +53,22 @@ would retry forever a seed that kills its runner. The worker tries three new run
 pass its self-test. If one does not start, the worker rejects the build for 10 s and reports nothing about
 the seed. If all start and die on this seed, that is one attempt.
 
+## Which machine reruns a task
+
+A review of the scheduler found that one machine which kills every execution (for example, for lack of
+memory) could use up a seed's three attempts. The 5 s preference for another machine belonged to a queue
+entry, and the event of a saved attempt added a second entry without it. In a test with one faulty worker
+beside one that needs 10 s an execution, the faulty one got the same seed 199 times.
+
+| Option | Result |
+| --- | --- |
+| Keep the 5 s preference, but on the task | Not built: it expires whenever the other machines' executions take longer than 5 s. |
+| Wait for twice the mean execution time | Not built: the mean is unknown at first, and fast failures lower it. |
+| **Avoid the machine of the last failure while another machine holds a lease of the campaign** | Chosen. That machine will ask again, and reruns come before new seeds. No seed of the test has more than one attempt. |
+
+Only the last machine is remembered, so two faulty machines can still take turns with one seed. Avoiding
+all earlier ones would leave a slow seed waiting in a farm of two machines.
+
 ## Timeouts while shrinking
 
 A code review found one path from a host fault to a verdict. Candidates run under a short timeout, 20 times

@@ -147,6 +147,7 @@ impl Scheduler {
             worker: worker.state.id,
             machine,
             has_other_machine,
+            has_other_lease_holder: campaign.has_other_lease_holder(machine),
             now,
         };
         let Some((task, run)) = campaign.take_run(&requester, holders.count_jobs()) else {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm_protocol::id::SeedRange;
+use syncsim_farm_protocol::id::{MachineId, SeedRange};
 use syncsim_farm_protocol::limits::MAX_LEASE_SEED_COUNT;
 use syncsim_farm_protocol::message::{BuildKey, Task, Timing};
 use syncsim_farm_protocol::record::TaskKind;
@@ -30,6 +30,8 @@ pub(super) struct Campaign {
     pub build_key: BuildKey,
     pub timing: Timing,
     pub lease_count: u64,
+    /// The number of leases on each machine that holds any.
+    machine_lease_counts: BTreeMap<MachineId, u64>,
     /// The indexes of the seeds that have had neither a lease nor a record.
     untouched: RangeSet,
     executions: TaskTable,
@@ -48,6 +50,7 @@ impl Campaign {
             definition,
             timing: Timing::default(),
             lease_count: 0,
+            machine_lease_counts: BTreeMap::new(),
             executions: TaskTable::default(),
             shrinks: TaskTable::default(),
             failure_counts: BTreeMap::new(),
@@ -76,6 +79,23 @@ impl Campaign {
             TaskKind::Execute => &mut self.executions,
             TaskKind::Shrink => &mut self.shrinks,
         }
+    }
+
+    pub fn add_lease(&mut self, machine: MachineId) {
+        self.lease_count += 1;
+        *self.machine_lease_counts.entry(machine).or_default() += 1;
+    }
+
+    pub fn remove_lease(&mut self, machine: MachineId) {
+        self.lease_count -= 1;
+        match self.machine_lease_counts.get_mut(&machine) {
+            Some(lease_count @ 2..) => *lease_count -= 1,
+            _ => drop(self.machine_lease_counts.remove(&machine)),
+        }
+    }
+
+    pub fn has_other_lease_holder(&self, machine: MachineId) -> bool {
+        (self.machine_lease_counts.keys()).any(|&other| other != machine)
     }
 
     pub fn count_unleased_executions(&self) -> u64 {

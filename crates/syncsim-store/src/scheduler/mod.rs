@@ -70,6 +70,14 @@ impl SchedulerHandle {
         });
     }
 
+    /// Must precede the proposal of a worker's `batches`, whose events queue the reruns.
+    pub fn record_failed_attempts(&self, batches: &[RecordBatch]) {
+        for batch in batches.iter().filter(|batch| !batch.attempts.is_empty()) {
+            let scheduler = &mut self.lock_shell().scheduler;
+            scheduler.record_failed_attempts(batch, Instant::now());
+        }
+    }
+
     /// Answers an exchange after its batches are committed and their events applied. It may wait
     /// for up to `worker.wait_millis`, and may be canceled.
     pub async fn answer_exchange(&self, worker: WorkerState) -> ExchangeResponse {

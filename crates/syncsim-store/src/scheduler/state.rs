@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use syncsim_farm_protocol::config::SchedulerConfig;
-use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm_protocol::id::{CampaignId, LeaseId, SeedRange, WorkerId};
 use syncsim_farm_protocol::identity::TeamName;
 use syncsim_farm_protocol::message::{
     BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
 };
+use syncsim_farm_protocol::record::RecordBatch;
 use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
@@ -112,6 +113,17 @@ impl Scheduler {
                 self.update_campaign(campaign, |campaign| campaign.end_shrink(seed));
             }
         }
+    }
+
+    /// Remembers the machine of each failed attempt, so that its task is rerun on another.
+    pub fn record_failed_attempts(&mut self, batch: &RecordBatch, now: Instant) {
+        self.update_campaign(batch.campaign, |campaign| {
+            for attempt in &batch.attempts {
+                let indexes = campaign.get_indexes(SeedRange::from_seed(attempt.seed));
+                let table = campaign.get_table(attempt.task);
+                table.set_failed_machine(indexes.start, batch.machine, now);
+            }
+        });
     }
 
     /// Returns the answer, or `None` if the request is held. Its answer then appears in `replies`.

@@ -96,6 +96,13 @@ struct QueueEntry {
     queued_at: Instant,
 }
 
+/// A task's latest failed attempt. It applies to every queue entry that covers the task.
+#[derive(Debug)]
+struct LastFailure {
+    machine: MachineId,
+    reported_at: Instant,
+}
+
 /// A worker that asks for a lease.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Requester {
@@ -103,15 +110,28 @@ pub(super) struct Requester {
     pub machine: MachineId,
     /// Whether another machine has the campaign's build or is preparing it.
     pub has_other_machine: bool,
+    /// Whether another machine holds a lease of the campaign, and so will ask for the next.
+    pub has_other_lease_holder: bool,
     pub now: Instant,
 }
 
 impl Requester {
     fn may_take(&self, entry: &QueueEntry) -> bool {
-        let prefers_other_machine = self.has_other_machine
-            && entry.exclusion.machine == Some(self.machine)
-            && self.now < entry.queued_at + MACHINE_PREFERENCE_TIMEOUT;
+        let prefers_other_machine = entry.exclusion.machine == Some(self.machine)
+            && self.is_within_preference_timeout(entry.queued_at);
         !prefers_other_machine && entry.exclusion.hedged_worker != Some(self.worker)
+    }
+
+    /// A faulty machine fails faster than the others finish their leases. With a timeout alone, it
+    /// would use up all attempts of a task.
+    fn may_rerun(&self, failure: &LastFailure) -> bool {
+        failure.machine != self.machine
+            || !(self.has_other_lease_holder
+                || self.is_within_preference_timeout(failure.reported_at))
+    }
+
+    fn is_within_preference_timeout(&self, start: Instant) -> bool {
+        self.has_other_machine && self.now < start + MACHINE_PREFERENCE_TIMEOUT
     }
 }
 
@@ -127,6 +147,7 @@ pub(super) struct TaskRun {
 #[derive(Debug, Default)]
 pub(super) struct TaskTable {
     tasks: BTreeMap<u64, TaskState>,
+    last_failures: BTreeMap<u64, LastFailure>,
     queue: VecDeque<QueueEntry>,
     /// The sum of the entries' lengths.
     queued_count: u64,
@@ -152,7 +173,19 @@ impl TaskTable {
     }
 
     pub fn remove_tasks(&mut self, indexes: Range<u64>) {
-        self.tasks.extract_if(indexes, |_, _| true).for_each(drop);
+        for (index, _) in self.tasks.extract_if(indexes, |_, _| true) {
+            self.last_failures.remove(&index);
+        }
+    }
+
+    pub fn set_failed_machine(&mut self, index: u64, machine: MachineId, reported_at: Instant) {
+        if self.tasks.contains_key(&index) {
+            let failure = LastFailure {
+                machine,
+                reported_at,
+            };
+            self.last_failures.insert(index, failure);
+        }
     }
 
     /// Applies `update` to each task in `indexes`, and queues those that then need a lease.
@@ -203,7 +236,9 @@ impl TaskTable {
             if is_urgent_only && !first.class.is_urgent {
                 return None;
             }
-            if !requester.may_take(entry) {
+            let last_failure = self.last_failures.get(&start);
+            if !requester.may_take(entry) || last_failure.is_some_and(|it| !requester.may_rerun(it))
+            {
                 position += 1;
                 continue;
             }

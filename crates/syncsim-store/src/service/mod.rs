@@ -170,6 +170,7 @@ impl RequestContext<'_> {
         request.validate()?;
         let ExchangeRequest { batches, worker } = request;
         if !batches.is_empty() {
+            self.leadership.scheduler.record_failed_attempts(&batches);
             self.propose(Operation::SaveRecords(batches)).await?;
         }
         Ok(Response::Exchange(

@@ -1,12 +1,14 @@
 //! Lost replies, lost workers, stragglers and leader changes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::AttemptFailureCause;
-use syncsim_farm_protocol::id::SeedRange;
-use syncsim_farm_protocol::message::WorkerState;
+use syncsim_farm_protocol::id::{ExecutionId, SeedRange};
+use syncsim_farm_protocol::message::{HeldLease, WorkerState};
+use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, TaskKind};
 
 use super::fixture::{Fixture, create_worker};
 
@@ -63,6 +65,70 @@ fn lost_worker_counts_as_an_attempt_only_once_the_seed_runs_alone() {
     assert_eq!(fixture.take_leases(&mut create_worker(100)).len(), 1);
     fixture.advance_time(LEASE_TIMEOUT);
     assert_eq!(fixture.attempts.len(), 2);
+}
+
+/// Fails each lease of `worker`, in the order in which the leader handles such an exchange.
+fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
+    for HeldLease { lease, .. } in std::mem::take(&mut worker.leases) {
+        let mut batch = RecordBatch::new(lease.campaign, worker.machine);
+        batch.attempts = Vec::from_iter(lease.seeds.iter().map(|seed| AttemptRecord {
+            seed,
+            execution_id: ExecutionId(lease.attempt_count.into()),
+            task: TaskKind::Execute,
+            cause: AttemptFailureCause::Killed,
+            message: String::new(),
+        }));
+        fixture
+            .scheduler
+            .record_failed_attempts(&batch, fixture.now);
+        fixture.save_attempts(lease.campaign, batch.attempts);
+    }
+}
+
+#[test]
+fn machine_that_fails_every_execution_exhausts_no_seed_beside_a_slow_one() {
+    let mut fixture = Fixture::new();
+    fixture.execution_duration = Duration::from_secs(10);
+    fixture.add_seeds(20);
+    let (mut slow_worker, mut faulty_worker) = (create_worker(1), create_worker(2));
+    fixture.take_leases(&mut slow_worker);
+    for second in 0..500 {
+        if second % 10 == 0 {
+            fixture.save_results(&mut slow_worker, 1);
+        }
+        fixture.take_leases(&mut slow_worker);
+        for _ in 0..5 {
+            fixture.take_leases(&mut faulty_worker);
+            fail_leases(&mut fixture, &mut faulty_worker);
+        }
+        fixture.advance_time(Duration::from_secs(1));
+    }
+    assert_eq!(
+        fixture.saved_attempts.values().map(BTreeSet::len).max(),
+        Some(1)
+    );
+    assert_eq!(fixture.count_pending_seeds(), 0);
+}
+
+#[test]
+fn machine_of_a_failed_attempt_reruns_it_if_no_other_does() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(1);
+    let (mut busy_worker, mut worker) = (create_worker(1), create_worker(2));
+    fixture.take_leases(&mut busy_worker);
+    fixture.take_leases(&mut worker);
+    fixture.save_results(&mut busy_worker, 1);
+    fail_leases(&mut fixture, &mut worker);
+    for expected_lease_count in [0, 0, 0, 0, 0, 1] {
+        // It keeps the build, but has no idle job slot.
+        busy_worker.sequence += 1;
+        busy_worker.idle_job_count = 0;
+        fixture
+            .scheduler
+            .handle_exchange(busy_worker.clone(), fixture.now);
+        assert_eq!(fixture.take_leases(&mut worker).len(), expected_lease_count);
+        fixture.advance_time(Duration::from_secs(1));
+    }
 }
 
 #[test]

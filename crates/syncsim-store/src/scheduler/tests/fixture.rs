@@ -1,12 +1,12 @@
 //! A scheduler with a clock, a minimal committed state and scripted workers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange, WorkerId};
+use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange, WorkerId};
 use syncsim_farm_protocol::message::*;
 use syncsim_farm_protocol::record::AttemptRecord;
 use tokio::time::Instant;
@@ -20,7 +20,9 @@ pub struct Fixture {
     pub definitions: BTreeMap<CampaignId, CampaignDefinition>,
     /// The machine of each saved result.
     pub results: BTreeMap<(CampaignId, Seed), Vec<MachineId>>,
+    /// The attempts that the scheduler has proposed for lost workers.
     pub attempts: Vec<AttemptRecord>,
+    pub saved_attempts: BTreeMap<(CampaignId, Seed), BTreeSet<ExecutionId>>,
     pub execution_duration: Duration,
 }
 
@@ -43,6 +45,7 @@ impl Fixture {
             definitions: BTreeMap::new(),
             results: BTreeMap::new(),
             attempts: Vec::new(),
+            saved_attempts: BTreeMap::new(),
             execution_duration: Duration::from_millis(100),
         }
     }
@@ -186,6 +189,14 @@ impl Fixture {
         worker.leases.retain(|held| held.lease.seeds.count > 0);
     }
 
+    pub fn save_attempts(&mut self, campaign: CampaignId, attempts: Vec<AttemptRecord>) {
+        for attempt in attempts {
+            let execution_ids = self.saved_attempts.entry((campaign, attempt.seed));
+            execution_ids.or_default().insert(attempt.execution_id);
+            self.publish_seed(campaign, attempt.seed);
+        }
+    }
+
     /// Lets each worker take leases and then finish them.
     pub fn run_round(&mut self, workers: &mut [WorkerState]) -> Vec<Lease> {
         let leases = workers
@@ -214,12 +225,16 @@ impl Fixture {
     }
 
     fn publish_seed(&mut self, campaign: CampaignId, seed: Seed) {
-        let event = match self.results[&(campaign, seed)][..] {
-            [machine] => {
+        let key = (campaign, seed);
+        let event = match self.results.get(&key).map_or(&[][..], Vec::as_slice) {
+            machines @ ([] | [_]) => {
                 let progress = SeedProgress {
-                    missing_result_count: 1,
-                    result_machine: Some(machine),
-                    attempts: AttemptCounts::default(),
+                    missing_result_count: 2 - machines.len() as u8,
+                    result_machine: machines.first().copied(),
+                    attempts: AttemptCounts {
+                        total_count: self.saved_attempts.get(&key).map_or(0, BTreeSet::len) as u8,
+                        cpu_timeout_count: 0,
+                    },
                 };
                 SchedulerEvent::SeedProgressed {
                     campaign,
