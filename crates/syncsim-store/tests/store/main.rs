@@ -2,6 +2,8 @@
 
 mod admission;
 mod authorization;
+mod compatibility;
 mod farm;
 mod faults;
+mod metrics;
 mod verdicts;

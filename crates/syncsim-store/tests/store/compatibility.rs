@@ -1,0 +1,51 @@
+//! A data directory that an earlier release wrote opens with all its content.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use syncsim_farm_protocol::id::CampaignId;
+use syncsim_farm_protocol::message::{Request, Response};
+use syncsim_store::NodeIdentity;
+
+use crate::farm::{TestFarm, create_client};
+
+fn decompress_file(path: &Path) -> Vec<u8> {
+    zstd::decode_all(File::open(path).unwrap()).unwrap()
+}
+
+/// Returns a stopped farm with new certificates, and the fixture's data and cluster ID.
+fn restore_farm(fixture_directory: &Path) -> TestFarm {
+    let mut farm = TestFarm::create(1);
+    let data_directory = farm.get_data_directory(1);
+    for entry in fs::read_dir(fixture_directory.join("data")).unwrap() {
+        let path = entry.unwrap().path();
+        let restored_path = data_directory.join(path.file_stem().unwrap());
+        fs::write(restored_path, decompress_file(&path)).unwrap();
+    }
+    let identity_file = fs::read(data_directory.join("store.json")).unwrap();
+    let mut identity_file: serde_json::Value = serde_json::from_slice(&identity_file).unwrap();
+    let identity: NodeIdentity = serde_json::from_value(identity_file["identity"].take()).unwrap();
+    let mut access = farm.get_team_access("first");
+    access.cluster_id = identity.cluster_id;
+    farm.configs[0].farm.cluster_id = identity.cluster_id;
+    farm.client = create_client(&access);
+    farm
+}
+
+#[tokio::test]
+async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version_1");
+    let responses = decompress_file(&fixture_directory.join("responses.json.zst"));
+    let responses: Vec<(Request, Response)> = serde_json::from_slice(&responses).unwrap();
+    assert_eq!(responses.len(), 24);
+    let mut farm = restore_farm(&fixture_directory);
+    farm.start_node(1);
+    for (request, expected) in &responses {
+        let mut actual = farm.client.call_leader(request).await.unwrap();
+        if let Response::Campaign(status) = &mut actual {
+            status.scheduling = None;
+        }
+        assert_eq!(actual, *expected, "{request:?}");
+    }
+    assert_eq!(farm.submit_campaign("new", 0, 1).await, CampaignId(10));
+}
