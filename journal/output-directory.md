@@ -57,4 +57,36 @@ seeds (1.6 GB) peaked at 43 MB of memory.
 
 `--overwrite` then turned out to spend as long deleting 16,000 old files as writing the new ones. Deleting them on the same
 32 threads took that export from 21.3, 21.4 and 14.6 s to 13.2, 10.6 and 16.1 s, alternating, at a load average near 60; an
-export into an empty directory took 10.3 to 11.8 s. That is about what the disk allows for one sync per file.
+export into an empty directory took 10.3 to 11.8 s. We took that for what the disk allows, which was wrong.
+
+## Syncing before the renames
+
+The fastest safe row above had been rejected because a power loss could leave an empty file under its final name. That
+is true only if the rename comes first. Writing every file under its temporary name, syncing all of them and only then
+renaming them has the guarantee of the first design. A Rust model of 16,000 files of 5 kB, three alternating rounds, on
+ext4 without a journal, on a 32-core VM at a load average near 40:
+
+| Strategy | Writer threads | Seconds |
+| --- | --- | --- |
+| Write, sync and rename each file | 32 | 5.9, 5.2, 4.8 |
+| Write all, sync each on 32 threads, rename all | 1 | 2.7, 2.5, 2.1 |
+| The same, starting each file's writeback when it is written | 1 | 2.5, 2.3, 2.4 |
+| The same | 4 | 1.5, 1.7, 1.3 |
+| Write all, one `syncfs`, rename all | 1 | 1.7, 1.9, 1.9 |
+| The same | 4 | 1.3, 1.3, 1.2 |
+| No sync | 1 | 1.2, 1.3, 1.2 |
+
+Starting the writeback early only moves the cost from the syncs (1.3 s to 0.35 s) to the writer, so it pays only with
+several writers. `syncfs` was about 0.2 s faster here, but it exists only on Linux, and it took 11.9 s in the first
+comparison, when other processes had many dirty pages. The export uses the fourth row, for each page of 1,000 failures.
+The model started the writeback with `sync_file_range`; the export uses `fadvise`, which needs no `unsafe`.
+
+`campaign export` of 15,984 failures, 1,000 of them shrunk, alternating, at a load average near 40:
+
+| Output directory | Before | After |
+| --- | --- | --- |
+| New | 8.5, 8.3, 7.9 s | 3.3, 3.1, 2.1 s |
+| `--overwrite` | 9.1, 11.5, 13.2 s | 3.4, 3.5, 3.3 s |
+
+System time fell from 11 to 15 s to about 4 s. `scripts/benchmark-commands export`, run beside a compiler and a test suite,
+gave 4.1 to 6.9 s. Fetching the next page during a commit was not tried.

@@ -8,6 +8,7 @@ use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm_protocol::client::{ClientError, FarmClient};
+use syncsim_farm_protocol::id::CampaignId;
 use syncsim_farm_protocol::message::{CampaignState, FailureEntry, Request, Response, ShrinkState};
 use syncsim_farm_protocol::record::ShrinkResult;
 use syncsim_farm_protocol::verdict::Verdict;
@@ -18,17 +19,18 @@ use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions
 
 use super::directory::*;
 use super::file::{
-    AtomicFile, remove_path, run_on_sync_threads, sync_path, write_file_atomically, write_json_file,
+    AtomicFile, StagedFile, commit_staged_files, remove_path, sync_path, write_json_file,
 };
 use super::groups::GroupAnalyzer;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::verdicts::{VerdictTally, write_verdicts};
 use crate::campaign::{CampaignInput, get_elapsed_seconds, parse_document};
 use crate::error::{CliError, CliResult};
-use syncsim_farm_protocol::id::CampaignId;
 
 /// How often the export starts again because a verdict was revised while it was read.
 const MAX_EXPORT_ROUND_COUNT: u32 = 5;
+/// More threads that create files in one directory only contend for its lock.
+const WRITER_THREAD_COUNT: usize = 4;
 
 #[derive(Default)]
 struct FailureTally {
@@ -151,10 +153,7 @@ async fn write_failures(
                 .get_index(entry.seed)
                 .is_some_and(|index| verdicts.has_verdict[index as usize])
         });
-        let write_entry = |entry| write_failure_file(entry, input, directory);
-        let write_entries = || page.entries.par_iter().map(write_entry).collect();
-        let failures: Vec<Option<Failure>> = run_on_sync_threads::<CliResult<_>>(write_entries)?;
-        for failure in failures.iter().flatten() {
+        for failure in &write_failure_files(&page.entries, input, directory)? {
             tally.shrunk_count += u64::from(failure.shrunk_failure.is_some());
             tally.failures.add_failure(failure);
         }
@@ -182,20 +181,33 @@ pub async fn export_single_failure(
         first: seed,
         max_count: 1,
     };
-    if let Response::Failures(page) = client.call_leader(&request).await?
-        && let Some(entry) = page.entries.first()
-    {
-        write_failure_file(entry, input, directory)?;
+    if let Response::Failures(page) = client.call_leader(&request).await? {
+        write_failure_files(&page.entries, input, directory)?;
     }
     Ok(())
 }
 
+/// Returns the failures among `entries`, in order.
+fn write_failure_files(
+    entries: &[FailureEntry],
+    input: &CampaignInput,
+    directory: &OutputDirectory,
+) -> CliResult<Vec<Failure>> {
+    let stage_entry = |entry| stage_failure_file(entry, input, directory).transpose();
+    let (failures, files) = entries
+        .par_chunks(entries.len().div_ceil(WRITER_THREAD_COUNT).max(1))
+        .flat_map_iter(|chunk| chunk.iter().filter_map(stage_entry))
+        .collect::<CliResult<(Vec<_>, Vec<_>)>>()?;
+    commit_staged_files(files)?;
+    Ok(failures)
+}
+
 /// If the verdict is not `fail`, it deletes the file that an earlier revision may have left.
-fn write_failure_file(
+fn stage_failure_file(
     entry: &FailureEntry,
     input: &CampaignInput,
     directory: &OutputDirectory,
-) -> CliResult<Option<Failure>> {
+) -> CliResult<Option<(Failure, StagedFile)>> {
     let path = directory.get_failure_path(entry.seed);
     if !matches!(entry.verdict, Verdict::Fail(_)) {
         return remove_path(&path).map(|()| None);
@@ -224,6 +236,7 @@ fn write_failure_file(
         trace_hash,
         shrunk_failure,
     };
-    write_file_atomically(&path, failure.to_json().as_bytes())?;
-    Ok(Some(failure))
+    let mut file = AtomicFile::create(&path)?;
+    file.write_bytes(failure.to_json().as_bytes())?;
+    Ok(Some((failure, file.stage()?)))
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Serialize;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{CliError, CliResult};
@@ -24,7 +24,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 const SYNC_THREAD_COUNT: usize = 32;
 
 /// Runs `operation` so that its parallel iterators use threads for waiting on the disk.
-pub fn run_on_sync_threads<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
+fn run_on_sync_threads<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
     static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
         ThreadPoolBuilder::new()
             .num_threads(SYNC_THREAD_COUNT)
@@ -91,6 +91,40 @@ impl AtomicFile {
         };
         commit().map_err(CliError::from_io("write", &self.path))
     }
+
+    /// Closes the file and starts writing it to the disk, for [`commit_staged_files`].
+    pub fn stage(self) -> CliResult<StagedFile> {
+        let file = self.writer.into_inner().map_err(io::Error::from);
+        let file = file.map_err(CliError::from_io("write", &self.path))?;
+        // This advice starts the writeback without waiting for it. A failure costs only speed.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(file.as_file(), 0, None, rustix::fs::Advice::DontNeed);
+        Ok(StagedFile {
+            path: self.path,
+            temporary_path: file.into_temp_path(),
+        })
+    }
+}
+
+/// A complete file that still has its temporary name, and vanishes if it is dropped.
+pub struct StagedFile {
+    path: PathBuf,
+    temporary_path: TempPath,
+}
+
+/// Commits `files` as [`AtomicFile::commit`] would, but syncs all of them before the first rename.
+/// A sync between two changes of a directory is several times slower (journal/output-directory.md).
+pub fn commit_staged_files(files: Vec<StagedFile>) -> CliResult<()> {
+    let sync_file = |file: &StagedFile| {
+        File::open(&file.temporary_path)
+            .and_then(|opened| opened.sync_data())
+            .map_err(CliError::from_io("write", &file.path))
+    };
+    run_on_sync_threads(|| files.par_iter().try_for_each(sync_file))?;
+    files.into_iter().try_for_each(|file| {
+        (file.temporary_path.persist(&file.path))
+            .map_err(|error| CliError::from_io("write", &file.path)(error.error))
+    })
 }
 
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> CliResult<()> {
@@ -159,4 +193,27 @@ pub fn try_lock_exclusively(file: &File) -> io::Result<bool> {
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn staged_files_replace_their_paths_only_when_committed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("7.json");
+        let stage_text = |text: &str| {
+            let mut file = AtomicFile::create(&path).unwrap();
+            file.write_bytes(text.as_bytes()).unwrap();
+            file.stage().unwrap()
+        };
+        write_file_atomically(&path, b"old").unwrap();
+        let (committed, dropped) = (stage_text("committed"), stage_text("dropped"));
+        assert_eq!(std::fs::read(&path).unwrap(), b"old");
+        commit_staged_files(vec![committed]).unwrap();
+        drop(dropped);
+        assert_eq!(std::fs::read(&path).unwrap(), b"committed");
+        assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+    }
 }
