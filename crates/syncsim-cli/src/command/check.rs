@@ -8,7 +8,9 @@ use syncsim::runtime::tokio_calls::find_tokio_calls;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{Coverage, HarnessError, HarnessErrorReason, Outcome};
-use syncsim_core::runner::{Attempt, EngineDescription, ExecutionLimits, ExecutionReport};
+use syncsim_core::runner::{
+    Attempt, AttemptFailureCause, EngineDescription, ExecutionLimits, ExecutionReport,
+};
 use syncsim_core::scenario::Scenario;
 use syncsim_core::time::VirtualDuration;
 use syncsim_executor::{Executor, PlanSource};
@@ -23,7 +25,7 @@ use crate::arguments::CheckArguments;
 use crate::engine::Engine;
 use crate::error::{CliResult, ExitStatus};
 use crate::local_farm::count_cores;
-use crate::replay::format_finding;
+use crate::replay::{format_finding, summarize_result};
 use crate::terminal::print_result;
 
 const CHECK_VERSION: u32 = 1;
@@ -149,12 +151,17 @@ fn execute_twice(engine: &Engine, plan: &Plan, limits: ExecutionLimits) -> CliRe
     let execute_plan =
         || engine.use_executor(|executor| executor.execute(PlanSource::Plan(plan), limits));
     let (first, second) = rayon::join(execute_plan, execute_plan);
-    let (reason, message) = match (first?, second?) {
+    Ok(merge_attempts(first?, second?))
+}
+
+fn merge_attempts(first: Attempt, second: Attempt) -> Outcome {
+    let (reason, message) = match (first, second) {
         (Attempt::Completed(first), Attempt::Completed(second)) => {
-            if first.result.trace_hash == second.result.trace_hash
-                || first.result.outcome != Outcome::Pass
+            let [first, second] = [first, second].map(|report| report.result);
+            if summarize_result(&first) == summarize_result(&second)
+                || matches!(first.outcome, Outcome::HarnessError(_))
             {
-                return Ok(first.result.outcome);
+                return first.outcome;
             }
             (
                 HarnessErrorReason::Nondeterminism,
@@ -166,7 +173,7 @@ fn execute_twice(engine: &Engine, plan: &Plan, limits: ExecutionLimits) -> CliRe
             (HarnessErrorReason::AttemptsExhausted, attempt.message)
         }
     };
-    Ok(Outcome::HarnessError(HarnessError { reason, message }))
+    Outcome::HarnessError(HarnessError { reason, message })
 }
 
 fn sample_seeds(
@@ -183,6 +190,21 @@ fn sample_seeds(
         .into_par_iter()
         .map(execute_seed)
         .collect::<CliResult<_>>()?;
+    Ok(summarize_attempts(attempts))
+}
+
+impl SampleReport {
+    fn record_outcome(&mut self, seed: Seed, outcome: Outcome) {
+        let worst_status =
+            (self.finding.as_ref()).map_or(ExitStatus::Success, |(_, worst)| worst.into());
+        if ExitStatus::from(&outcome) > worst_status {
+            self.finding = Some((seed, outcome));
+        }
+    }
+}
+
+/// `attempts` are those of the seeds from 0 on.
+fn summarize_attempts(attempts: Vec<Attempt>) -> SampleReport {
     let (mut sample, mut coverage, mut total_cpu_micros) =
         (SampleReport::default(), Coverage::default(), 0);
     for (attempt, seed) in attempts.into_iter().zip(0..) {
@@ -194,8 +216,15 @@ fn sample_seeds(
         } = match attempt {
             Attempt::Completed(report) => *report,
             Attempt::Failed(attempt) => {
-                sample.timeout_count += 1;
                 total_cpu_micros += attempt.cpu_micros;
+                if attempt.cause == AttemptFailureCause::CpuTimeout {
+                    sample.timeout_count += 1;
+                } else {
+                    let (reason, message) =
+                        (HarnessErrorReason::AttemptsExhausted, attempt.message);
+                    let outcome = Outcome::HarnessError(HarnessError { reason, message });
+                    sample.record_outcome(Seed(seed), outcome);
+                }
                 continue;
             }
         };
@@ -203,13 +232,7 @@ fn sample_seeds(
         sample.peak_memory_bytes = sample.peak_memory_bytes.max(peak_memory_bytes);
         sample.event_count += result.event_count;
         coverage.merge(&result.coverage);
-        let worst_status = sample
-            .finding
-            .as_ref()
-            .map_or(ExitStatus::Success, |(_, outcome)| outcome.into());
-        if ExitStatus::from(&result.outcome) > worst_status {
-            sample.finding = Some((Seed(seed), result.outcome));
-        }
+        sample.record_outcome(Seed(seed), result.outcome);
     }
     sample.mean_cpu_seconds = total_cpu_micros as f64 / 1e6 / SAMPLE_SEED_COUNT as f64;
     if let Some((name, count)) = coverage
@@ -219,7 +242,7 @@ fn sample_seeds(
     {
         (sample.busiest_timer, sample.busiest_timer_count) = (Some(name), count);
     }
-    Ok(sample)
+    sample
 }
 
 fn format_report(report: &CheckReport) -> String {
@@ -318,4 +341,68 @@ fn describe_busiest_timer(sample: &SampleReport) -> String {
                 format_quantity(sample.event_count, "event")
             )
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::id::TraceHash;
+    use syncsim_core::result::{ExecutionResult, Oracle, Violation};
+    use syncsim_core::runner::FailedAttempt;
+
+    use super::*;
+
+    fn create_attempt(outcome: &Outcome, trace_hash: u128) -> Attempt {
+        Attempt::Completed(Box::new(ExecutionReport {
+            result: ExecutionResult {
+                outcome: outcome.clone(),
+                trace_hash: TraceHash(trace_hash),
+                client_count: 2,
+                edit_count: 1,
+                event_count: 9,
+                coverage: Coverage::default(),
+            },
+            checkpoints: Default::default(),
+            cpu_micros: 1,
+            peak_memory_bytes: 1,
+        }))
+    }
+
+    #[test]
+    fn executions_that_differ_are_a_harness_error_in_either_order() {
+        let (pass, fail) = (
+            &Outcome::Pass,
+            &Outcome::Fail(Violation::new(Oracle::Model, "", "")),
+        );
+        for (first, second, second_hash, expected) in [
+            (pass, pass, 0, ExitStatus::Success),
+            (fail, fail, 0, ExitStatus::Failure),
+            (fail, fail, 1, ExitStatus::HarnessError),
+            (fail, pass, 1, ExitStatus::HarnessError),
+            (pass, fail, 0, ExitStatus::HarnessError),
+        ] {
+            let outcome = merge_attempts(
+                create_attempt(first, 0),
+                create_attempt(second, second_hash),
+            );
+            assert_eq!(ExitStatus::from(&outcome), expected, "{first:?} {second:?}");
+        }
+    }
+
+    #[test]
+    fn killed_sample_is_a_finding_and_not_a_timeout() {
+        let attempts =
+            [AttemptFailureCause::CpuTimeout, AttemptFailureCause::Killed].map(|cause| {
+                Attempt::Failed(FailedAttempt {
+                    cause,
+                    message: String::new(),
+                    cpu_micros: 1,
+                })
+            });
+        let sample = summarize_attempts(attempts.into());
+        assert_eq!(sample.timeout_count, 1);
+        assert!(matches!(
+            sample.finding,
+            Some((Seed(1), Outcome::HarnessError(_)))
+        ));
+    }
 }

@@ -163,7 +163,7 @@ fn create_error(reason: HarnessErrorReason, message: String) -> Outcome {
 }
 
 /// Returns what two executions must agree on: the outcome with its oracle or reason, and the hash.
-fn summarize_result(result: &ExecutionResult) -> String {
+pub fn summarize_result(result: &ExecutionResult) -> String {
     describe_result(&result.outcome, result.trace_hash)
 }
 
