@@ -12,7 +12,12 @@ use crate::error::{CliError, CliResult};
 
 const REFERENCE_ENGINE_NAME: &str = "reference";
 /// A directory that has one of these paths is an engine project.
-const PROJECT_MARKER_PATHS: [&str; 3] = ["vendor/syncsim", ".syncsim/sdk", "src/engine.ts"];
+const PROJECT_MARKER_PATHS: [&str; 4] = [
+    "syncsim.toml",
+    "vendor/syncsim",
+    ".syncsim/sdk",
+    "src/engine.ts",
+];
 
 pub fn get_current_executable() -> CliResult<PathBuf> {
     std::env::current_exe()

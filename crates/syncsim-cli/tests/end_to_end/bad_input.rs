@@ -139,3 +139,14 @@ fn engine_has_no_default_in_a_project_directory() {
         assert!(replay_in_project("--engine reference").status.success());
     }
 }
+
+#[test]
+fn project_of_a_child_process_has_no_default_engine() {
+    let workspace = Workspace::new();
+    workspace.write_file(
+        "syncsim.toml",
+        "version = 1\ncommand = ['python3', 'engine.py']",
+    );
+    let output = workspace.run_command("replay --seed 1 --scenario small.toml", 2);
+    assert_contains(&output.stderr, "pass --engine .");
+}
