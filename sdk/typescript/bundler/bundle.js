@@ -28,8 +28,10 @@ const NAMESPACE = "syncsim";
 
 /** @param {string} projectDirectory @returns {Settings} */
 function readSettings(projectDirectory) {
+  const bytes = readFileSync(path.join(projectDirectory, "package.json"));
+  // The decoder drops a byte order mark, which npm accepts too.
   /** @type {unknown} */
-  const manifest = JSON.parse(readFileSync(path.join(projectDirectory, "package.json"), "utf8"));
+  const manifest = JSON.parse(new TextDecoder().decode(bytes));
   const { syncsim: settings = {} } = /** @type {{ syncsim?: Partial<Settings> }} */ (manifest);
   const unknownKey = Object.keys(settings).find((key) => !(key in DEFAULT_SETTINGS));
   if (unknownKey !== undefined) {

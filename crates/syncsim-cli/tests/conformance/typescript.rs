@@ -168,6 +168,14 @@ fn template_passes_and_its_build_is_reproducible() {
         .iter()
         .for_each(|directory| create_project(directory));
     let build = check_and_build(&directories[0]);
+    // The second copy was saved by an editor that writes a byte order mark and CRLF.
+    let manifest_path = directories[1].join("package.json");
+    let manifest = fs::read_to_string(&manifest_path).unwrap();
+    fs::write(
+        manifest_path,
+        format!("\u{feff}{}", manifest.replace('\n', "\r\n")),
+    )
+    .unwrap();
     let other_build = build_project(&directories[1], BuildTarget::Native, false).unwrap();
     assert_eq!(build.get_digest(), other_build.get_digest());
     assert_durability_depends_on(&build, ("bug", "ack_before_sync"));

@@ -100,7 +100,10 @@ fn has_missing_dependency(directory: &Path) -> Result<bool, ExecutorError> {
     let path = directory.join("package.json");
     let text = fs::read_to_string(&path).map_err(|error| error.to_string());
     let manifest: serde_json::Value = text
-        .and_then(|text| serde_json::from_str(&text).map_err(|error| error.to_string()))
+        .and_then(|text| {
+            serde_json::from_str(text.trim_start_matches('\u{feff}'))
+                .map_err(|error| error.to_string())
+        })
         .map_err(|problem| InvalidInput(format!("cannot read {}: {problem}", path.display())))?;
     let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.into());
     let is_installed = |name: &String| {
