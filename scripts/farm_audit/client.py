@@ -1,5 +1,6 @@
 """A JSON client of the farm protocol that records every request and reply."""
 
+import hashlib
 import http.client
 import json
 import socket
@@ -18,20 +19,30 @@ REQUEST_TIMEOUT_SECONDS = (1.0, 15.0)
 
 
 class Client:
-    """One team's connections, for use by one thread. Setting `abort` ends all retries."""
+    """One team's connections, for use by one thread. Setting `abort` ends all retries.
 
-    def __init__(self, config_file: Path, log: EventLog[Call], abort: threading.Event) -> None:
+    `identity` is a directory whose certificate replaces the team's. If it has none, none is sent.
+    """
+
+    def __init__(
+        self,
+        config_file: Path,
+        log: EventLog[Call],
+        abort: threading.Event,
+        identity: Path | None = None,
+    ) -> None:
         farm = tomllib.loads(config_file.read_text())["farm"]
         directory = config_file.parent
-        self.team = directory.name
+        self.team = (identity or directory).name
         self._addresses: list[str] = farm["store_addresses"]
         self.nodes = list(range(1, len(self._addresses) + 1))
         self._context = ssl.create_default_context(
             cafile=directory / farm["authority_certificate_file"]
         )
-        self._context.load_cert_chain(
-            directory / farm["certificate_file"], directory / farm["private_key_file"]
-        )
+        certificate_file = (identity or directory) / farm["certificate_file"]
+        if not identity or certificate_file.exists():
+            key_file = (identity or directory) / farm["private_key_file"]
+            self._context.load_cert_chain(certificate_file, key_file)
         self._connections: dict[int, http.client.HTTPConnection] = {}
         self._leader = 1
         self._log = log
@@ -62,6 +73,8 @@ class Client:
         summary = _summarize_answer(method, answer) if status == "ok" else answer
         if method == "submit_campaign":
             arguments = {"key": arguments["idempotency_key"], **_summarize_spec(arguments["spec"])}
+        elif method == "exchange":
+            arguments = {"batch_count": len(arguments["batches"])}
         self._log.append(
             Call(self.team, node, method, arguments, start, end, status, log_id, summary)
         )
@@ -131,6 +144,8 @@ def _summarize_answer(method: str, answer: Json) -> Json:
         case "submit_campaign" | "get_campaign" | "cancel_campaign":
             overview = answer["overview"]
             return {key: overview[key] for key in ("id", "team", "state", "revision", "counts")}
+        case "get_build_chunk":
+            return hashlib.sha256(bytes(answer)).hexdigest()
         case "list_campaigns":
             return [[overview["id"], overview["name"]] for overview in answer["campaigns"]]
         case "list_verdicts":

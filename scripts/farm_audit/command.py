@@ -1,6 +1,7 @@
 """The command line of `scripts/audit`."""
 
 import argparse
+import gc
 import itertools
 import json
 import re
@@ -8,16 +9,22 @@ import shutil
 import signal
 import sys
 import tempfile
+import threading
 from pathlib import Path
 
 from .checks import CHECKS
+from .client import Client
+from .evidence import Evidence
 from .figures import format_figures
-from .history import Call, EventLog, Fault, History, Replay, read_exchanges
+from .history import History
 from .local_farm import LocalFarm
+from .preparation import record_undisturbed_runs
 from .program import REPOSITORY, AuditError
 from .recording import Recorder
 from .replays import replay_failures
-from .workloads import create_workloads, read_baselines, run_baseline
+from .resends import resend_results
+from .teams import TEAMS
+from .workloads import build_audit_engine, create_workloads
 
 MAX_PRINTED_VIOLATION_COUNT = 5
 
@@ -58,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
         type=Path,
         metavar="DIRECTORY",
         help="check the kept evidence of an earlier run, for example with --worker-history "
-        "files that were collected after it",
+        "files that were collected after it; with --farm too, confirmed results are resent",
     )
     add("--keep", action="store_true", help="keep the evidence of a passing local run")
     arguments = parser.parse_args()
@@ -67,22 +74,43 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def record_evidence(arguments: argparse.Namespace, directory: Path) -> None:
-    workloads = create_workloads(arguments.seed, arguments.duration)
-    for workload in workloads.values():
-        run_baseline(workload, directory)
+def record_resends(
+    evidence: Evidence, history: History, farm_directory: Path, worker_history: list[Path] | None
+) -> None:
+    def create_client(team: str, identity: Path | None = None) -> Client:
+        config_file = farm_directory / "clients" / team / "client.toml"
+        return evidence.create_auxiliary_client(config_file, threading.Event(), identity)
+
+    worker = create_client(TEAMS[0], farm_directory / "worker")
+    paths = evidence.list_worker_histories(worker_history)
+    for probe in resend_results(history, paths, worker, create_client):
+        evidence.probes.append(probe)
+        history.probes.append(probe)
+
+
+def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
+    directory = evidence.directory
+    build_audit_engine(directory / "engine.build")
+    workloads = create_workloads(arguments.seed, arguments.duration, directory / "engine.build")
+    record_undisturbed_runs(workloads, evidence)
     store_count = 3 if arguments.seed % 2 else 5
     farm = None if arguments.farm else LocalFarm(directory / "farm", store_count)
     farm_directory = farm.directory if farm else arguments.farm
-    recorder = Recorder(directory, farm_directory, arguments.seed)
+    recorder = Recorder(evidence, farm_directory, arguments.seed)
     try:
         print(f"running the load for {arguments.duration} s", flush=True)
         recorder.record_history(workloads, arguments.duration, farm)
+        print("the load has ended", flush=True)
         if not recorder.errors:
-            replays = EventLog(directory / "replays.jsonl", Replay)
-            history = History(recorder.calls, [], [], None, {}, is_local=False)
+            # No late result may arrive during a resend.
+            if farm:
+                for name in farm.workers:
+                    farm.kill_node(name)
+            history = evidence.load_history(arguments.worker_history)
             for replay in replay_failures(history, farm_directory, directory):
-                replays.append(replay)
+                evidence.replays.append(replay)
+            if history.exchanges:
+                record_resends(evidence, history, farm_directory, arguments.worker_history)
         if farm:
             farm.verify_processes()
     except AuditError as error:
@@ -90,28 +118,17 @@ def record_evidence(arguments: argparse.Namespace, directory: Path) -> None:
     finally:
         if farm:
             farm.kill_all_nodes()
-    (directory / "errors.json").write_text(json.dumps(recorder.errors))
+    evidence.errors_file.write_text(json.dumps(recorder.errors))
 
 
-def load_history(directory: Path, worker_history: list[Path] | None) -> History:
-    is_local = (directory / "farm").exists()
-    paths = sorted(directory.glob("farm/*.history.jsonl"))
-    for path in worker_history or []:
-        paths += sorted(path.rglob("*.jsonl")) if path.is_dir() else [path]
-    return History(
-        calls=EventLog(directory / "calls.jsonl", Call),
-        faults=list(EventLog(directory / "faults.jsonl", Fault)),
-        replays=list(EventLog(directory / "replays.jsonl", Replay)),
-        exchanges=read_exchanges(paths) if is_local or worker_history else None,
-        baseline=read_baselines(directory),
-        is_local=is_local,
-    )
-
-
-def check_evidence(directory: Path, worker_history: list[Path] | None) -> bool:
+def check_evidence(arguments: argparse.Namespace, evidence: Evidence) -> bool:
     """Prints the figures and the result of each check, and returns whether all passed."""
-    errors = json.loads((directory / "errors.json").read_text())
-    history = load_history(directory, worker_history)
+    errors = json.loads(evidence.errors_file.read_text())
+    # The history has millions of objects and no cycles, so collections only cost time.
+    gc.disable()
+    history = evidence.load_history(arguments.worker_history)
+    if arguments.check and arguments.farm and history.exchanges:
+        record_resends(evidence, history, arguments.farm, arguments.worker_history)
     print("\n".join(format_figures(history)))
     results = {"every node kept running and the farm made progress": errors}
     for promise, check in CHECKS.items():
@@ -134,8 +151,8 @@ def main() -> int:
             parent.mkdir(parents=True, exist_ok=True)
             directory = Path(tempfile.mkdtemp(prefix=f"seed-{arguments.seed}-", dir=parent))
             print(f"evidence directory: {directory}", flush=True)
-            record_evidence(arguments, directory)
-        if not check_evidence(directory, arguments.worker_history):
+            record_evidence(arguments, Evidence(directory))
+        if not check_evidence(arguments, Evidence(directory)):
             return 1
     except (AuditError, OSError, KeyboardInterrupt) as error:
         print(f"error: {str(error) or 'interrupted'}", file=sys.stderr)

@@ -8,10 +8,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from .client import PROGRESS_TIMEOUT_SECONDS, Client
-from .history import EventLog, Fault, get_time_micros
+from .disk import Disk
+from .history import EventLog, Fault, Probe, get_time_micros
 from .local_farm import LocalFarm
 from .program import AuditError
 from .proxy import Link
+from .stopping_faults import StoppingFaults
 
 # The longest exceeds the default lease timeout of 6 s.
 HOLD_SECONDS = (0.1, 0.5, 1.5, 2.5, 4.0, 7.0)
@@ -29,6 +31,7 @@ class FaultInjector:
         farm: LocalFarm,
         client: Client,
         log: EventLog[Fault],
+        probes: EventLog[Probe],
         seed: int,
         stop: threading.Event,
     ) -> None:
@@ -40,6 +43,7 @@ class FaultInjector:
         self._max_minority_size = len(farm.stores) // 2
         self._leader = farm.stores[0]
         self._kind = ""
+        self._stopping_faults = StoppingFaults(farm, client, probes, self._random, self._hold_fault)
 
     def run_faults(self) -> None:
         faults = self._list_faults()
@@ -52,13 +56,13 @@ class FaultInjector:
                 faults[kind]()
 
     def _list_faults(self) -> dict[str, Callable[[], None]]:
-        farm = self._farm
+        stopping = self._stopping_faults
         minority, majority, workers = self._pick_minority, self._pick_majority, self._pick_workers
         return {
-            "kill_minority": partial(self._restart_nodes, minority, farm.back_up_disk),
-            "wipe_minority": partial(self._restart_nodes, minority, farm.wipe_disk),
-            "roll_back_minority": partial(self._restart_nodes, minority, farm.roll_back_disk),
-            "kill_majority": partial(self._restart_nodes, majority, farm.back_up_disk),
+            "kill_minority": partial(self._restart_nodes, minority, Disk.back_up_files),
+            "wipe_minority": partial(self._restart_nodes, minority, Disk.wipe_files),
+            "roll_back_minority": partial(self._restart_nodes, minority, Disk.roll_back_files),
+            "kill_majority": partial(self._restart_nodes, majority, Disk.back_up_files),
             "kill_all_and_lose_minority": partial(
                 self._restart_nodes, self._shuffle_stores, self._lose_disk
             ),
@@ -70,10 +74,17 @@ class FaultInjector:
             "isolate_all": self._isolate_all_stores,
             "cut_one_link": self._cut_one_link,
             "stale_majority": self._form_stale_majority,
-            "kill_workers": partial(self._restart_nodes, workers, farm.wipe_disk),
+            "kill_workers": partial(self._restart_nodes, workers, Disk.wipe_files),
             "pause_workers": partial(self._pause_nodes, workers),
             "isolate_workers": partial(self._isolate_nodes, workers, True, True),
             "block_worker_replies": partial(self._isolate_nodes, workers, False, True),
+            "corrupt_worker_caches": partial(self._restart_nodes, workers, self._corrupt_disk),
+            "kill_runners": self._kill_runners,
+            "corrupt_stopped_minority": partial(stopping.corrupt_disks, minority, False),
+            "corrupt_running_minority": partial(stopping.corrupt_disks, minority, True),
+            "fill_minority": partial(stopping.fill_disks, minority, False),
+            "fill_majority_and_lose_minority": partial(stopping.fill_disks, majority, True),
+            "replace_running_node": partial(stopping.replace_running_node, minority),
         }
 
     def _wait_for_recovery(self) -> None:
@@ -109,8 +120,11 @@ class FaultInjector:
         workers = self._farm.workers
         return self._random.sample(workers, self._random.randint(1, len(workers) - 1))
 
-    def _lose_disk(self, name: str) -> None:
-        self._random.choice((self._farm.wipe_disk, self._farm.roll_back_disk))(name)
+    def _lose_disk(self, disk: Disk) -> None:
+        disk.lose_files(self._random)
+
+    def _corrupt_disk(self, disk: Disk) -> None:
+        disk.corrupt_files(self._random)
 
     def _hold_fault(self, targets: list[str], unavailable_nodes: list[str]) -> None:
         """Waits, and records that `unavailable_nodes` could not vote for the others meanwhile."""
@@ -128,7 +142,7 @@ class FaultInjector:
         self._farm.network.set_blocked_links([], resets_connections=self._random.random() < 0.5)
 
     def _restart_nodes(
-        self, pick_nodes: Callable[[], list[str]], change_disk: Callable[[str], None]
+        self, pick_nodes: Callable[[], list[str]], change_disk: Callable[[Disk], None]
     ) -> None:
         """Applies `change_disk` to no more than a minority of the nodes."""
         names = pick_nodes()
@@ -136,17 +150,17 @@ class FaultInjector:
             self._farm.kill_node(name)
         self._hold_fault(names, names)
         for name in names[: self._max_minority_size]:
-            change_disk(name)
+            change_disk(self._farm.get_disk(name))
         for name in names:
             self._farm.start_node(name)
 
     def _pause_nodes(self, pick_nodes: Callable[[], list[str]]) -> None:
         names = pick_nodes()
         for name in names:
-            self._farm.pause_node(name)
+            self._farm.get_process(name).pause_threads()
         self._hold_fault(names, names)
         for name in names:
-            self._farm.resume_node(name)
+            self._farm.get_process(name).resume_threads()
 
     def _get_partition_links(
         self, names: list[str], blocks_outbound: bool = True, blocks_inbound: bool = True
@@ -185,10 +199,16 @@ class FaultInjector:
         self._kind = "isolate_minority"
         self._hold_fault(lagging, lagging)
         self._farm.kill_node(replaced_node)
-        self._lose_disk(replaced_node)
+        self._lose_disk(self._farm.get_disk(replaced_node))
         links = self._get_partition_links(current)
         self._farm.network.set_blocked_links(links, resets_connections=True)
         self._farm.start_node(replaced_node)
         self._kind = "stale_majority"
         self._hold_fault([replaced_node, *lagging], [replaced_node, *current])
         self._heal_network()
+
+    def _kill_runners(self) -> None:
+        names = self._pick_workers()
+        for name in names:
+            self._farm.get_process(name).kill_descendants()
+        self._hold_fault(names, [])

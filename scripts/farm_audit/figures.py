@@ -7,18 +7,35 @@ from collections.abc import Iterator
 
 from .checks.admission import FLOODING_TEAM
 from .history import History
+from .resends import find_ambiguous_campaigns
 
 
 def format_figures(history: History) -> Iterator[str]:
     submissions = history.get_submissions().values()
     seed_count = sum(call.arguments["seed_count"] for call in submissions)
     yield f"campaigns: {len(submissions)}, seeds: {seed_count}, replays: {len(history.replays)}"
+    workloads = Counter(call.arguments["workload"] for call in submissions)
+    yield f"campaigns of each workload: {dict(workloads)}"
+    revisions = {
+        call.answer["id"]: call.answer["revision"]
+        for call in history.select_answered_calls("get_campaign")
+    }
+    yield f"verdicts revised to nondeterminism: {sum(revisions.values())}"
+    yield f"traces: {dict(Counter(trace.verdict for trace in history.traces))}"
+    statuses = Counter(export.exit_status for export in history.exports)
+    yield f"output directories by exit status: {dict(sorted(statuses.items()))}"
+    yield f"probes: {dict(Counter(probe.topic for probe in history.probes))}"
     yield f"requests: {dict(Counter(call.status for call in history.calls))}"
     if history.exchanges is None:
         yield "no worker history files: worker records were not checked"
     else:
         result_count = sum(len(exchange.results) for exchange in history.exchanges)
         yield f"worker exchanges: {len(history.exchanges)}, results sent: {result_count}"
+        is_resent = any(probe.topic == "resends" for probe in history.probes)
+        yield (
+            f"campaigns with unconfirmed results: {len(find_ambiguous_campaigns(history))}; "
+            f"confirmed results were {'resent' if is_resent else 'not resent (see --check)'}"
+        )
     yield from _format_submission_latencies(history)
     yield from _format_resumption_times(history)
 

@@ -6,10 +6,10 @@ All times are Unix microseconds, as in the workers' history files.
 import json
 import threading
 import time
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 Json = Any
 
@@ -64,20 +64,78 @@ class Replay:
 
 
 @dataclass
-class Exchange:
-    """A worker's request. Each result is (campaign, seed, execution ID).
+class Probe:
+    """A request or command whose outcome the documentation fixes. `topic` selects its check."""
 
-    `end` and `log_id` are None unless the request was confirmed.
+    topic: str
+    description: str
+    expected: list[Json]
+    actual: Json
+    details: str = ""
+
+
+@dataclass
+class Trace:
+    """What one `syncsim trace` showed. The dictionaries map a notebook to distinct values.
+
+    `states` and `expected_states` hold hashes of the content, which only the audit's engine logs.
     """
+
+    workload: str
+    seed: int
+    behavior: str | None
+    verdict: str
+    trace_hash: str
+    edit_count: int
+    unacknowledged_edits: list[int]
+    unread_authors: list[int]
+    digests: dict[str, list[str]]
+    states: dict[str, list[str]]
+    expected_states: dict[str, list[str]]
+
+
+@dataclass
+class Export:
+    """An output directory and the exit status of the command that wrote it.
+
+    `summary` is None if there is none. `verdicts` has [seed, verdict, trace hash] entries.
+    `is_interrupted` means that the audit canceled the campaign or set a timeout.
+    """
+
+    command: str
+    workload: str
+    first_seed: int
+    seed_count: int
+    is_interrupted: bool
+    exit_status: int
+    summary: Json
+    verdicts: list[Json]
+    failure_seeds: list[int]
+    harness_error_seeds: list[int]
+
+
+class Result(NamedTuple):
+    """`outcome` is in the format of a verdict."""
+
+    campaign: int
+    seed: int
+    execution_id: str
+    outcome: str
+    trace_hash: str
+
+
+@dataclass
+class Exchange:
+    """A worker's request. `end` and `log_id` are None unless the request was confirmed."""
 
     worker: str
     start: int
     end: int | None
     log_id: list[int] | None
-    results: list[tuple[int, int, str]]
+    results: list[Result]
 
 
-Event = TypeVar("Event", Call, Fault, Replay)
+Event = TypeVar("Event", Call, Fault, Replay, Probe, Trace, Export)
 
 
 class EventLog(Generic[Event]):
@@ -109,12 +167,15 @@ class History:
     the farm itself, so that all times come from one clock.
     """
 
-    calls: Iterable[Call]
+    calls: list[Call]
     faults: list[Fault]
     replays: list[Replay]
     exchanges: list[Exchange] | None
     baseline: dict[str, dict[int, tuple[str, str]]]
     is_local: bool
+    probes: list[Probe] = field(default_factory=list)
+    traces: list[Trace] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
 
     def select_answered_calls(self, *methods: str) -> Iterator[Call]:
         return (call for call in self.calls if call.status == "ok" and call.method in methods)
@@ -125,6 +186,9 @@ class History:
         for call in self.select_answered_calls("submit_campaign"):
             submissions.setdefault(call.answer["id"], call)
         return submissions
+
+    def get_workloads(self) -> dict[int, str]:
+        return {key: call.arguments["workload"] for key, call in self.get_submissions().items()}
 
     def get_first_request_times(self, method: str) -> dict[int, int]:
         """Maps a campaign ID to the start of its first `method` request, answered or not."""
@@ -137,32 +201,3 @@ class History:
 
 def parse_log_id(log_id: Json) -> list[int] | None:
     return None if log_id is None else [log_id["term"], log_id["index"]]
-
-
-def read_exchanges(paths: Iterable[Path]) -> list[Exchange]:
-    """Reads the files of `syncsim worker --history-file`."""
-    exchanges: dict[tuple[str, int], Exchange] = {}
-    for path in paths:
-        for line in _read_complete_lines(path):
-            key = (line["worker"], line["sequence"])
-            if line["event"] == "sent":
-                results = [
-                    (batch["campaign"], int(result["seed"]), result["execution_id"])
-                    for batch in line["batches"]
-                    for result in batch["results"]
-                ]
-                exchanges[key] = Exchange(key[0], line["unix_micros"], None, None, results)
-            elif line["event"] == "confirmed" and key in exchanges:
-                exchanges[key].end = line["unix_micros"]
-                exchanges[key].log_id = parse_log_id(line["log_id"])
-    return list(exchanges.values())
-
-
-def _read_complete_lines(path: Path) -> Iterator[Json]:
-    """Skips a line that a killed worker left torn, but not a line that was appended to it."""
-    with path.open(errors="replace") as file:
-        for line in file:
-            try:
-                yield json.loads(line[max(line.rfind('{"version"'), 0) :])
-            except json.JSONDecodeError:
-                continue

@@ -19,6 +19,8 @@ class Network:
         self._condition = threading.Condition()
         self._blocked_links: set[Link] = set()
         self._reset_count = 0
+        # Maps an address to the one that new connections to it reach instead.
+        self.redirections: dict[tuple[str, int], tuple[str, int]] = {}
 
     def add_proxy(self, source: str, destination: str, address: tuple[str, int]) -> str:
         """Returns the address at which `source` reaches `destination`, which is at `address`."""
@@ -37,7 +39,8 @@ class Network:
         self, listener: socket.socket, link: Link, address: tuple[str, int]
     ) -> None:
         while True:
-            arguments = (listener.accept()[0], link, address)
+            client = listener.accept()[0]
+            arguments = (client, link, self.redirections.get(address, address))
             threading.Thread(target=self._serve_connection, args=arguments, daemon=True).start()
 
     def _serve_connection(

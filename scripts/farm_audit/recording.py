@@ -7,10 +7,13 @@ from functools import partial
 from pathlib import Path
 
 from .client import Client
+from .command_team import COMMAND_TEAM, CommandTeam
+from .evidence import Evidence
 from .faults import FaultInjector
-from .history import Call, EventLog, Fault, Json
+from .history import Json
 from .local_farm import LocalFarm
-from .program import AuditError, run_syncsim
+from .program import AuditError, kill_running_commands, run_syncsim
+from .request_probes import RequestProber, read_build_chunks
 from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node
 from .workloads import Workload
 
@@ -18,15 +21,14 @@ from .workloads import Workload
 class Recorder:
     """`errors` lists what ended the recording early, such as a crashed node or a stalled farm."""
 
-    def __init__(self, directory: Path, farm_directory: Path, seed: int) -> None:
-        self.calls = EventLog(directory / "calls.jsonl", Call)
-        self.faults = EventLog(directory / "faults.jsonl", Fault)
+    def __init__(self, evidence: Evidence, farm_directory: Path, seed: int) -> None:
+        self._evidence = evidence
         self.errors: list[str] = []
         self._farm_directory = farm_directory
         self._seed = seed
         self._stop = threading.Event()
         self._abort = threading.Event()
-        for team in TEAMS:
+        for team in (*TEAMS, COMMAND_TEAM):
             if not self._get_config_file(team).exists():
                 run_syncsim("farm", "add-team", farm_directory, team)
 
@@ -36,7 +38,8 @@ class Recorder:
         if farm:
             for name in farm.stores:
                 farm.start_node(name)
-        specs = {name: self._upload_build(workload) for name, workload in workloads.items()}
+        campaigns = {name: self._upload_build(workload) for name, workload in workloads.items()}
+        specs = {name: campaign["spec"] for name, campaign in campaigns.items()}
         teams = [
             Team(self._create_client(name), workloads, specs, self._seed, self._stop)
             for name in TEAMS
@@ -45,6 +48,17 @@ class Recorder:
         threads = [self._start_thread(team.run_campaigns) for team in ordinary_teams]
         threads.append(self._start_thread(flooding_team.flood_queue))
         threads += self._start_probes(teams[0])
+        threads += self._start_request_probes(campaigns)
+        evidence = self._evidence
+        command_team = CommandTeam(
+            evidence.directory / "commands",
+            self._get_config_file(COMMAND_TEAM),
+            workloads,
+            evidence.exports,
+            evidence.probes,
+            self._seed,
+        )
+        threads.append(self._start_thread(partial(command_team.run_campaigns, self._stop)))
         if farm:
             # Without workers the queue fills up, however fast the machine is.
             while not flooding_team.has_flooded.wait(0.1) and not self._abort.is_set():
@@ -52,30 +66,41 @@ class Recorder:
             for name in farm.workers:
                 farm.start_node(name)
             client = self._create_client(TEAMS[0])
-            injector = FaultInjector(farm, client, self.faults, self._seed, self._stop)
+            injector = FaultInjector(
+                farm, client, evidence.faults, evidence.probes, self._seed, self._stop
+            )
             threads.append(self._start_thread(injector.run_faults))
         try:
             self._abort.wait(duration_seconds)
             self._stop.set()
-            for thread in threads:
-                thread.join()
+            self._join_threads(threads)
         except BaseException:
             self._stop.set()
             self._abort.set()
+            kill_running_commands()
             if farm:
                 threads[-1].join(timeout=20)
             raise
-        for thread in [self._start_thread(team.read_all_campaigns) for team in teams]:
-            thread.join()
+        if not self._abort.is_set():
+            readers = [team.read_all_campaigns for team in teams]
+            readers.append(command_team.export_retained_campaigns)
+            self._join_threads(list(map(self._start_thread, readers)))
+
+    def _join_threads(self, threads: list[threading.Thread]) -> None:
+        for thread in threads:
+            while thread.is_alive():
+                if self._abort.is_set():
+                    kill_running_commands()
+                thread.join(0.1)
 
     def _get_config_file(self, team: str) -> Path:
         return self._farm_directory / "clients" / team / "client.toml"
 
     def _create_client(self, team: str) -> Client:
-        return Client(self._get_config_file(team), self.calls, self._abort)
+        return Client(self._get_config_file(team), self._evidence.calls, self._abort)
 
     def _upload_build(self, workload: Workload) -> Json:
-        """Submits one seed with the command, and returns the specification that it sent."""
+        """Submits one seed with the command, and returns the campaign."""
         result = run_syncsim(
             *("campaign", "submit", "--farm", self._get_config_file(TEAMS[0]), "--json"),
             *(*workload.options, "--seed-count", 1, "--retry-timeout", "5m"),
@@ -84,7 +109,7 @@ class Recorder:
         status, answer = self._create_client(TEAMS[0]).call_leader("get_campaign", arguments)
         if status != "ok":
             raise AuditError(f"get_campaign {arguments} after its submission returned {status}")
-        return answer["spec"]
+        return answer
 
     def _start_probes(self, owner: Team) -> list[threading.Thread]:
         return [
@@ -93,6 +118,25 @@ class Recorder:
             )
             for node in self._create_client(owner.name).nodes
             for team in ORDINARY_TEAMS[:2]
+        ]
+
+    def _start_request_probes(self, campaigns: dict[str, Json]) -> list[threading.Thread]:
+        config_file = self._get_config_file(TEAMS[0])
+        prober = RequestProber(
+            partial(self._evidence.create_auxiliary_client, config_file, self._abort),
+            self._farm_directory,
+            owner=TEAMS[0],
+            other_team=TEAMS[1],
+            campaign=campaigns["correct"]["overview"]["id"],
+            spec=campaigns["correct"]["spec"],
+            log=self._evidence.probes,
+        )
+        other_farm = self._evidence.directory / "other-farm"
+        builds = [campaigns[name]["spec"]["build"] for name in ("correct", "mutated")]
+        client = self._create_client(TEAMS[0])
+        return [
+            self._start_thread(partial(prober.run_probes, other_farm, self._stop)),
+            self._start_thread(partial(read_build_chunks, client, builds, self._seed, self._stop)),
         ]
 
     def _start_thread(self, function: Callable[[], None]) -> threading.Thread:

@@ -9,7 +9,7 @@ from .checks.admission import FLOODING_TEAM
 from .client import PROGRESS_TIMEOUT_SECONDS, Client
 from .history import Json
 from .program import AuditError
-from .workloads import Workload
+from .workloads import NONDETERMINISTIC_WORKLOADS, Workload
 
 ORDINARY_TEAMS = ("audit-1", "audit-2", "audit-3")
 TEAMS = (*ORDINARY_TEAMS, FLOODING_TEAM)
@@ -41,15 +41,20 @@ class Team:
         self._stop = stop
         self._key_prefix = f"{client.team}-{time.time_ns():x}"
         self._submission_count = 0
+        self._first_indexes: dict[str, int] = {}
 
     def run_campaigns(self) -> None:
         """Keeps one campaign unfinished at a time, so that no limit justifies a refusal."""
-        workload = "buggy"
-        while not self._stop.is_set():
-            seed_count = self._random.choice((1, 5, 20, 20, 60))
+        for workload, seed_count in self._draw_campaigns():
+            if self._stop.is_set():
+                return
             next_start = time.monotonic() + seed_count / MAX_SEEDS_PER_SECOND
             submission = self._create_submission(workload, seed_count)
             if (campaign := self._submit_campaign(submission)) is not None:
+                if len(self.campaigns) > 1 and self._random.random() < 0.05:
+                    self._stop.wait(self._random.uniform(0, 0.05))
+                    for _ in range(2):
+                        self._client.call_leader("cancel_campaign", {"campaign": campaign})
                 self._wait_for_campaign(campaign)
                 if self._random.random() < 0.3:
                     self._client.call_leader("submit_campaign", submission)
@@ -57,7 +62,6 @@ class Team:
                 if len(self.campaigns) > 3 and self._random.random() < 0.15:
                     self._client.call_leader("delete_campaign", {"campaign": campaign})
             self._stop.wait(next_start - time.monotonic())
-            workload = self._random.choice(("correct", "buggy"))
 
     def flood_queue(self) -> None:
         """Repeatedly fills the queue behind one long campaign, and cancels some long ones."""
@@ -78,6 +82,15 @@ class Team:
             self._read_campaign(campaign)
         self._read_pages("list_campaigns", {"first": 0})
 
+    def _draw_campaigns(self) -> Iterator[tuple[str, int]]:
+        """Yields workloads and seed counts. The first campaign has failures to replay."""
+        yield "buggy", 20
+        workloads = [item for item in self._workloads.values() for _ in range(item.weight)]
+        while True:
+            for workload in self._random.sample(workloads, len(workloads)):
+                seed_count = self._random.choice((1, 5, 20, 20, 60))
+                yield workload.name, min(seed_count, workload.max_seed_count)
+
     def _fill_queue(self) -> Iterator[int]:
         for index in range(MAX_FLOOD_SIZE):
             seed_count = 2 if index else len(self._workloads["slow"].seeds)
@@ -90,12 +103,19 @@ class Team:
         self._submission_count += 1
         key = f"{self._key_prefix}-{self._submission_count}"
         seeds = self._workloads[workload].seeds
-        first_seed = seeds[self._random.randint(0, len(seeds) - seed_count)]
+        index = self._random.randint(0, len(seeds) - seed_count)
+        if workload in NONDETERMINISTIC_WORKLOADS and self._random.random() < 0.5:
+            # Seeds that an earlier campaign has decided make the farm revise that campaign.
+            index = min(self._first_indexes.get(workload, index), len(seeds) - seed_count)
+        self._first_indexes[workload] = index
+        shrink_counts: tuple[int | None, ...] = (2, 4, None if seed_count <= 20 else 1)
+        if self._workloads[workload].uses_audit_engine:
+            shrink_counts = (0, 1)
         spec = self._specs[workload] | {
             "name": f"{workload} {key}",
-            "seeds": {"first": str(first_seed), "count": seed_count},
+            "seeds": {"first": str(seeds[index]), "count": seed_count},
             "execution_count": self._random.choice((1, 2, 2)),
-            "max_shrink_count": self._random.choice((2, 4, None if seed_count <= 20 else 1)),
+            "max_shrink_count": self._random.choice(shrink_counts),
         }
         return {"idempotency_key": key, "spec": spec}
 
@@ -128,15 +148,23 @@ class Team:
             return None
         overview = answer["overview"]
         page = {"campaign": campaign, "first": "0", "max_count": self._random.choice((32, 1000))}
-        self._read_pages("list_verdicts", page)
+        if self._read_pages("list_verdicts", page) - {overview["revision"]}:
+            # The counts and the verdicts are comparable only within one revision.
+            return self._read_campaign(campaign)
         if overview["state"] == "complete" and overview["counts"]["fail_count"]:
             self._read_pages("list_failures", page)
         return overview
 
-    def _read_pages(self, method: str, arguments: Json) -> None:
+    def _read_pages(self, method: str, arguments: Json) -> set[int | None]:
+        """Returns the revisions of the pages."""
+        revisions = set()
         while arguments["first"] is not None:
             status, answer = self._client.call_leader(method, arguments)
-            arguments = arguments | {"first": answer["next"] if status == "ok" else None}
+            if status != "ok":
+                break
+            revisions.add(answer.get("revision"))
+            arguments = arguments | {"first": answer["next"]}
+        return revisions
 
 
 def probe_node(client: Client, node: int, owner: Team, stop: threading.Event) -> None:

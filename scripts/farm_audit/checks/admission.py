@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from ..history import Call, History, Json
-from .durability import VERDICT_COUNTS
+from .durability import OVERVIEW_METHODS, VERDICT_COUNTS
 
 FLOODING_TEAM = "audit-flood"
 EXPECTED_STATUSES = ("ok", "no_reply", "not_leader", "unavailable")
@@ -64,6 +64,24 @@ def check_idempotency(history: History) -> Iterator[str]:
         for campaign in identifiers:
             if names.setdefault(campaign, name) != name:
                 yield f"campaign ID {campaign} was given to {names[campaign]!r} and {name!r}"
+
+
+def check_cancellations(history: History) -> Iterator[str]:
+    """A confirmed cancellation ends the campaign, after which no result is added to it."""
+    cancellations: dict[int, Call] = {}
+    for call in history.select_answered_calls("cancel_campaign"):
+        if call.answer["state"] == "canceled":
+            cancellations.setdefault(call.answer["id"], call)
+        elif call.answer["state"] != "complete":
+            yield f"{call} left the campaign {call.answer['state']}"
+    for call in history.select_answered_calls(*OVERVIEW_METHODS):
+        cancellation = cancellations.get(call.answer["id"])
+        if cancellation and call.start > cancellation.end:
+            earlier, later = (
+                item.answer["counts"]["result_count"] for item in (cancellation, call)
+            )
+            if call.answer["state"] != "canceled" or earlier != later:
+                yield f"{call}: {call.answer} changed after the cancellation {cancellation.answer}"
 
 
 def check_refusals(history: History) -> Iterator[str]:

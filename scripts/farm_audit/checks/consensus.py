@@ -6,11 +6,14 @@ from collections.abc import Iterator
 from ..history import History
 from .timeline import Timeline
 
+# Any node answers these from its own state.
+LOCAL_METHODS = ("get_node_status", "get_build_chunk")
+
 
 def list_confirmations(history: History) -> Iterator[tuple[int, int, list[int], int | None, str]]:
     """Yields the start, end, log ID, node and sender of each reply timed by the audit's clock."""
     for call in history.calls:
-        if call.log_id or (call.status == "ok" and call.method != "get_node_status"):
+        if call.log_id or (call.status == "ok" and call.method not in LOCAL_METHODS):
             sender = f"{call.method} of {call.team}"
             yield call.start, call.end, call.log_id or [0, 0], call.node, sender
     for exchange in (history.exchanges or []) if history.is_local else []:

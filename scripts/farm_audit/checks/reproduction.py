@@ -3,16 +3,26 @@
 from collections.abc import Iterator
 
 from ..history import History
+from ..workloads import NONDETERMINISM, NONDETERMINISTIC_WORKLOADS
+
+ATTEMPTS_EXHAUSTED = "harness_error:attempts_exhausted"
 
 
 def check_baseline(history: History) -> Iterator[str]:
-    """The baseline has no harness error, so this also rejects any that a fault caused."""
-    submissions = history.get_submissions()
+    """This also rejects any harness error that a fault caused."""
+    workloads = history.get_workloads()
     for call in history.select_answered_calls("list_verdicts"):
-        baseline = history.baseline[submissions[call.arguments["campaign"]].arguments["workload"]]
+        if (workload := workloads[call.arguments["campaign"]]) in NONDETERMINISTIC_WORKLOADS:
+            continue
+        baseline = history.baseline[workload]
         for seed, verdict, trace_hash, _ in call.answer:
             if verdict is not None and (verdict, trace_hash) != baseline.get(seed):
                 yield f"{call}: seed {seed} is {verdict, trace_hash}, expected {baseline.get(seed)}"
+
+
+def get_required_result_count(outcome: str, execution_count: int) -> int:
+    """Returns how many results with `outcome` decide a seed of a campaign's `execution_count`."""
+    return {"pass": execution_count, NONDETERMINISM: 1, ATTEMPTS_EXHAUSTED: 0}.get(outcome, 2)
 
 
 def check_execution_counts(history: History) -> Iterator[str]:
@@ -20,7 +30,10 @@ def check_execution_counts(history: History) -> Iterator[str]:
     for call in history.select_answered_calls("list_verdicts"):
         spec = submissions[call.arguments["campaign"]].arguments
         for seed, verdict, _, execution_count in call.answer:
-            expected_count = spec["execution_count"] if verdict == "pass" else 2
+            expected_count = get_required_result_count(verdict, spec["execution_count"])
+            # Another campaign's result can make a seed without results nondeterministic.
+            if verdict == NONDETERMINISM and spec["workload"] in NONDETERMINISTIC_WORKLOADS:
+                continue
             if verdict is not None and execution_count < expected_count:
                 yield f"{call}: seed {seed} is {verdict} after {execution_count} executions"
 
@@ -28,8 +41,13 @@ def check_execution_counts(history: History) -> Iterator[str]:
 def check_replays(history: History) -> Iterator[str]:
     if {replay.plan for replay in history.replays} != {"original", "shrunk"}:
         yield "the run did not replay both an original and a shrunk plan"
+    workloads = history.get_workloads()
     for replay in history.replays:
-        verdict, trace_hash = history.baseline["buggy"][replay.seed]
+        if workloads[replay.campaign] in NONDETERMINISTIC_WORKLOADS:
+            if replay.exit_status != (1 if replay.replayed == replay.saved else 3):
+                yield f"{replay} neither reproduced nor reported nondeterminism"
+            continue
+        verdict, trace_hash = history.baseline[workloads[replay.campaign]][replay.seed]
         if replay.exit_status != 1 or replay.replayed != replay.saved:
             yield f"{replay} did not reproduce"
         elif f"fail:{replay.saved[0]}" != verdict:
@@ -43,7 +61,7 @@ def check_shrinking(history: History) -> Iterator[str]:
     for call in history.select_answered_calls("list_failures", "get_campaign"):
         if call.method == "list_failures":
             for seed, verdict, oracle in call.answer:
-                if oracle is not None and verdict != f"fail:{oracle}":
+                if oracle is not None and verdict not in (f"fail:{oracle}", NONDETERMINISM):
                     yield f"{call}: seed {seed} is {verdict}, but its shrunk plan fails {oracle}"
         elif call.answer["state"] == "complete" and call.answer["id"] in submissions:
             counts = call.answer["counts"]
@@ -51,5 +69,9 @@ def check_shrinking(history: History) -> Iterator[str]:
             expected_count = counts["fail_count"]
             if limit is not None:
                 expected_count = min(expected_count, limit)
-            if counts["shrunk_count"] != expected_count or counts["pending_shrink_count"]:
+            # A failure that is revised to nondeterminism may have used a shrink task.
+            lowest_count = expected_count - call.answer["revision"]
+            highest_count = expected_count + call.answer["revision"]
+            is_expected = lowest_count <= counts["shrunk_count"] <= highest_count
+            if not is_expected or counts["pending_shrink_count"]:
                 yield f"{call}: complete with {counts}, expected {expected_count} shrunk failures"

@@ -1,24 +1,27 @@
 """Checks the farm's counts against the results that workers sent and had confirmed."""
 
+import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from ..history import History
+from ..history import History, Result
+from ..workloads import NONDETERMINISM
 from .consensus import build_log_timeline
 from .durability import OVERVIEW_METHODS
+from .reproduction import get_required_result_count
 
-# Campaign, seed and execution ID to the lowest log index that confirmed the result, or infinity.
-ResultIndex = dict[int, dict[int, dict[str, float]]]
+# Campaign, seed and result to the lowest log index that confirmed the result, or infinity.
+ResultIndex = dict[int, dict[int, dict[Result, float]]]
 
 
 def _index_results(history: History) -> ResultIndex:
     results: ResultIndex = defaultdict(lambda: defaultdict(dict))
     for exchange in history.exchanges or []:
         log_index = exchange.log_id[1] if exchange.log_id else math.inf
-        for campaign, seed, execution_id in exchange.results:
-            executions = results[campaign][seed]
-            executions[execution_id] = min(executions.get(execution_id, math.inf), log_index)
+        for result in exchange.results:
+            executions = results[result.campaign][result.seed]
+            executions[result] = min(executions.get(result, math.inf), log_index)
     return results
 
 
@@ -27,9 +30,13 @@ def check_confirmed_results(history: History) -> Iterator[str]:
 
     A campaign's `result_count` includes all results, but a seed's `execution_count` includes only
     those that its verdict rests on. So the loss of a surplus result shows only in the total, where
-    a result that was saved but not confirmed can offset it.
+    a result that was saved but not confirmed can offset it. `resends.py` covers that case.
     """
     results = _index_results(history)
+    log_indexes = {
+        campaign: sorted(index for executions in seeds.values() for index in executions.values())
+        for campaign, seeds in results.items()
+    }
     timeline = build_log_timeline(history)
     submissions = history.get_submissions()
     # The store confirms and discards the results of a canceled campaign.
@@ -39,27 +46,36 @@ def check_confirmed_results(history: History) -> Iterator[str]:
         if campaign not in submissions or call.end > cancellations.get(campaign, math.inf):
             continue
         log_index = timeline.get_maximum_before(call.start)
-        confirmed_counts = {
-            seed: sum(index <= log_index for index in executions.values())
-            for seed, executions in results[campaign].items()
-        }
         if call.method == "get_campaign":
-            count, expected_count = (
-                call.answer["counts"]["result_count"],
-                sum(confirmed_counts.values()),
-            )
+            count = call.answer["counts"]["result_count"]
+            expected_count = bisect.bisect_right(log_indexes.get(campaign, []), log_index)
             if count < expected_count:
                 yield f"{call}: the campaign has {count} of {expected_count} confirmed results"
             continue
-        spec = submissions[campaign].arguments
+        execution_count = submissions[campaign].arguments["execution_count"]
         for seed, verdict, _, count in call.answer:
-            expected_count = confirmed_counts.get(seed, 0)
-            expected_verdict, _ = history.baseline[spec["workload"]][seed]
-            required_count = spec["execution_count"] if expected_verdict == "pass" else 2
-            if count < min(expected_count, required_count):
-                yield f"{call}: seed {seed} has {count} of {expected_count} confirmed results"
-            elif verdict is None and expected_count >= required_count:
-                yield f"{call}: seed {seed} is pending after {expected_count} confirmed results"
+            confirmed = [
+                key for key, index in results[campaign][seed].items() if index <= log_index
+            ]
+            for violation in _check_seed(verdict, count, confirmed, execution_count):
+                yield f"{call}: seed {seed} {violation}"
+
+
+def _check_seed(
+    verdict: str | None, count: int, confirmed: list[Result], execution_count: int
+) -> Iterator[str]:
+    if not confirmed:
+        return
+    if (
+        verdict != NONDETERMINISM
+        and len({(item.outcome, item.trace_hash) for item in confirmed}) > 1
+    ):
+        yield f"is {verdict} after the different confirmed results {confirmed}"
+    required_count = get_required_result_count(verdict or confirmed[0].outcome, execution_count)
+    if count < min(len(confirmed), required_count):
+        yield f"has {count} of {len(confirmed)} confirmed results"
+    elif verdict is None and len(confirmed) >= required_count:
+        yield f"is pending after {len(confirmed)} confirmed results"
 
 
 def check_result_counts(history: History) -> Iterator[str]:
@@ -69,8 +85,16 @@ def check_result_counts(history: History) -> Iterator[str]:
     submissions = history.get_submissions()
     for call in history.select_answered_calls("list_verdicts", *OVERVIEW_METHODS):
         if call.method == "list_verdicts":
-            for seed, _, _, execution_count in call.answer:
-                sent_count = len(results[call.arguments["campaign"]][seed])
+            spec = submissions[call.arguments["campaign"]].arguments
+            for seed, verdict, trace_hash, execution_count in call.answer:
+                sent = results[call.arguments["campaign"]][seed]
+                sent_count = len(sent)
+                if verdict not in (None, NONDETERMINISM):
+                    count = sum(
+                        item.outcome == verdict and item.trace_hash == trace_hash for item in sent
+                    )
+                    if count < get_required_result_count(verdict, spec["execution_count"]):
+                        yield f"{call}: seed {seed} is {verdict} after {count} such results"
                 if execution_count > sent_count:
                     yield f"{call}: seed {seed} has {execution_count} results of {sent_count} sent"
         elif call.answer["id"] in submissions:

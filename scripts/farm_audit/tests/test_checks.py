@@ -1,96 +1,15 @@
-"""Shows that a correct history passes every check, and that each check rejects a doctored one."""
+"""Shows that a correct history passes every check, and that the farm's checks can fail."""
 
-import unittest
-from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-from ..checks import CHECKS, admission, consensus, durability, reproduction, worker_records
-from ..history import Call, Exchange, Fault, History, Json, Replay
+from ..checks import admission, consensus, durability, reproduction, worker_records
+from ..history import Exchange, Fault, Replay, Result
+from .fixture import CAMPAIGN, FAILED, PAGE, PASSED, PENDING, SPEC, CheckTestCase, create_overview
 
-Check = Callable[[History], Iterator[str]]
-CAMPAIGN = {"campaign": 1}
-PAGE = {"campaign": 1, "first": "0"}
-SPEC = {
-    "key": "key",
-    "name": "buggy key",
-    "workload": "buggy",
-    "first_seed": 7,
-    "seed_count": 2,
-    "execution_count": 2,
-    "max_shrink_count": None,
-}
-PASSED = [7, "pass", "aa", 2]
-FAILED = [8, "fail:model", "bb", 2]
-PENDING = [8, None, None, 0]
+SURPLUS_RESULT = Result(1, 7, "e", "pass", "aa")
 
 
-def create_overview(state: str = "complete", **changed_counts: int) -> Json:
-    counts = {
-        "seed_count": 2,
-        "pass_count": 1,
-        "fail_count": 1,
-        "harness_error_count": 0,
-        "pending_count": 0,
-        "verified_count": 2,
-        "shrunk_count": 1,
-        "pending_shrink_count": 0,
-        "result_count": 4,
-    }
-    if state == "queued":
-        counts = dict.fromkeys(counts, 0) | {"seed_count": 2, "pending_count": 2}
-    counts |= changed_counts
-    return {"id": 1, "team": "audit-1", "state": state, "revision": 0, "counts": counts}
-
-
-class Scenario:
-    """A correct history of one campaign, to which a test appends calls."""
-
-    def __init__(self) -> None:
-        self.calls: list[Call] = []
-        results = [(1, 7, "a"), (1, 7, "b"), (1, 8, "c"), (1, 8, "d")]
-        self.exchanges = [
-            Exchange("worker", 110, None, None, results),
-            Exchange("worker", 120, 130, [1, 5], results),
-        ]
-        self.history = History(
-            calls=self.calls,
-            faults=[Fault("isolate_minority", ["store-2"], 150, 10_000, [2], False)],
-            replays=[
-                Replay(1, 8, "original", 1, ["model", "bb"], ["model", "bb"]),
-                Replay(1, 8, "shrunk", 1, ["model", "cc"], ["model", "cc"]),
-            ],
-            exchanges=self.exchanges,
-            baseline={"buggy": {7: ("pass", "aa"), 8: ("fail:model", "bb")}},
-            is_local=True,
-        )
-        self.add_call("submit_campaign", SPEC, create_overview("queued"), log_id=[1, 2])
-        self.add_call("list_verdicts", PAGE, [[7, None, None, 0], PENDING], log_id=[1, 2])
-        self.add_call("get_campaign", CAMPAIGN, create_overview())
-        self.add_call("list_verdicts", PAGE, [PASSED, FAILED])
-        self.add_call("list_failures", PAGE, [[8, "fail:model", "model"]])
-        self.add_call("list_campaigns", {"first": 0}, [[1, "buggy key"]])
-        flood = SPEC | {"key": "flood", "name": "slow flood"}
-        self.add_call("submit_campaign", flood, None, team="audit-flood", status="refused")
-
-    def add_call(self, method: str, arguments: Json, answer: Json, **fields: Json) -> None:
-        start = 100 * len(self.calls)
-        call = Call("audit-1", 1, method, arguments, start, start + 50, "ok", [1, 5], answer)
-        self.calls.append(replace(call, **fields))
-
-
-class CheckTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.scenario = Scenario()
-        self.history = self.scenario.history
-        self.add_call = self.scenario.add_call
-
-    def assert_violation(self, check: Check, expected_text: str) -> None:
-        self.assertIn(check, CHECKS.values())
-        self.assertIn(expected_text, "\n".join(check(self.history)))
-
-    def assert_no_violation(self) -> None:
-        self.assertEqual([text for check in CHECKS.values() for text in check(self.history)], [])
-
+class FarmCheckTest(CheckTestCase):
     def test_correct_history(self) -> None:
         self.assert_no_violation()
 
@@ -151,11 +70,11 @@ class CheckTest(unittest.TestCase):
         self.assert_violation(reproduction.check_execution_counts, "after 1 executions")
 
     def test_lost_result_that_no_client_saw(self) -> None:
-        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [(1, 7, "e")]))
+        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [SURPLUS_RESULT]))
         self.assert_violation(worker_records.check_confirmed_results, "4 of 5 confirmed")
 
     def test_surplus_result_is_counted_only_for_the_campaign(self) -> None:
-        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [(1, 7, "e")]))
+        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [SURPLUS_RESULT]))
         self.scenario.calls[2].answer = create_overview(result_count=5)
         self.assert_no_violation()
 
@@ -237,3 +156,35 @@ class CheckTest(unittest.TestCase):
     def test_read_by_another_team(self) -> None:
         self.add_call("get_campaign", CAMPAIGN, create_overview(), team="audit-2")
         self.assert_violation(admission.check_team_isolation, "audit-2")
+
+    def test_verdict_without_a_matching_result(self) -> None:
+        self.add_call("list_verdicts", PAGE, [PASSED, [8, "pass", "bb", 2]])
+        self.assert_violation(worker_records.check_result_counts, "is pass after 0 such results")
+
+    def test_pass_despite_a_different_confirmed_result(self) -> None:
+        result = SURPLUS_RESULT._replace(trace_hash="ff")
+        self.scenario.exchanges.append(Exchange("worker", 120, 130, [1, 4], [result]))
+        self.assert_violation(worker_records.check_confirmed_results, "different confirmed results")
+
+    def test_deterministic_seed_becomes_nondeterminism(self) -> None:
+        self.add_call("list_verdicts", PAGE, [[7, "harness_error:nondeterminism", "aa", 2], FAILED])
+        self.assert_violation(reproduction.check_baseline, "nondeterminism")
+
+    def test_cancellation_without_effect(self) -> None:
+        self.add_call("cancel_campaign", CAMPAIGN, create_overview("running"))
+        self.assert_violation(admission.check_cancellations, "left the campaign running")
+
+    def test_result_added_after_cancellation(self) -> None:
+        self.add_call("cancel_campaign", CAMPAIGN, create_overview("canceled"))
+        self.add_call("get_campaign", CAMPAIGN, create_overview("canceled"))
+        self.assertEqual(list(admission.check_cancellations(self.history)), [])
+        self.add_call("get_campaign", CAMPAIGN, create_overview("canceled", result_count=5))
+        self.assert_violation(admission.check_cancellations, "changed after the cancellation")
+
+    def test_corrupt_build_chunk(self) -> None:
+        chunk = {"build": "ab", "index": 0}
+        self.add_call("get_build_chunk", chunk, "aa", log_id=None)
+        self.add_call("get_build_chunk", chunk, "aa", log_id=None, node=2)
+        self.assert_no_violation()
+        self.add_call("get_build_chunk", chunk, "ff", log_id=None, node=3)
+        self.assert_violation(durability.check_build_chunks, "node 3")

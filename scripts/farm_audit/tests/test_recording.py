@@ -6,8 +6,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from ..history import Exchange, read_exchanges
+from ..history import Exchange, Result
 from ..proxy import Network
+from ..worker_history import read_confirmed_batches, read_exchanges
 
 
 class RecordingTest(unittest.TestCase):
@@ -33,11 +34,28 @@ class RecordingTest(unittest.TestCase):
 
     def test_line_appended_to_torn_line_is_read(self) -> None:
         header = {"version": 1, "worker": "w", "sequence": 3}
-        batch = {"campaign": 4, "results": [{"seed": "5", "execution_id": "e"}]}
-        sent = json.dumps(header | {"event": "sent", "unix_micros": 1, "batches": [batch]})
+        batch = {
+            "campaign": 4,
+            "results": [
+                {
+                    "seed": "5",
+                    "execution_id": "e",
+                    "outcome": {"fail": {"oracle": "model"}},
+                    "trace_hash": "aa",
+                }
+            ],
+        }
+        sent = json.dumps(
+            header | {"event": "sent", "unix_micros": 1, "batches": [batch]}, sort_keys=True
+        )
         log_id = {"term": 6, "index": 7}
         confirmed = json.dumps(header | {"event": "confirmed", "unix_micros": 2, "log_id": log_id})
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory, "history.jsonl")
             path.write_text(f"{sent[:30]}{sent}\n{confirmed}\n{sent[:30]}")
-            self.assertEqual(read_exchanges([path]), [Exchange("w", 1, 2, [6, 7], [(4, 5, "e")])])
+            self.assertEqual(
+                read_exchanges([path]),
+                [Exchange("w", 1, 2, [6, 7], [Result(4, 5, "e", "fail:model", "aa")])],
+            )
+            self.assertEqual(list(read_confirmed_batches([path], {4})), [batch])
+            self.assertEqual(list(read_confirmed_batches([path], {5})), [])

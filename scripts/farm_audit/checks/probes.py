@@ -1,0 +1,34 @@
+"""Checks that each probe had one of its documented outcomes."""
+
+from collections.abc import Iterator
+
+from ..history import History
+
+
+def _check_topic(history: History, topic: str, is_required: bool) -> Iterator[str]:
+    probes = [probe for probe in history.probes if probe.topic == topic]
+    if is_required and not probes:
+        yield f"the run has no probe of the topic {topic!r}"
+    for probe in probes:
+        if probe.actual not in probe.expected:
+            yield f"{probe.description}: {probe.actual}, expected {probe.expected}; {probe.details}"
+
+
+def check_roles(history: History) -> Iterator[str]:
+    return _check_topic(history, "roles", is_required=True)
+
+
+def check_limits(history: History) -> Iterator[str]:
+    return _check_topic(history, "limits", is_required=True)
+
+
+def check_commands(history: History) -> Iterator[str]:
+    return _check_topic(history, "commands", is_required=True)
+
+
+def check_resends(history: History) -> Iterator[str]:
+    return _check_topic(history, "resends", is_required=history.is_local)
+
+
+def check_stops(history: History) -> Iterator[str]:
+    return _check_topic(history, "stops", is_required=False)

@@ -1,0 +1,1 @@
+"""An engine on the stdio protocol whose correct final state the audit knows."""

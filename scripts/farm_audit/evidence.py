@@ -1,0 +1,50 @@
+"""The directory that holds everything a run records."""
+
+import threading
+from pathlib import Path
+
+from .client import Client
+from .history import Call, EventLog, Export, Fault, History, Probe, Replay, Trace
+from .worker_history import read_exchanges
+from .workloads import read_baselines
+
+
+class Evidence:
+    """`auxiliary_calls` has the requests of probes, which the other checks must not see."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.calls = EventLog(directory / "calls.jsonl", Call)
+        self.auxiliary_calls = EventLog(directory / "auxiliary_calls.jsonl", Call)
+        self.faults = EventLog(directory / "faults.jsonl", Fault)
+        self.replays = EventLog(directory / "replays.jsonl", Replay)
+        self.probes = EventLog(directory / "probes.jsonl", Probe)
+        self.traces = EventLog(directory / "traces.jsonl", Trace)
+        self.exports = EventLog(directory / "exports.jsonl", Export)
+        self.errors_file = directory / "errors.json"
+
+    def create_auxiliary_client(
+        self, config_file: Path, abort: threading.Event, identity: Path | None = None
+    ) -> Client:
+        return Client(config_file, self.auxiliary_calls, abort, identity)
+
+    def list_worker_histories(self, worker_history: list[Path] | None) -> list[Path]:
+        paths = sorted(self.directory.glob("farm/*.history.jsonl"))
+        for path in worker_history or []:
+            paths += sorted(path.rglob("*.jsonl")) if path.is_dir() else [path]
+        return paths
+
+    def load_history(self, worker_history: list[Path] | None) -> History:
+        is_local = (self.directory / "farm").exists()
+        paths = self.list_worker_histories(worker_history)
+        return History(
+            calls=list(self.calls),
+            faults=list(self.faults),
+            replays=list(self.replays),
+            exchanges=read_exchanges(paths) if is_local or worker_history else None,
+            baseline=read_baselines(self.directory),
+            is_local=is_local,
+            probes=list(self.probes),
+            traces=list(self.traces),
+            exports=list(self.exports),
+        )

@@ -1,0 +1,83 @@
+"""The process of one store node or worker, and the faults that apply to it."""
+
+import contextlib
+import os
+import resource
+import signal
+import subprocess
+import threading
+from collections import deque
+from pathlib import Path
+
+from .program import get_environment
+
+
+class NodeProcess:
+    """`may_exit` is set while a fault justifies an exit."""
+
+    def __init__(self, command: list[str], log_file: Path) -> None:
+        self.may_exit = False
+        self._last_lines: deque[bytes] = deque(maxlen=20)
+        # For `forbid_file_writes`, the output is a pipe and SIGXFSZ stays ignored, as in Python.
+        self._process = subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            env=get_environment(),
+            start_new_session=True,
+            restore_signals=False,
+        )
+        self._log_thread = threading.Thread(target=self._copy_output, args=(log_file,), daemon=True)
+        self._log_thread.start()
+
+    def get_exit_status(self) -> int | None:
+        return self._process.poll()
+
+    def get_last_output(self) -> str:
+        """Requires that the process has ended."""
+        self._log_thread.join()
+        return b"".join(self._last_lines).decode(errors="replace")
+
+    def kill_group(self) -> None:
+        if self._process.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._process.pid, signal.SIGKILL)
+        self._process.wait()
+
+    def kill_descendants(self) -> None:
+        for process_id in list_descendants(self._process.pid):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+
+    def pause_threads(self) -> None:
+        """Returns once every thread of the process has stopped."""
+        os.kill(self._process.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume_threads(self) -> None:
+        self._process.send_signal(signal.SIGCONT)
+
+    def forbid_file_writes(self) -> None:
+        """Simulates a full disk with a file size limit of 0."""
+        resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, (0, 0))
+
+    def _copy_output(self, log_file: Path) -> None:
+        assert self._process.stdout
+        with self._process.stdout as output, log_file.open("ab", buffering=0) as log:
+            for line in output:
+                log.write(line)
+                self._last_lines.append(line)
+
+
+def list_descendants(process_id: int) -> list[int]:
+    """Returns each process before its children."""
+    children: dict[int, list[int]] = {}
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, IndexError):
+            parent_id = int(Path("/proc", name, "stat").read_bytes().rsplit(b")", 1)[1].split()[1])
+            children.setdefault(parent_id, []).append(int(name))
+    descendants = list(children.get(process_id, []))
+    for descendant in descendants:
+        descendants += children.get(descendant, [])
+    return descendants

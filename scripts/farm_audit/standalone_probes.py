@@ -1,0 +1,98 @@
+"""Checks the commands that need no shared farm, on directories and a store node of their own."""
+
+import json
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from .disk import corrupt_file
+from .exports import read_export
+from .history import Export, Probe
+from .local_farm import STORE_PORT, LocalFarm
+from .node_process import list_descendants
+from .program import ALL_STATUSES, run_syncsim, start_syncsim
+from .workloads import Workload
+
+EXIT_TIMEOUT_SECONDS = 60
+
+
+def _probe_status(description: str, expected: list[int], *arguments: object) -> Probe:
+    result = run_syncsim(*arguments, expected_statuses=ALL_STATUSES)
+    return Probe("commands", description, expected, result.returncode, result.stderr[-300:])
+
+
+def _is_running(process_id: int) -> bool:
+    try:
+        return Path(f"/proc/{process_id}/stat").read_bytes().rsplit(b")", 1)[1].split()[0] != b"Z"
+    except (OSError, IndexError):
+        return False
+
+
+def probe_local_run(workload: Workload, directory: Path) -> Iterator[Probe | Export]:
+    """Kills `syncsim run` of a failing `workload`, resumes it, and alters its output."""
+    seeds = workload.seeds[:200]
+    options = (*workload.options, "--first-seed", seeds.start, "--output-directory", directory)
+    options += ("--store-count", 3, "--jobs", 2, "--max-shrink-count", 3)
+    arguments = ("run", *options, "--seed-count", len(seeds))
+    with start_syncsim(*arguments) as process:
+        while process.poll() is None and not (directory / "farm/worker-1.pid").exists():
+            time.sleep(0.01)
+        time.sleep(0.3)
+        descendants = list_descendants(process.pid)
+        process.kill()
+    deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+    while (survivors := list(filter(_is_running, descendants))) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    yield Probe("commands", "processes that outlive a killed run", [[]], survivors)
+    for command in ("resumed local run", "repeated local run"):
+        status = run_syncsim(*arguments, expected_statuses=ALL_STATUSES).returncode
+        yield read_export(directory, command, workload.name, seeds, status)
+    yield _probe_status("another campaign's directory", [2], "run", *options, "--seed-count", 1)
+    yield _probe_status("too many seeds", [2], "run", *options, "--seed-count", 10_000_001)
+    yield from _probe_altered_failure(directory)
+    shutil.rmtree(directory)
+
+
+def _probe_altered_failure(directory: Path) -> Iterator[Probe]:
+    path = min(directory.glob("failures/*.json"))
+    original_text = path.read_text()
+    arguments = ("replay", path, "--original")
+    yield _probe_status("replay of a failure", [1], *arguments)
+    path.write_text(json.dumps(json.loads(original_text) | {"trace_hash": "0" * 32}))
+    yield _probe_status("replay with an altered trace hash", [3], *arguments)
+    path.write_text(original_text)
+    corrupt_file(min(directory.glob("builds/*")), random.Random(0))
+    yield _probe_status("replay with an altered build", [3], *arguments)
+
+
+def probe_single_store(directory: Path) -> Iterator[Probe]:
+    """Stops a one-node farm, leaves it no free space, and restores it from an old backup."""
+    farm = LocalFarm(directory, 1, STORE_PORT + 1)
+    [name] = farm.stores
+    client = ("--farm", directory / "clients/default/client.toml", "--retry-timeout")
+    submission = ("campaign", "submit", "--scenario", "quick", *client, "5m")
+    listing = ("campaign", "list", *client)
+    try:
+        yield _probe_status("an unreachable farm", [4], *listing, "200ms")
+        yield _probe_status("status without a leader", [4], "farm", "status", client[1])
+        farm.start_node(name)
+        for _ in range(5):
+            yield _probe_status("a submission without workers", [0], *submission)
+        yield _probe_status(
+            "status of a queued campaign", [4], "campaign", "status", 1, *client, "5m"
+        )
+        farm.kill_node(name)
+        farm.update_config(name, {"min_free_disk_bytes": 2**62})
+        farm.start_node(name)
+        yield _probe_status("a campaign without disk space", [4], *submission)
+        new_build = ("--engine-option", "bug=move_cycle")
+        yield _probe_status("a build without disk space", [4], *submission, *new_build)
+        farm.kill_node(name)
+        farm.get_disk(name).roll_back_files()
+        farm.start_node(name)
+        yield _probe_status("a farm that lost confirmed data", [4], *listing, "5m")
+    finally:
+        farm.kill_all_nodes()
+    shutil.rmtree(directory)
