@@ -62,7 +62,8 @@ pub enum ClientError {
     },
     #[error(
         "the farm has lost confirmed data: it had confirmed {confirmed}, but is now at {actual}; \
-         after a deliberate restore from a backup, delete the client's state file"
+         after a deliberate restore from a backup, delete the client's state file, which is \
+         state.json beside its configuration by default"
     )]
     LogRegression { confirmed: LogId, actual: LogId },
     #[error("the farm sent an invalid response: {0}")]
