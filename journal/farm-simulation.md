@@ -50,9 +50,17 @@ store. The first three rows are tests. The others were temporary edits.
 | The second round over all peers | 0 of 400 |
 | The quorum check before a read | 0 of 400 |
 
-The last two are blind spots at this seed count. The second round mattered in 27 of 5 million seeds of
+Random faults miss the last two at this seed count. The second round mattered in 27 of 5 million seeds of
 a much faster model. A stale read needs a deposed leader that still answers, but a leader stops after
 1.5 s without a majority and an election takes at least 1.2 s, so the window is short.
+
+More seeds would not have helped, so `src/race` scripts both orders of events, and the seed only decides
+latencies and settings. They are tests, and find no violation with the safeguards in place.
+
+| Race | Script | Seeds with a violation without the safeguard |
+| --- | --- | --- |
+| Stale read | Partition the leader, submit to its successor at once, and read from the old one | 39 of 40 |
+| Late status | A follower acknowledges an entry and loses its disk. Its status request to the leader is held until the entry is confirmed and the leader has lost its disk too. | 40 of 40 |
 
 A seed costs about 0.2 CPU seconds, for 5 to 25 virtual seconds of faults.
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use syncsim_farm_protocol::config::{AdmissionConfig, SchedulerConfig};
-use syncsim_farm_protocol::id::{ClusterId, StoreId};
+use syncsim_farm_protocol::id::StoreId;
 use syncsim_farm_protocol::message::NodeRole;
 use syncsim_store::{Node, NodeIdentity, NodeOptions, Settings, StoreError, initialize_disk};
 use tokio::time::{Instant, sleep};
@@ -12,9 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::disk::{DiskImage, DiskState, MemoryDisk};
 use crate::network::{PeerEndpoint, Server};
 use crate::process::{Host, Process};
-use crate::world::World;
-
-pub const CLUSTER_ID: ClusterId = ClusterId(1);
+use crate::world::{CLUSTER_ID, World};
 
 /// What happens to a machine's disk between the end of its process and the next start.
 #[derive(Clone, Debug, Default)]

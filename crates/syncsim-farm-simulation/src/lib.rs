@@ -13,6 +13,7 @@ mod final_check;
 mod history;
 mod network;
 mod process;
+mod race;
 mod random;
 mod worker;
 mod world;
@@ -30,6 +31,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::Team;
 pub use crate::failover::LeaderFault;
 use crate::fault_injector::FaultInjector;
+pub use crate::race::Race;
 use crate::world::World;
 
 /// After the last fault, all campaigns must end and all nodes agree within this virtual time.
@@ -44,6 +46,10 @@ pub enum Defect {
     SkipFsync,
     /// A resent result counts again.
     SkipDuplicateCheck,
+    /// Recovery asks all peers once instead of twice.
+    SkipSecondRound,
+    /// A leader answers a read without asking a majority.
+    SkipReadQuorum,
 }
 
 impl Defect {
@@ -51,6 +57,8 @@ impl Defect {
         match self {
             Self::SkipRecovery => Some(syncsim_store::Defect::SkipRecovery),
             Self::SkipDuplicateCheck => Some(syncsim_store::Defect::SkipDuplicateCheck),
+            Self::SkipSecondRound => Some(syncsim_store::Defect::SkipSecondRound),
+            Self::SkipReadQuorum => Some(syncsim_store::Defect::SkipReadQuorum),
             Self::SkipFsync => None,
         }
     }
@@ -82,9 +90,15 @@ fn install_panic_hook() {
     });
 }
 
-/// Runs `scenario` under virtual time. Even seeds have 3 store nodes, and odd seeds 5.
+/// Even seeds have 3 store nodes, and odd seeds 5.
+fn choose_store_count(seed: u64) -> u64 {
+    3 + 2 * (seed % 2)
+}
+
+/// Runs `scenario` under virtual time.
 fn run_in_world<T>(
     seed: u64,
+    store_count: u64,
     defect: Option<Defect>,
     scenario: impl AsyncFnOnce(&World) -> T,
 ) -> T {
@@ -93,7 +107,7 @@ fn run_in_world<T>(
     runtime
         .expect("a runtime without I/O starts")
         .block_on(async {
-            let world = World::new(seed, 3 + 2 * (seed % 2), defect);
+            let world = World::new(seed, store_count, defect);
             let output = scenario(&world).await;
             world.network.lock_state().servers.clear();
             output
@@ -104,7 +118,7 @@ fn run_in_world<T>(
 pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
     install_panic_hook();
     FIRST_PANIC.take();
-    let mut report = run_in_world(seed, defect, async |world| {
+    let mut report = run_in_world(seed, choose_store_count(seed), defect, async |world| {
         tokio::select! {
             biased;
             result = run_farm(world) => {
@@ -122,9 +136,23 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
 
 /// Returns the virtual time for which `fault` keeps a farm from saving.
 pub fn measure_failover(seed: u64, fault: LeaderFault) -> Duration {
-    run_in_world(seed, None, async |world| {
+    run_in_world(seed, choose_store_count(seed), None, async |world| {
         failover::measure_outage(world, fault).await
     })
+}
+
+/// Returns the first guarantee that `race` breaks.
+pub fn run_race(seed: u64, race: Race, defect: Option<Defect>) -> Option<String> {
+    run_in_world(
+        seed,
+        race::STORE_COUNT,
+        defect,
+        async |world| match timeout(COMPLETION_TIMEOUT, race::run_race(world, race)).await {
+            Ok(Ok(())) => world.history.get_report().violation,
+            Ok(Err(error)) => Some(error.to_string()),
+            Err(_) => Some("the farm does not answer".into()),
+        },
+    )
 }
 
 /// Runs `seeds` on `job_count` threads, until `handle_report` returns `false`.

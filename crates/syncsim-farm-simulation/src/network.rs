@@ -32,6 +32,8 @@ pub struct Server {
 pub struct NetworkState {
     /// Pairs of a sender and a receiver.
     pub blocked_links: BTreeSet<(Host, Host)>,
+    /// Pairs of a sender and a store ID. Requests wait, and then go to the process that runs by then.
+    pub held_requests: BTreeSet<(Host, StoreId)>,
     /// The share of messages that is lost, and the share that is delayed or duplicated.
     pub loss_percent: u64,
     /// Two hosts have the same store ID while a replaced node still runs.
@@ -92,6 +94,10 @@ impl Network {
         R: Send + 'static,
         F: Future<Output = R> + Send,
     {
+        let route = (sender.get_host(), store_id);
+        while self.lock_state().held_requests.contains(&route) {
+            sleep(Duration::from_millis(1)).await;
+        }
         let Some(server) = self.find_server(sender.get_host(), store_id) else {
             sleep(self.random.draw_millis(1..=4)).await;
             return Err("connection refused".into());

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use syncsim_farm_protocol::client::FarmClient;
+use syncsim_farm_protocol::id::ClusterId;
 use syncsim_farm_protocol::identity::Identity;
 use tokio::time::Instant;
 
 use crate::Defect;
-use crate::cluster::CLUSTER_ID;
 use crate::history::History;
 use crate::network::{ClientEndpoint, Network};
 use crate::process::{Host, Process};
 use crate::random::Random;
+
+pub const CLUSTER_ID: ClusterId = ClusterId(1);
 
 #[derive(Clone)]
 pub struct World {

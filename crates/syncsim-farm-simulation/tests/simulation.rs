@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use syncsim_farm_simulation::{Defect, LeaderFault, measure_failover, run_seed, run_seeds};
+use syncsim_farm_simulation::{
+    Defect, LeaderFault, Race, measure_failover, run_race, run_seed, run_seeds,
+};
 
 const JOB_COUNT: usize = 2;
 
@@ -78,4 +80,31 @@ fn skipping_fsync_loses_confirmed_data() {
 #[test]
 fn skipping_the_duplicate_check_counts_results_twice() {
     assert_defect_is_found(Defect::SkipDuplicateCheck, &["counted twice"]);
+}
+
+fn list_race_violations(race: Race, defect: Option<Defect>) -> Vec<(u64, String)> {
+    let run_seed = |seed| Some((seed, run_race(seed, race, defect)?));
+    (0..40).filter_map(run_seed).collect()
+}
+
+fn assert_race_needs_safeguard(race: Race, defect: Defect) {
+    assert_eq!(list_race_violations(race, None), []);
+    let violations = list_race_violations(race, Some(defect));
+    let is_data_loss = |violation: &str| {
+        violation.contains("lost confirmed data") || violation.contains("not found: campaign")
+    };
+    assert!(
+        violations.iter().any(|(_, it)| is_data_loss(it)),
+        "{violations:?}"
+    );
+}
+
+#[test]
+fn skipping_the_quorum_check_gives_a_stale_read() {
+    assert_race_needs_safeguard(Race::StaleRead, Defect::SkipReadQuorum);
+}
+
+#[test]
+fn skipping_the_second_recovery_round_loses_confirmed_data() {
+    assert_race_needs_safeguard(Race::LateStatus, Defect::SkipSecondRound);
 }

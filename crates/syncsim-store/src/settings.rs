@@ -40,4 +40,8 @@ pub enum Defect {
     SkipRecovery,
     /// A resent result counts again.
     SkipDuplicateCheck,
+    /// Recovery asks all peers once instead of twice.
+    SkipSecondRound,
+    /// A leader answers a read without asking a majority.
+    SkipReadQuorum,
 }

@@ -11,6 +11,7 @@ use crate::node::Node;
 use crate::peer::message::{PeerRequest, PeerResponse, PeerStatus};
 use crate::peer::{PeerChannel, PeerError};
 use crate::raft::{self, LogId, Vote};
+use crate::settings::Defect;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryPath {
@@ -40,9 +41,12 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
         RoundOutcome::Complete(round) => round,
         RoundOutcome::BlankEntry(target) => return Ok(target),
     };
-    let second_round = match query_peers(node).await? {
-        RoundOutcome::Complete(round) => round,
-        RoundOutcome::BlankEntry(target) => return Ok(target),
+    let second_round = match node.settings.defect {
+        Some(Defect::SkipSecondRound) => first_round.clone(),
+        _ => match query_peers(node).await? {
+            RoundOutcome::Complete(round) => round,
+            RoundOutcome::BlankEntry(target) => return Ok(target),
+        },
     };
     // Equal boot IDs prove an instant at which every answering run was alive. Otherwise a promise
     // could move from a peer that answers late, after losing its disk, to one that answered early.

@@ -16,6 +16,7 @@ use self::leadership::{Leadership, describe_unavailable};
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::raft::LogId;
+use crate::settings::Defect;
 use crate::state::command::{Operation, RequestError, separate_errors};
 use crate::state::rows::Rows;
 
@@ -202,7 +203,8 @@ impl RequestContext<'_> {
         query: impl FnOnce(&Rows) -> Result<T, RequestError> + Send + 'static,
     ) -> Result<T, FarmError> {
         // A write or read of this request has already proved that the state is current enough.
-        if self.confirmed_log_id.lock().unwrap().is_none() {
+        let is_current = self.confirmed_log_id.lock().unwrap().is_some();
+        if !is_current && self.node.settings.defect != Some(Defect::SkipReadQuorum) {
             self.leadership.wait_until_current().await?;
         }
         let (applied, result) = self
