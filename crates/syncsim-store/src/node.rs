@@ -122,7 +122,7 @@ impl Node {
         });
         node.spawn_service(log_writer.run());
         if is_bootstrap && node.log.get_last_log_id().is_none() {
-            let entry = raft::create_bootstrap_entry((1..=identity.node_count).collect());
+            let entry = raft::create_bootstrap_entry(identity.node_count);
             drop(node.log.write(Change::Append(vec![entry])));
         }
         Ok(node)

@@ -23,19 +23,23 @@ impl BootVector {
         self.0.get(&node_id).copied().unwrap_or_default()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (u64, BootId)> {
+        self.0.iter().map(|(&node_id, &boot_id)| (node_id, boot_id))
+    }
+
     pub fn register(&mut self, node_id: u64, boot_id: BootId) {
         let known = self.0.entry(node_id).or_default();
         *known = boot_id.max(*known);
     }
 
     pub fn merge(&mut self, other: &Self) {
-        for (&node_id, &boot_id) in &other.0 {
+        for (node_id, boot_id) in other.iter() {
             self.register(node_id, boot_id);
         }
     }
 
     /// Returns whether merging `other` would change nothing.
     pub fn includes(&self, other: &Self) -> bool {
-        (other.0.iter()).all(|(&node_id, &boot_id)| self.get(node_id) >= boot_id)
+        (other.iter()).all(|(node_id, boot_id)| self.get(node_id) >= boot_id)
     }
 }

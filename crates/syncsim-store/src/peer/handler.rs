@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::PeerError;
 use super::message::{LogSlice, PeerRequest, PeerResponse, PeerStatus};
+use super::validation::Validator;
 use crate::builds::replication::save_build;
 use crate::node::Node;
 use crate::raft::state_machine::{Snapshot, SnapshotData};
@@ -27,7 +28,8 @@ fn describe_raft_error(error: impl ToString) -> PeerError {
 impl Node {
     /// Answers an encoded request of the store node `sender`, which the caller has authenticated.
     pub async fn handle_peer_request(self: &Arc<Self>, sender: StoreId, request: &[u8]) -> Bytes {
-        let result = match self.peers.accept_message(sender, request).await {
+        let request = (self.peers).accept_message(sender, request, Validator::validate_request);
+        let result = match request.await {
             Ok(request) => self.dispatch_peer_request(sender, request).await,
             Err(error) => Err(error),
         };

@@ -4,6 +4,7 @@ mod boot;
 pub(crate) mod handler;
 pub(crate) mod message;
 pub(crate) mod transfer;
+pub(crate) mod validation;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::boot::{BootId, BootVector};
 use self::message::{Envelope, PeerRequest, PeerResponse, PeerStatus};
+use self::validation::Validator;
 use crate::disk::identity::{FORMAT_VERSION, NodeIdentity};
 use crate::error::{FatalError, StoreError};
 use crate::raft::log::Log;
@@ -91,6 +93,7 @@ pub(crate) struct Peers {
     pub node_id: StoreId,
     cluster_id: ClusterId,
     peer_ids: Vec<StoreId>,
+    validator: Validator,
     transport: Arc<dyn PeerTransport>,
     log: Log,
     fatal_error: Arc<FatalError>,
@@ -118,6 +121,9 @@ impl Peers {
             peer_ids: (1..=identity.node_count)
                 .filter(|&id| id != node_id)
                 .collect(),
+            validator: Validator {
+                node_count: identity.node_count,
+            },
             transport,
             log,
             fatal_error,
@@ -179,6 +185,7 @@ impl Peers {
         &self,
         sender: StoreId,
         bytes: &[u8],
+        validate_body: fn(Validator, &T) -> Result<(), String>,
     ) -> Result<T, PeerError> {
         let describe = |error: postcard::Error| PeerError::InvalidMessage(error.to_string());
         let header: (u32, ClusterId) = postcard::from_bytes(bytes).map_err(describe)?;
@@ -190,6 +197,9 @@ impl Peers {
             )));
         }
         let envelope: Envelope<T> = postcard::from_bytes(bytes).map_err(describe)?;
+        (self.validator.validate_boot_vector(&envelope.boot_vector))
+            .and_then(|()| validate_body(self.validator, &envelope.body))
+            .map_err(PeerError::InvalidMessage)?;
         self.register_boot_ids(&envelope.boot_vector).await?;
         let boot = self.boot.lock().unwrap();
         let node_id = self.node_id;
@@ -229,7 +239,8 @@ impl Peers {
         let request = self.encode_message(request);
         let response = self.transport.send_request(target, channel, request).await;
         let response = response.map_err(PeerError::Transport)?;
-        match self.accept_message(target, &response).await? {
+        let response = self.accept_message(target, &response, Validator::validate_response);
+        match response.await? {
             PeerResponse::Failed(reason) => Err(PeerError::Remote(reason)),
             response => Ok(response),
         }

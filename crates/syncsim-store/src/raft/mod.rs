@@ -70,12 +70,16 @@ pub(crate) fn get_entry_vote(log_id: LogId) -> Vote {
     }
 }
 
+/// The nodes of a farm never change.
+pub(crate) fn create_membership(node_count: u64) -> Membership<u64, EmptyNode> {
+    Membership::new_with_defaults(vec![BTreeSet::from_iter(1..=node_count)], [])
+}
+
 /// Returns the first entry of a new cluster's log. It is the same on every node.
-pub(crate) fn create_bootstrap_entry(node_ids: BTreeSet<u64>) -> Entry {
-    let membership = Membership::new_with_defaults(vec![node_ids], []);
+pub(crate) fn create_bootstrap_entry(node_count: u64) -> Entry {
     Entry {
         log_id: LogId::new(Vote::new(0, 0).leader_id, 0),
-        payload: EntryPayload::Membership(membership),
+        payload: EntryPayload::Membership(create_membership(node_count)),
     }
 }
 

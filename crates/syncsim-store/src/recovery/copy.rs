@@ -7,6 +7,7 @@ use super::target::Target;
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::peer::message::{LogSlice, PeerRequest, PeerResponse};
+use crate::peer::validation::validate_successor;
 use crate::peer::{PeerChannel, PeerError};
 use crate::raft::log_writer::Change;
 use crate::raft::{self, Entry, LogId, Vote};
@@ -64,6 +65,7 @@ async fn merge_entries(
     mut entries: Vec<Entry>,
 ) -> Result<Option<LogId>, PeerError> {
     let last_log_id = entries.last().ok_or(PeerError::SourceChanged)?.log_id;
+    validate_successor(previous, entries[0].log_id).map_err(PeerError::InvalidMessage)?;
     let mut known_count = 0;
     for entry in &entries {
         if !node.contains_log_id(Some(entry.log_id)).await? {

@@ -1,0 +1,221 @@
+//! What a peer message must satisfy in any state of its receiver.
+//!
+//! openraft and the log assume these properties, and without them would panic or store a log with
+//! a gap. Peers are trusted, so this only keeps the defect of one node from spreading.
+
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteResponse};
+use openraft::{EntryPayload, LogIdOptionExt};
+
+use super::BootVector;
+use super::message::{LogSlice, PeerRequest, PeerResponse};
+use crate::raft::{self, Entry, LogId, TypeConfig, Vote};
+
+/// Terms, log indexes and boot sequences are incremented, so they must be far from an overflow.
+const MAX_COUNTER: u64 = 1 << 62;
+
+type ValidationResult = Result<(), String>;
+
+/// Validates the messages of a farm with `node_count` nodes.
+#[derive(Clone, Copy)]
+pub(super) struct Validator {
+    pub node_count: u64,
+}
+
+impl Validator {
+    pub fn validate_boot_vector(self, vector: &BootVector) -> ValidationResult {
+        vector.iter().try_for_each(|(node_id, boot_id)| {
+            self.validate_node_id(node_id)?;
+            validate_counter("boot sequence", boot_id.sequence)
+        })
+    }
+
+    pub fn validate_request(self, request: &PeerRequest) -> ValidationResult {
+        match request {
+            PeerRequest::AppendEntries(request) => self.validate_append(request),
+            PeerRequest::Vote(request) | PeerRequest::PreVote(request) => {
+                self.validate_position(Some(request.vote), request.last_log_id)
+            }
+            PeerRequest::InstallSnapshot { vote, meta } => {
+                let last_log_id = meta.last_log_id.ok_or("the snapshot has no last log ID")?;
+                self.validate_leader_log_id(*vote, Some(last_log_id))
+            }
+            PeerRequest::ReadLog { previous } => self.validate_position(None, *previous),
+            PeerRequest::SaveBuild { manifest, .. } => {
+                manifest.validate().map_err(|error| error.to_string())
+            }
+            PeerRequest::GetStatus
+            | PeerRequest::CommitBlankEntry
+            | PeerRequest::OpenSnapshot
+            | PeerRequest::ReadSnapshot { .. }
+            | PeerRequest::ReadBuildChunk { .. } => Ok(()),
+        }
+    }
+
+    pub fn validate_response(self, response: &PeerResponse) -> ValidationResult {
+        match *response {
+            PeerResponse::Appended(Ok(log_id)) => self.validate_position(None, log_id),
+            PeerResponse::Appended(Err(StreamAppendError::Conflict(log_id)))
+            | PeerResponse::BlankEntryCommitted(log_id) => {
+                self.validate_position(None, Some(log_id))
+            }
+            PeerResponse::Appended(Err(StreamAppendError::HigherVote(vote)))
+            | PeerResponse::SnapshotInstalled(vote) => self.validate_position(Some(vote), None),
+            PeerResponse::Vote(VoteResponse {
+                vote, last_log_id, ..
+            }) => self.validate_position(Some(vote), last_log_id),
+            PeerResponse::Status(ref status) => {
+                self.validate_position(status.vote, status.last_log_id)
+            }
+            PeerResponse::SnapshotOpened { vote, last_log_id } => {
+                self.validate_position(vote, last_log_id)
+            }
+            PeerResponse::Log {
+                vote,
+                last_log_id,
+                ref slice,
+            } => {
+                if let LogSlice::Entries(entries) = slice {
+                    self.validate_entries(entries)?;
+                }
+                self.validate_position(vote, last_log_id)
+            }
+            PeerResponse::SnapshotChunk(_)
+            | PeerResponse::BuildSaved(_)
+            | PeerResponse::BuildChunk { .. }
+            | PeerResponse::Failed(_) => Ok(()),
+        }
+    }
+
+    fn validate_append(self, request: &AppendEntriesRequest<TypeConfig>) -> ValidationResult {
+        let last_log_id = request.entries.last().map(|entry| entry.log_id);
+        for log_id in [request.prev_log_id, last_log_id, request.leader_commit] {
+            self.validate_leader_log_id(request.vote, log_id)?;
+        }
+        if let Some(first) = request.entries.first() {
+            validate_successor(request.prev_log_id, first.log_id)?;
+        }
+        self.validate_entries(&request.entries)
+    }
+
+    fn validate_entries(self, entries: &[Entry]) -> ValidationResult {
+        for Entry { log_id, payload } in entries {
+            self.validate_position(None, Some(*log_id))?;
+            if let EntryPayload::Membership(membership) = payload
+                && *membership != raft::create_membership(self.node_count)
+            {
+                return Err(format!("entry {log_id} changes the farm's nodes"));
+            }
+        }
+        (entries.windows(2))
+            .try_for_each(|pair| validate_successor(Some(pair[0].log_id), pair[1].log_id))
+    }
+
+    /// A leader has no entry of a later leader.
+    fn validate_leader_log_id(self, vote: Vote, log_id: Option<LogId>) -> ValidationResult {
+        self.validate_position(Some(vote), log_id)?;
+        match log_id {
+            _ if !vote.committed => Err(format!("vote {vote} is not that of a leader")),
+            Some(log_id) if log_id.leader_id > vote.leader_id => Err(format!(
+                "entry {log_id} is newer than the leader's vote {vote}"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn validate_position(self, vote: Option<Vote>, log_id: Option<LogId>) -> ValidationResult {
+        let leader_ids = [vote.map(|it| it.leader_id), log_id.map(|it| it.leader_id)];
+        for leader_id in leader_ids.into_iter().flatten() {
+            validate_counter("term", leader_id.term)?;
+            // No node leads term 0, which has only the bootstrap entry.
+            if (leader_id.term, leader_id.node_id) != (0, 0) {
+                self.validate_node_id(leader_id.node_id)?;
+            }
+        }
+        validate_counter("log index", log_id.index().unwrap_or_default())
+    }
+
+    fn validate_node_id(self, node_id: u64) -> ValidationResult {
+        let node_count = self.node_count;
+        match (1..=node_count).contains(&node_id) {
+            true => Ok(()),
+            false => Err(format!("node ID {node_id} is not within 1 to {node_count}")),
+        }
+    }
+}
+
+fn validate_counter(name: &str, value: u64) -> ValidationResult {
+    match value <= MAX_COUNTER {
+        true => Ok(()),
+        false => Err(format!("{name} {value} is above {MAX_COUNTER}")),
+    }
+}
+
+/// Checks that `next` can directly follow `previous` in a log.
+pub(crate) fn validate_successor(previous: Option<LogId>, next: LogId) -> ValidationResult {
+    match next.index == previous.next_index() && Some(next) > previous {
+        true => Ok(()),
+        false => Err(format!("entry {next} cannot follow {previous:?}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::peer::BootId;
+    use crate::raft::SnapshotMeta;
+
+    const VALIDATOR: Validator = Validator { node_count: 3 };
+
+    fn create_log_id(term: u64, index: u64) -> LogId {
+        LogId::new(Vote::new(term, 1).leader_id, index)
+    }
+
+    /// Returns an append by the leader of term 2. The pairs are terms and indexes.
+    fn create_append(previous: (u64, u64), entries: &[(u64, u64)]) -> PeerRequest {
+        let create_entry = |&(term, index)| Entry {
+            log_id: create_log_id(term, index),
+            payload: EntryPayload::Blank,
+        };
+        PeerRequest::AppendEntries(AppendEntriesRequest {
+            vote: Vote::new_committed(2, 1),
+            prev_log_id: Some(create_log_id(previous.0, previous.1)),
+            entries: entries.iter().map(create_entry).collect(),
+            leader_commit: None,
+        })
+    }
+
+    #[test]
+    fn requests_that_no_node_sends_are_rejected() {
+        let valid_append = create_append((1, 5), &[(1, 6), (2, 7)]);
+        assert_eq!(VALIDATOR.validate_request(&valid_append), Ok(()));
+        let snapshot = PeerRequest::InstallSnapshot {
+            vote: Vote::new_committed(2, 1),
+            meta: SnapshotMeta {
+                last_log_id: Some(create_log_id(3, 5)),
+                ..SnapshotMeta::default()
+            },
+        };
+        let previous = Some(create_log_id(1, u64::MAX));
+        for (request, expected) in [
+            (create_append((1, 5), &[(1, 7)]), "cannot follow"),
+            (create_append((1, 5), &[(1, 6), (1, 8)]), "cannot follow"),
+            (create_append((1, 5), &[(2, 6), (1, 7)]), "cannot follow"),
+            (create_append((1, 5), &[(3, 6)]), "newer than"),
+            (create_append((1, u64::MAX), &[]), "log index"),
+            (snapshot, "newer than"),
+            (PeerRequest::ReadLog { previous }, "log index"),
+        ] {
+            let error = VALIDATOR.validate_request(&request).unwrap_err();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn boot_vector_has_only_the_nodes_of_the_farm_and_no_maximal_sequence() {
+        for (node_id, sequence, is_valid) in [(3, 1, true), (4, 1, false), (1, u64::MAX, false)] {
+            let mut vector = BootVector::default();
+            vector.register(node_id, BootId { sequence, nonce: 0 });
+            assert_eq!(VALIDATOR.validate_boot_vector(&vector).is_ok(), is_valid);
+        }
+    }
+}
