@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::runner::{Attempt, ExecutionLimits};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_farm_protocol::client::BoxFuture;
 use syncsim_farm_protocol::id::{LogId, SeedRange};
 use syncsim_farm_protocol::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Task};
@@ -47,6 +47,18 @@ pub struct JobOutput {
     pub outcomes: Vec<(Seed, TaskOutcome)>,
     /// The build no longer starts on this host. That says nothing about the next seed.
     pub host_error: Option<String>,
+}
+
+impl JobOutput {
+    /// The duration of an interrupted job says nothing about its seeds. A host that kills each
+    /// execution at once would otherwise make the leases of all others too large.
+    pub(crate) fn was_interrupted(&self) -> bool {
+        let is_killed = |(_, outcome): &(Seed, TaskOutcome)| {
+            matches!(outcome, TaskOutcome::Attempt(Attempt::Failed(attempt))
+                if attempt.cause == AttemptFailureCause::Killed)
+        };
+        self.host_error.is_some() || self.outcomes.iter().any(is_killed)
+    }
 }
 
 #[derive(Clone, Debug)]

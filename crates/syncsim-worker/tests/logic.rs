@@ -19,6 +19,7 @@ const ENDLESS_SEED: u64 = 100;
 const TIMEOUT_SEED: u64 = 200;
 const VERBOSE_SEED: u64 = 300;
 const HOST_ERROR_SEED: u64 = 400;
+const KILLED_SEED: u64 = 500;
 
 #[derive(Default)]
 struct FakeBackend {
@@ -48,6 +49,11 @@ impl Backend for FakeBackend {
                 TIMEOUT_SEED => Attempt::Failed(FailedAttempt {
                     cause: AttemptFailureCause::CpuTimeout,
                     message: job.limits.cpu_timeout_millis.to_string(),
+                    cpu_micros: 0,
+                }),
+                KILLED_SEED => Attempt::Failed(FailedAttempt {
+                    cause: AttemptFailureCause::Killed,
+                    message: String::new(),
                     cpu_micros: 0,
                 }),
                 VERBOSE_SEED => {
@@ -347,4 +353,13 @@ async fn fault_of_the_host_releases_the_leases_without_a_record() {
     leader
         .receive_until(|request| request.worker.builds.is_empty())
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_execution_is_not_timed() {
+    for (seed, expected_timing_count) in [(0, 1), (KILLED_SEED, 0)] {
+        let mut leader = Leader::start(&[create_lease(1, seed, 1)]).await;
+        let (request, _) = leader.receive_until(|it| !it.batches.is_empty()).await;
+        assert_eq!(request.worker.timings.len(), expected_timing_count);
+    }
 }

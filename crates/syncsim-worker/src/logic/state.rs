@@ -193,7 +193,7 @@ impl WorkerLogic {
         };
         let started_at = self.slots[slot_index].busy_since.take().unwrap_or(now);
         local.progress = LeaseProgress::Runnable;
-        if matches!(local.lease.task, Task::Execute { .. }) && output.host_error.is_none() {
+        if matches!(local.lease.task, Task::Execute { .. }) && !output.was_interrupted() {
             self.timings
                 .entry(local.lease.campaign)
                 .or_default()
