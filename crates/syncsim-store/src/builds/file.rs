@@ -57,6 +57,15 @@ pub(super) fn read_chunk(file: &dyn DiskFile, index: u32) -> io::Result<Slot> {
     })
 }
 
+/// Removes the slots after the last chunk. A read of an unwritten one would look like damage.
+pub(super) fn remove_extra_slots(file: &dyn DiskFile, manifest: &BuildManifest) -> io::Result<()> {
+    let end_offset = get_slot_offset(manifest.chunk_digests.len() as u32);
+    if file.get_length()? > end_offset {
+        file.set_length(end_offset)?;
+    }
+    Ok(())
+}
+
 /// Returns whether the file holds exactly the content that `manifest` describes.
 pub(super) fn verify_file(file: &dyn DiskFile, manifest: &BuildManifest) -> io::Result<bool> {
     let mut hasher = blake3::Hasher::new();

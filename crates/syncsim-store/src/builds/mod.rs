@@ -76,7 +76,7 @@ impl Inventory {
         disk: &dyn Disk,
         build: BuildDigest,
     ) -> Result<(), StoreError> {
-        tracing::error!("the file of build {build} is damaged; copying it from another node");
+        tracing::error!("the file of build {build} is damaged, and was removed");
         self.remove_build(disk, build)
     }
 }
@@ -171,6 +171,7 @@ impl BuildFiles {
                 Some(file) if file::verify_file(&*file, &manifest)? => file,
                 _ => return Ok(inventory.lock().unwrap().verified.get(&build) == Some(&manifest)),
             };
+            file::remove_extra_slots(&*file, &manifest)?;
             file.sync()?;
             disk.rename_file(&name, &get_file_name(build))?;
             disk.sync_directory()?;

@@ -220,6 +220,7 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
     // Retentions are not durable, but the recovered log has every entry that one referred to.
     let recovered_last = node.log.get_last_log_id();
     let mut repaired_digests = None;
+    let mut reported_builds = BTreeSet::new();
     loop {
         sleep(REPAIR_INTERVAL).await;
         let (applied, digests) = node.state.list_build_digests().await?;
@@ -234,9 +235,19 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
         if is_complete && repaired_digests.as_ref() == Some(&digests) {
             continue;
         }
+        let mut absent_builds = BTreeSet::new();
         for manifest in node.state.list_build_manifests().await?.1 {
-            ensure_build(node, &manifest).await;
+            if ensure_build(node, &manifest).await == DownloadOutcome::Absent {
+                absent_builds.insert(manifest.digest);
+            }
         }
+        for build in absent_builds.difference(&reported_builds) {
+            tracing::error!(
+                "no store node has a valid copy of build {build}, so its campaigns cannot run or \
+                 be exported; submit any campaign with that build to upload it again"
+            );
+        }
+        reported_builds = absent_builds;
         repaired_digests = Some::<BTreeSet<BuildDigest>>(digests);
     }
 }

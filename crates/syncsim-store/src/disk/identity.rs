@@ -69,15 +69,22 @@ fn write_identity_file(
     Ok(disk.sync_directory()?)
 }
 
+fn has_database(disk: &dyn Disk) -> Result<bool, StoreError> {
+    Ok(disk
+        .list_files()?
+        .iter()
+        .any(|name| name.ends_with(".redb")))
+}
+
 /// Marks an unused directory as a node of a new farm.
 pub fn initialize_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), StoreError> {
     match read_identity_file(disk)? {
         Some(file) => check_identity(file.identity, identity)?,
         None => return write_identity_file(disk, identity, true),
     }
-    match disk.open_file(crate::raft::log_writer::FILE_NAME)? {
-        None => write_identity_file(disk, identity, true),
-        Some(_) => Err(StoreError::Config(format!(
+    match has_database(disk)? {
+        false => write_identity_file(disk, identity, true),
+        true => Err(StoreError::Config(format!(
             "the data directory of store node {} is already in use; to start a new farm, empty \
              the data directories of all nodes first",
             identity.node_id
@@ -89,13 +96,7 @@ pub fn initialize_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), St
 pub(crate) fn claim_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<bool, StoreError> {
     match read_identity_file(disk)? {
         Some(file) => check_identity(file.identity, identity).map(|()| file.is_bootstrap),
-        None if disk
-            .list_files()?
-            .iter()
-            .any(|name| name.ends_with(".redb")) =>
-        {
-            Err(StoreError::Corrupt(format!("{FILE_NAME} is missing")))
-        }
+        None if has_database(disk)? => Err(StoreError::Corrupt(format!("{FILE_NAME} is missing"))),
         None => write_identity_file(disk, identity, false).map(|()| false),
     }
 }

@@ -21,7 +21,7 @@ use crate::disk::{Disk, DiskExecutor};
 use crate::error::StoreError;
 use crate::peer::BootVector;
 
-pub(crate) const FILE_NAME: &str = "log.redb";
+const FILE_NAME: &str = "log.redb";
 const DATABASE_CACHE_BYTES: usize = 16 << 20;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use syncsim_core::id::TraceHash;
 use syncsim_farm_protocol::limits::BUILD_CHUNK_BYTES;
-use syncsim_farm_protocol::message::{CampaignState, Request};
+use syncsim_farm_protocol::message::{BuildChunk, BuildManifest, CampaignState, Request};
 use syncsim_store::{StoreError, initialize_store};
 
 use crate::farm::{TestFarm, create_pass, create_spec, wait_until};
@@ -63,6 +63,35 @@ async fn a_damaged_build_is_copied_from_a_peer() {
     let request = Request::GetBuildChunk { build, index: 0 };
     wait_until(async || farm.client.call_store(2, &request).await.is_ok()).await;
     assert!(fs::read(get_path(2)).unwrap() == original);
+}
+
+#[tokio::test]
+async fn a_single_node_gets_a_damaged_build_from_the_next_upload() {
+    let farm = TestFarm::start(1);
+    let build = farm.client.upload_build(b"build").await.unwrap();
+    let path = farm.get_data_directory(1).join(format!("build-{build}"));
+    fs::write(path, [0xff; 32]).unwrap();
+    let request = Request::GetBuildChunk { build, index: 0 };
+    farm.client.call_store(1, &request).await.unwrap_err();
+    assert_eq!(farm.client.get_build(build).await.unwrap(), None);
+    farm.client.upload_build(b"build").await.unwrap();
+    assert_eq!(farm.client.download_build(build).await.unwrap(), b"build");
+}
+
+#[tokio::test]
+async fn a_request_for_a_chunk_past_the_manifest_removes_no_build() {
+    let farm = TestFarm::start(1);
+    let build = BuildManifest::from_content(b"build").digest;
+    let extra_chunk = Request::PutBuildChunk {
+        build,
+        index: 2,
+        chunk: BuildChunk::compress(b"extra"),
+    };
+    farm.client.call_leader(&extra_chunk).await.unwrap();
+    farm.client.upload_build(b"build").await.unwrap();
+    let request = Request::GetBuildChunk { build, index: 1 };
+    farm.client.call_store(1, &request).await.unwrap_err();
+    assert_eq!(farm.client.download_build(build).await.unwrap(), b"build");
 }
 
 #[tokio::test]
