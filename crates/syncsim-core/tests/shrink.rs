@@ -6,12 +6,15 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::failure::{ShrinkStatus, ShrunkFailure};
-use syncsim_core::id::{EditId, MessageKey, NodeId, Seed, StepId, TraceHash};
-use syncsim_core::plan::{MessageFault, Plan, generate_plan};
+use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, Seed, StepId, TraceHash};
+use syncsim_core::plan::{
+    Action, MessageFault, MessageFaultPlan, MessageSelector, Plan, Step, UnsyncedWrites,
+    generate_plan,
+};
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome, Violation};
 use syncsim_core::scenario::Scenario;
 use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
-use syncsim_core::time::VirtualTime;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_core::trace::FiredFault;
 
 type Judgment = Result<Option<ExecutionResult>, &'static str>;
@@ -301,5 +304,124 @@ fn partial_plan_is_never_larger_than_an_earlier_one() {
     assert_eq!(
         (shrunk.status, shrunk.plan.steps.len()),
         (ShrinkStatus::Partial, 2)
+    );
+}
+
+fn count_edits(plan: &Plan) -> usize {
+    let edits = plan.steps.iter().filter_map(|step| step.action.get_edit());
+    edits.count()
+}
+
+/// Returns a plan of `edit_count` generated edits, which `faults` precede at 1 s.
+fn create_plan_with_faults(edit_count: usize, faults: impl IntoIterator<Item = Action>) -> Plan {
+    let mut plan = create_plan(1);
+    let at = VirtualDuration::from_secs(1).into();
+    plan.steps
+        .retain(|step| step.action.get_edit().is_some() && step.at > at);
+    plan.steps.truncate(edit_count);
+    let faults = (100_000..).zip(faults).map(|(id, action)| Step {
+        id: StepId(id),
+        at,
+        action,
+    });
+    plan.steps.splice(0..0, faults);
+    assert_eq!(count_edits(&plan), edit_count);
+    plan
+}
+
+#[test]
+fn sampling_finds_a_failure_that_neither_removal_nor_amplification_keeps() {
+    let contract = Contract {
+        fault_points: ["short_page".to_owned()].into(),
+        ..Contract::default()
+    };
+    let shrink = || {
+        let judge_plan =
+            |plan: &Plan| fail_if((count_edits(plan) == 50) != has_step_kind(plan, "fault_point"));
+        let mut executor = PredicateExecutor(contract.clone(), judge_plan);
+        let plan = create_plan_with_faults(50, []);
+        expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()))
+    };
+    let shrunk = shrink();
+    assert_eq!(
+        (shrunk.status, shrunk.plan.steps.len()),
+        (ShrinkStatus::Complete, 2)
+    );
+    assert_eq!(shrink(), shrunk);
+}
+
+#[test]
+fn sampling_adds_no_fault_that_the_plan_or_the_contract_lacks() {
+    let contract = Contract {
+        survived_faults: [FaultKind::ConnectionReset].into(),
+        ..Contract::default()
+    };
+    let plan = create_plan_with_faults(
+        50,
+        [Action::ResetConnections {
+            client: ClientId(0),
+        }],
+    );
+    let mut step_kinds = BTreeSet::new();
+    let judge_plan = |candidate: &Plan| {
+        step_kinds.extend(
+            candidate
+                .steps
+                .iter()
+                .map(|step| step.action.get_kind_name()),
+        );
+        fail_if(count_edits(candidate) == 50 && has_step_kind(candidate, "connection_reset"))
+    };
+    let mut executor = PredicateExecutor(contract, judge_plan);
+    expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
+    assert_eq!(
+        Vec::from_iter(step_kinds),
+        ["connection_reset", "edit", "sync_latency"]
+    );
+}
+
+#[test]
+fn edits_that_only_use_up_a_message_count_are_removed() {
+    let fault = Action::MessageFault(MessageFaultPlan {
+        from: NodeId::Backend,
+        to: ClientId(0).into(),
+        message: MessageSelector::Next { skip_count: 19 },
+        fault: MessageFault::Drop,
+    });
+    let shrunk = expect_shrunk(run_shrinker(
+        &create_plan_with_faults(20, [fault]),
+        |plan| {
+            let skip_count = count_edits(plan) as u32 - 1;
+            fail_if(plan.steps.iter().any(|step| {
+            matches!(&step.action, Action::MessageFault(fault) if fault.message == MessageSelector::Next { skip_count })
+        }))
+        },
+    ));
+    assert_eq!(shrunk.plan.steps.len(), 2);
+}
+
+#[test]
+fn faults_that_only_keep_an_edit_off_the_network_do_not_split_a_group() {
+    let crash = Action::Crash {
+        node: ClientId(0).into(),
+        trigger: None,
+        unsynced_writes: UnsyncedWrites::Lose,
+        downtime: VirtualDuration::ZERO,
+    };
+    let reset = Action::ResetConnections {
+        client: ClientId(0),
+    };
+    let shrunk = expect_shrunk(run_shrinker(
+        &create_plan_with_faults(1, [reset, crash]),
+        |plan| {
+            let is_at_startup = |step: &Step| step.action.get_edit().is_some() && step.at.0 == 0;
+            let is_unsent =
+                has_step_kind(plan, "connection_reset") || plan.steps.iter().any(is_at_startup);
+            fail_if(is_unsent && has_step_kind(plan, "client_crash"))
+        },
+    ));
+    assert_eq!(
+        Vec::from_iter(shrunk.get_group_key().step_kinds),
+        ["client_crash", "create_note"]
     );
 }

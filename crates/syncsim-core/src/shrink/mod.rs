@@ -88,9 +88,10 @@ fn run_search(
     options: ShrinkOptions,
 ) -> Result<ShrunkFailure, String> {
     let mut search = Search::start(execute, contract, plan, options)?;
-    let status = match passes::run_passes(&mut search, options) {
-        Ok(()) => ShrinkStatus::Complete,
-        Err(Stopped) => ShrinkStatus::Partial,
+    let status = if search.run_with_budget(100, |search| passes::run_passes(search, options)) {
+        ShrinkStatus::Complete
+    } else {
+        ShrinkStatus::Partial
     };
     search.verify_result(status)
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::search::{Search, SearchResult, Stopped};
 use crate::plan::Plan;
 
-/// If more chunks than this are all necessary, the plan cannot become readable, and smaller chunks
-/// would cost thousands of executions. The search then ends with a partial result.
+/// If more chunks than this are all necessary, removal cannot make the plan readable, and smaller
+/// chunks would cost thousands of executions. The pass then stops.
 const MAX_NECESSARY_CHUNK_COUNT: usize = 128;
 
 impl Search<'_, '_> {

@@ -10,6 +10,7 @@ use crate::contract::Contract;
 use crate::failure::{ShrinkStatus, ShrunkFailure};
 use crate::id::StepId;
 use crate::plan::{Plan, Step};
+use crate::random::RandomKey;
 use crate::result::{ExecutionResult, Outcome, Violation, Witness};
 use crate::trace::FiredFault;
 
@@ -18,8 +19,8 @@ const WORK_PER_EXECUTION: u64 = 2_000;
 const WORK_PER_STEP: u64 = 4;
 /// The budget is this multiple of the original plan's work, plus `BASE_WORK_BUDGET`.
 const WORK_BUDGET_FACTOR: u64 = 50;
-const BASE_WORK_BUDGET: u64 = 20_000_000;
-const THOROUGH_BUDGET_FACTOR: u64 = 5;
+const BASE_WORK_BUDGET: u64 = 40_000_000;
+const THOROUGH_BUDGET_FACTOR: u64 = 3;
 /// A candidate may take this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`. Without a
 /// limit, deleting one suspension could add months of heartbeats.
 const EVENT_LIMIT_FACTOR: u64 = 3;
@@ -54,7 +55,10 @@ pub(super) struct Search<'a, 'e> {
     /// The hashes of all executed plans. No plan is accepted twice, so the passes cannot cycle.
     tried_plans: BTreeSet<u128>,
     next_step_id: u32,
+    random_key: RandomKey,
     remaining_work: u64,
+    /// The part of `remaining_work` that the running pass must leave to the later ones.
+    reserved_work: u64,
     execution_count: u32,
     event_count: u64,
 }
@@ -100,8 +104,10 @@ impl<'a, 'e> Search<'a, 'e> {
                 .map(|step| step.id.0 + 1)
                 .max()
                 .unwrap_or(0),
+            random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
                 * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, event_count)),
+            reserved_work: 0,
             execution_count: 1,
             event_count,
         })
@@ -129,6 +135,16 @@ impl<'a, 'e> Search<'a, 'e> {
             .filter(|step| predicate(step))
             .map(|step| step.id)
             .collect()
+    }
+
+    pub fn get_remaining_work(&self) -> u64 {
+        self.remaining_work
+    }
+
+    /// The keys depend only on the original plan's seed and on the number of earlier calls.
+    pub fn generate_random_key(&mut self) -> RandomKey {
+        self.random_key = self.random_key.derive_named("next");
+        self.random_key
     }
 
     pub fn allocate_step_id(&mut self) -> StepId {
@@ -211,6 +227,24 @@ impl<'a, 'e> Search<'a, 'e> {
         result.map(|()| is_smaller)
     }
 
+    /// Runs `run_pass` on `percent` of the budget that is available. Returns false if it stopped.
+    pub fn run_with_budget(
+        &mut self,
+        percent: u64,
+        run_pass: impl FnOnce(&mut Self) -> SearchResult,
+    ) -> bool {
+        let previous_reserve = self.reserved_work;
+        let available_work = self.remaining_work.saturating_sub(previous_reserve);
+        self.reserved_work += available_work / 100 * (100 - percent);
+        let is_complete = run_pass(self).is_ok();
+        self.reserved_work = previous_reserve;
+        // It may have stopped right after random faults became thousands of explicit steps.
+        if !is_complete && let Some(smaller_plan) = self.smaller_plan.take() {
+            self.best = smaller_plan;
+        }
+        is_complete
+    }
+
     /// Executes `plan` only to learn which faults fire in it.
     pub fn list_fired_faults(&mut self, mut plan: Plan) -> SearchResult<Vec<FiredFault>> {
         let mut fired_faults = Vec::new();
@@ -223,7 +257,7 @@ impl<'a, 'e> Search<'a, 'e> {
         plan: &mut Plan,
         fired_faults: Option<&mut Vec<FiredFault>>,
     ) -> SearchResult<Option<ExecutionResult>> {
-        if self.remaining_work == 0 {
+        if self.remaining_work <= self.reserved_work {
             return Err(Stopped);
         }
         let original_limit = plan.event_limit;
@@ -259,12 +293,7 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Executes the best plan twice. The error says how the executions differed.
     pub fn verify_result(mut self, status: ShrinkStatus) -> Result<ShrunkFailure, String> {
-        // The budget may have ended right after random faults became thousands of explicit steps.
-        let smaller_plan = self
-            .smaller_plan
-            .take()
-            .filter(|_| status == ShrinkStatus::Partial);
-        let plan = smaller_plan.as_ref().unwrap_or(&self.best).plan.clone();
+        let plan = self.best.plan.clone();
         let [first, second] = [(); 2].map(|()| {
             self.execute_counted(&plan, ExecutionKind::FailingPlan)
                 .ok()

@@ -66,31 +66,18 @@ fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
     if !is_fault_allowed(&search.contract, FaultKind::BackendCrash) {
         return Ok(());
     }
-    let get_period = |step: &Step| match step.action {
-        Action::JoinLate { .. } => Some((step.at.into(), step.at)),
-        _ => step
-            .action
-            .list_durations()
-            .next()
-            .map(|duration| (duration, step.at + duration)),
-    };
     let mut periods: Vec<_> = search
         .get_plan()
         .steps
         .iter()
-        .filter_map(get_period)
+        .filter_map(get_absence)
         .collect();
     periods.sort_unstable();
-    let (barrier, downtime) = (search.get_plan().barrier, VirtualDuration::ZERO);
+    let barrier = search.get_plan().barrier;
     let create_restart = |&(_, end): &(VirtualDuration, VirtualTime)| Step {
         id: search.allocate_step_id(),
         at: end.min(barrier),
-        action: Action::Crash {
-            node: NodeId::Backend,
-            trigger: None,
-            unsynced_writes: UnsyncedWrites::Keep,
-            downtime,
-        },
+        action: create_backend_restart(),
     };
     let restarts: Vec<_> = periods
         .iter()
@@ -101,26 +88,47 @@ fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
     try_amplification(search, |plan| plan.steps.extend(restarts)).map(drop)
 }
 
+/// Returns the length and the end of the period in which `step` keeps a node away.
+pub(super) fn get_absence(step: &Step) -> Option<(VirtualDuration, VirtualTime)> {
+    match step.action {
+        Action::JoinLate { .. } => Some((step.at.into(), step.at)),
+        _ => (step.action.list_durations().next()).map(|duration| (duration, step.at + duration)),
+    }
+}
+
+pub(super) fn create_backend_restart() -> Action {
+    Action::Crash {
+        node: NodeId::Backend,
+        trigger: None,
+        unsynced_writes: UnsyncedWrites::Keep,
+        downtime: VirtualDuration::ZERO,
+    }
+}
+
 fn enable_fault_points(search: &mut Search<'_, '_>) -> SearchResult {
     for name in search.contract.fault_points.clone() {
         let id = search.allocate_step_id();
         try_amplification(search, |plan| {
-            plan.steps.retain(|step| !matches!(&step.action, Action::FaultPoint { name: other, .. } if *other == name));
-            let action = Action::FaultPoint {
-                name,
-                probability: Probability::ONE,
-            };
-            plan.steps.insert(
-                0,
-                Step {
-                    id,
-                    at: VirtualTime::default(),
-                    action,
-                },
-            );
+            enable_fault_point(plan, id, name, Probability::ONE)
         })?;
     }
     Ok(())
+}
+
+/// Replaces the steps of the fault point `name` with the step `id` at time 0.
+pub(super) fn enable_fault_point(
+    plan: &mut Plan,
+    id: StepId,
+    name: String,
+    probability: Probability,
+) {
+    let is_replaced = |step: &Step| matches!(&step.action, Action::FaultPoint { name: other, .. } if *other == name);
+    plan.steps.retain(|step| !is_replaced(step));
+    let (at, action) = (
+        VirtualTime::default(),
+        Action::FaultPoint { name, probability },
+    );
+    plan.steps.insert(0, Step { id, at, action });
 }
 
 fn enlarge_edits(search: &mut Search<'_, '_>) -> SearchResult {

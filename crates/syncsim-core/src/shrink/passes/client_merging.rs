@@ -43,7 +43,7 @@ pub(super) fn merge_clients(search: &mut Search<'_, '_>) -> SearchResult {
 }
 
 /// Gives the memberships and the matching steps of the `removed` clients to `recipient`.
-fn transfer_steps(
+pub(super) fn transfer_steps(
     plan: &mut Plan,
     removed: &BTreeSet<ClientId>,
     recipient: ClientId,

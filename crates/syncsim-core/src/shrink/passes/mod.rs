@@ -15,8 +15,10 @@ mod fault_values;
 mod message_selectors;
 mod notebooks;
 mod renumbering;
+mod sampling;
 mod single_fault;
 mod single_item;
+mod startup;
 mod step_pairs;
 mod steps;
 mod time_gaps;
@@ -31,25 +33,56 @@ use super::search::{Search, SearchResult};
 const MAX_SMALL_STEP_COUNT: usize = 128;
 /// Above this size the costly passes run even without `ShrinkOptions::is_thorough`.
 const MAX_READABLE_STEP_COUNT: usize = 12;
-/// Above this size a pass runs that may turn the failure into another one of the same kind.
+/// Above this size the passes run that may turn the failure into another one of the same kind.
 const MAX_ACCEPTABLE_STEP_COUNT: usize = 36;
+
+/// The shares of the available budget that removal may use before sampling gets its turn.
+const COARSE_BUDGET_PERCENT: u64 = 30;
+const FINE_BUDGET_PERCENT: u64 = 50;
 
 pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
     witness::slice_to_witness(search)?;
+    search.run_with_budget(COARSE_BUDGET_PERCENT, reduce_large_plan);
+    loop {
+        // Removing single steps from a plan that still is large would use up the budget.
+        while search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT
+            && sampling::find_smaller_sample(search)
+        {
+            reduce_coarsely(search, 4)?;
+        }
+        let is_complete = search.run_with_budget(FINE_BUDGET_PERCENT, |search| {
+            reduce_to_local_minimum(search, options)
+        });
+        let step_count = search.get_plan().steps.len();
+        if step_count > MAX_ACCEPTABLE_STEP_COUNT && sampling::find_smaller_sample(search) {
+            continue;
+        }
+        if !is_complete {
+            reduce_to_local_minimum(search, options)?;
+        }
+        return renumbering::renumber_ids(search);
+    }
+}
+
+fn reduce_large_plan(search: &mut Search<'_, '_>) -> SearchResult {
     for max_chunk_count in [2, 4, 16] {
         reduce_coarsely(search, max_chunk_count)?;
     }
-    // Removing single steps from a plan that still is large would use up the budget.
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         amplification::amplify_steps(search)?;
         edit_merging::merge_edits(search)?;
         reduce_coarsely(search, 16)?;
     }
+    Ok(())
+}
+
+fn reduce_to_local_minimum(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
     loop {
         repeat_until_unchanged(search, reduce_finely)?;
         let step_count = search.get_plan().steps.len();
         single_fault::replace_with_single_fault(search)?;
         if options.is_thorough || step_count > MAX_READABLE_STEP_COUNT {
+            counted_faults::remove_counted_edits(search)?;
             edit_merging::merge_edits(search)?;
             amplification::amplify_steps(search)?;
             step_pairs::remove_step_pairs(search)?;
@@ -58,7 +91,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
             single_item::reduce_to_single_item(search)?;
         }
         if search.get_plan().steps.len() == step_count {
-            return renumbering::renumber_ids(search);
+            return Ok(());
         }
     }
 }
@@ -94,6 +127,7 @@ fn reduce_finely(search: &mut Search<'_, '_>) -> SearchResult {
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         return Ok(());
     }
+    startup::replace_faults_with_startup(search)?;
     message_selectors::select_messages_by_position(search)?;
     counted_faults::postpone_counted_faults(search)?;
     weaker_faults::weaken_faults(search)?;

@@ -1,6 +1,6 @@
 //! Removes two steps at once, for steps that cancel each other out.
 
-use super::MAX_SMALL_STEP_COUNT;
+use super::MAX_ACCEPTABLE_STEP_COUNT;
 use crate::shrink::candidate::remove_steps;
 use crate::shrink::search::{Search, SearchResult};
 
@@ -9,7 +9,8 @@ const MAX_PAIR_DISTANCE: usize = 12;
 
 pub(super) fn remove_step_pairs(search: &mut Search<'_, '_>) -> SearchResult {
     let ids = search.list_step_ids(|_| true);
-    if ids.len() > MAX_SMALL_STEP_COUNT {
+    // On a larger plan, sampling removes more steps for the same number of executions.
+    if ids.len() > MAX_ACCEPTABLE_STEP_COUNT {
         return Ok(());
     }
     for (index, &first) in ids.iter().enumerate() {
