@@ -32,7 +32,8 @@ class Evidence:
         paths = sorted(self.directory.glob("farm/*.history.jsonl"))
         for path in worker_history or []:
             paths += sorted(path.rglob("*.jsonl")) if path.is_dir() else [path]
-        return paths
+        # A fetched directory may hold this evidence too.
+        return [path for path in paths if path.parent.resolve() != self.directory.resolve()]
 
     def load_history(self, worker_history: list[Path] | None) -> History:
         is_local = (self.directory / "farm").exists()

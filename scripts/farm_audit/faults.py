@@ -7,11 +7,10 @@ import time
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from .client import PROGRESS_TIMEOUT_SECONDS, Client
+from .client import Client
 from .disk import Disk
 from .history import EventLog, Fault, Probe, get_time_micros
 from .local_farm import LocalFarm
-from .program import AuditError
 from .proxy import Link
 from .stopping_faults import StoppingFaults
 
@@ -50,7 +49,7 @@ class FaultInjector:
         while True:
             for kind in self._random.sample(list(faults), len(faults)):
                 self._kind = kind
-                self._wait_for_recovery()
+                self._leader = self._farm.wait_for_recovery(self._client)
                 if self._stop.wait(self._random.uniform(0.1, 1.0)):
                     return
                 faults[kind]()
@@ -86,22 +85,6 @@ class FaultInjector:
             "fill_majority_and_lose_minority": partial(stopping.fill_disks, majority, True),
             "replace_running_node": partial(stopping.replace_running_node, minority),
         }
-
-    def _wait_for_recovery(self) -> None:
-        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
-        while True:
-            self._farm.verify_processes()
-            replies = [
-                self._client.call_node(node, "get_node_status", None, timeout=15)
-                for node in self._client.nodes
-            ]
-            roles = [answer["role"] if status == "ok" else status for status, answer in replies]
-            if roles.count("leader") == 1 and roles.count("follower") == len(roles) - 1:
-                self._leader = self._farm.stores[roles.index("leader")]
-                return
-            if time.monotonic() > deadline:
-                raise AuditError(f"the store nodes did not recover from faults: roles are {roles}")
-            time.sleep(0.1)
 
     def _shuffle_stores(self) -> list[str]:
         """Returns all store nodes, with the leader first in more than half of the calls."""

@@ -4,8 +4,10 @@ import json
 import os
 import re
 import shutil
+import time
 from pathlib import Path
 
+from .client import PROGRESS_TIMEOUT_SECONDS, Client
 from .disk import Disk
 from .node_process import NodeProcess
 from .program import AuditError, get_program_path, run_syncsim
@@ -80,6 +82,21 @@ class LocalFarm:
         for name, process in self._processes.items():
             if not process.may_exit and (status := process.get_exit_status()) is not None:
                 raise AuditError(f"{name} exited by itself with status {status}; see {name}.log")
+
+    def wait_for_recovery(self, client: Client) -> str:
+        """Returns the leader, once all other store nodes follow it."""
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+        while True:
+            self.verify_processes()
+            replies = [
+                client.call_node(node, "get_node_status", None, timeout=15) for node in client.nodes
+            ]
+            roles = [answer["role"] if status == "ok" else status for status, answer in replies]
+            if roles.count("leader") == 1 and roles.count("follower") == len(roles) - 1:
+                return self.stores[roles.index("leader")]
+            if time.monotonic() > deadline:
+                raise AuditError(f"the store nodes did not recover from faults: roles are {roles}")
+            time.sleep(0.1)
 
     def kill_all_nodes(self) -> None:
         while self._processes:
