@@ -1,7 +1,7 @@
 //! Wraps the correct client and injects the enabled client bugs around its handlers. With no bug
 //! enabled it only forwards calls. An engine of your own needs nothing like it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel, TextOffset};
 use syncsim::{
@@ -256,6 +256,21 @@ impl Client<NotebookModel> for InjectingClient {
                 .get_stored_parent(item);
         }
         Ok(note)
+    }
+
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<BTreeMap<ItemId, Note>> {
+        let mut notes = self.client.read_notebook(context, notebook)?;
+        if self.defects.has_bug(Bug::MoveCycle) {
+            let document = self.client.read_document(context, notebook)?;
+            for (&id, note) in &mut notes {
+                note.parent = document.get_stored_parent(id);
+            }
+        }
+        Ok(notes)
     }
 }
 

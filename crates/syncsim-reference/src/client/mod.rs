@@ -5,7 +5,7 @@ mod injection;
 mod replica;
 mod subscription;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::{
@@ -185,5 +185,13 @@ impl Client<NotebookModel> for ReferenceClient {
         item: ItemId,
     ) -> EngineResult<Option<Note>> {
         Ok(self.read_document(context, notebook)?.read_note(item))
+    }
+
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<BTreeMap<ItemId, Note>> {
+        Ok(self.read_document(context, notebook)?.read_notes())
     }
 }
