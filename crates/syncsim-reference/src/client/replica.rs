@@ -201,7 +201,6 @@ impl Replica {
     /// Brings `state` up to date with the log file, and returns the edits that this confirms.
     fn merge_records(&mut self, context: &Context<'_>) -> EngineResult<Vec<EditId>> {
         let mut confirmed_edits = Vec::new();
-        (self.state.document).prepare_merge(self.log_file.get_length() - self.merged_bytes);
         for payload in self.log_file.read_records(context, self.merged_bytes) {
             (self.state).merge_record(postcard::from_bytes(payload)?, &mut confirmed_edits)?;
         }
