@@ -117,6 +117,8 @@ fn perform_platform_action(action: &str) -> String {
                 format!("hour {}", local_time.tm_hour)
             }
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
+            #[cfg(target_os = "linux")]
+            _ if action.starts_with("change_") => crate::process_state::change_state(action),
             _ => panic!("unknown action {action}"),
         }
     }

@@ -3,6 +3,8 @@
 //! when the model is created.
 
 mod actions;
+#[cfg(target_os = "linux")]
+mod process_state;
 
 use syncsim::model::notebook::NotebookModel;
 use syncsim::model::{Model, Plan};

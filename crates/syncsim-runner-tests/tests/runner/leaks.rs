@@ -149,7 +149,7 @@ fn leaks_diverge_with_containment_off() {
 
 /// Even the level `off` forks, and the fork is what contains this leak.
 #[test]
-fn global_state_diverges_in_a_reused_process() {
+fn global_state_diverges_in_a_process_that_is_not_reset() {
     let plan = start_executor("", Off)
         .generate_plan(&SCENARIO, Seed(3))
         .unwrap();

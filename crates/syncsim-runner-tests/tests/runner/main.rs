@@ -7,5 +7,7 @@ mod crashes;
 mod diagnosis;
 mod fixture;
 mod leaks;
+mod process_tree;
 mod processes;
+mod reuse;
 mod test_helper;

@@ -20,7 +20,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const STACK_BYTES: usize = (8 << 20) + (128 << 10);
 const GUARD_BYTES: usize = 1 << 20;
 /// These addresses are free even in a 39-bit address space.
-const STACK_ADDRESS: usize = 0x20_0000_0000;
+pub const STACK_ADDRESS: usize = 0x20_0000_0000;
 /// The C heap starts below a huge page, because most Rust engines allocate only a few bytes there.
 const C_HEAP_ADDRESS: usize = 0x30_0000_0000 - (256 << 10);
 const MAX_HEAP_BYTES: u64 = 60 << 30;
@@ -29,6 +29,8 @@ const MAX_HEAP_BYTES: u64 = 60 << 30;
 pub struct Arena {
     start: AtomicUsize,
     used_bytes: AtomicUsize,
+    /// The length of the prefix that earlier tasks of this process have used.
+    stale_bytes: AtomicUsize,
 }
 
 static RUST_ARENA: Arena = Arena::new();
@@ -51,6 +53,7 @@ impl Arena {
         Self {
             start: AtomicUsize::new(0),
             used_bytes: AtomicUsize::new(0),
+            stale_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -66,16 +69,58 @@ impl Arena {
         }
         if self.start.load(Relaxed) == 0 {
             // Only the C arena is mapped on first use.
-            match map_arena(C_HEAP_ADDRESS, 0) {
-                Ok(start) => self.start.store(start, Relaxed),
-                Err(error) => terminate_task(|| {
-                    TerminationCause::Killed(format!("cannot reserve the C heap: {error}"))
-                }),
-            }
+            map_c_arena();
         }
-        let address = self.start.load(Relaxed) + self.used_bytes.fetch_add(byte_count, Relaxed);
-        (std::ptr::with_exposed_provenance_mut(address), byte_count)
+        let offset = self.used_bytes.fetch_add(byte_count, Relaxed);
+        let start: *mut u8 =
+            std::ptr::with_exposed_provenance_mut(self.start.load(Relaxed) + offset);
+        let stale_bytes = self.stale_bytes.load(Relaxed).saturating_sub(offset);
+        // SAFETY: the range is within the mapping, and no one has received it yet.
+        unsafe { start.write_bytes(0, stale_bytes.min(byte_count)) };
+        (start, byte_count)
     }
+}
+
+pub fn map_c_arena() {
+    match map_arena(C_HEAP_ADDRESS, 0) {
+        Ok(start) => C_ARENA.start.store(start, Relaxed),
+        Err(error) => terminate_task(|| {
+            TerminationCause::Killed(format!("cannot reserve the C heap: {error}"))
+        }),
+    }
+}
+
+/// Returns the size of the Rust heap and of the C heap.
+#[cfg(target_os = "linux")]
+pub fn get_heap_bytes() -> [usize; 2] {
+    [&RUST_ARENA, &C_ARENA].map(|arena| arena.used_bytes.load(Relaxed))
+}
+
+/// Has both heaps clear this many of their first bytes as they grow into them.
+#[cfg(target_os = "linux")]
+pub fn set_stale_heap_bytes(byte_counts: [usize; 2]) {
+    for (arena, byte_count) in std::iter::zip([&RUST_ARENA, &C_ARENA], byte_counts) {
+        arena.stale_bytes.store(byte_count, Relaxed);
+    }
+}
+
+/// Fills the engine's stack with zeros.
+///
+/// # Safety
+///
+/// `stack` must come from [`map_engine_memory`], and must not be in use.
+#[cfg(target_os = "linux")]
+pub unsafe fn clear_engine_stack(stack: &Range<usize>) -> io::Result<()> {
+    // The part that shares a huge page with the heap stays mapped. Most tasks use no other.
+    let boundary = stack.end - stack.end % HUGE_PAGE_BYTES;
+    let get_pointer = std::ptr::with_exposed_provenance_mut::<u8>;
+    // SAFETY: both ranges are within the stack, which is a private anonymous mapping.
+    super::check_status(unsafe {
+        get_pointer(boundary).write_bytes(0, stack.end - boundary);
+        let start = get_pointer(stack.start).cast();
+        libc::madvise(start, boundary - stack.start, libc::MADV_DONTNEED)
+    })
+    .map(drop)
 }
 
 /// Reserves `prefix_bytes` and the memory limit at `address`, and returns the actual address.

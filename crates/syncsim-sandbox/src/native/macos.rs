@@ -28,6 +28,25 @@ impl CorePin {
     }
 }
 
+/// Without a system call filter, every task needs a new process.
+pub struct ProcessReuse;
+
+impl ProcessReuse {
+    pub fn new() -> Self {
+        Self
+    }
+
+    pub fn run_task(
+        &mut self,
+        supervisor: &mut super::supervisor::Supervisor,
+        run_task: fn(crate::TaskBytes<'_>),
+        task: crate::TaskBytes<'_>,
+        forward_output: super::running_task::OutputSink<'_>,
+    ) -> io::Result<syncsim_core::runner::termination::Termination> {
+        supervisor.run_engine_task(run_task, task, forward_output)
+    }
+}
+
 pub fn install_system_call_filter() -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

@@ -11,6 +11,7 @@ mod platform;
 #[path = "macos.rs"]
 mod platform;
 mod process;
+mod running_task;
 mod self_test;
 mod server;
 mod shared;

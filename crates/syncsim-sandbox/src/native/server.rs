@@ -20,6 +20,7 @@ const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
 struct Server {
     definition: RunnerDefinition,
     supervisor: Supervisor,
+    reuse: platform::ProcessReuse,
     socket: File,
     responses: Vec<u8>,
 }
@@ -27,12 +28,14 @@ struct Server {
 /// Serves the socket that is this process's stdin until the executor closes it.
 pub fn serve_requests(definition: RunnerDefinition) -> io::Result<()> {
     let socket = take_socket()?;
+    let reuse = platform::ProcessReuse::new();
     shared::map_shared_state()?;
     crash::install_crash_handlers()?;
     platform::configure_server()?;
     let mut server = Server {
         definition,
         supervisor: Supervisor::new(socket.as_raw_fd()),
+        reuse,
         socket,
         responses: Vec::new(),
     };
@@ -167,11 +170,7 @@ impl Server {
             }
             Ok(())
         };
-        let body = || run_task(task);
-        match self
-            .supervisor
-            .run_task(&request.settings, &body, &mut forward_output)
-        {
+        match (self.reuse).run_task(&mut self.supervisor, run_task, task, &mut forward_output) {
             Ok(termination) => Ok(Ok(Response::Terminated(termination))),
             Err(error) if is_disconnection(&error) => Err(error),
             Err(error) => Ok(Err(RunnerError::Host(format!(

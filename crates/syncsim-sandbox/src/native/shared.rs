@@ -26,6 +26,8 @@ pub struct SharedState {
     pub progress: Progress,
     /// The process that the task spawned, or 0.
     pub child_process_id: AtomicI32,
+    /// The size of the engine's heaps, which only a reused process reports.
+    pub heap_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
     cause_bytes: AtomicUsize,
     backtrace_length: AtomicUsize,
@@ -114,6 +116,12 @@ impl SharedState {
             .saturating_sub(received_bytes);
         let rest = &self.ring[received_bytes % RING_BYTES..];
         load_bytes(&rest[..remaining_bytes.min(rest.len())])
+    }
+
+    /// Returns true if the ring holds all output, so that none had to go through the pipe.
+    #[cfg(target_os = "linux")]
+    pub fn has_all_output(&self) -> bool {
+        self.written_bytes.load(Acquire) < RING_BYTES
     }
 
     pub fn set_cause(&self, cause: &TerminationCause) {

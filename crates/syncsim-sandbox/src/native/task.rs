@@ -13,6 +13,7 @@ use syncsim_core::runner::termination::TerminationCause;
 
 use super::shared::get_shared_state;
 use super::{allocator, check_status, crash, interception, platform, terminate_task};
+use crate::TaskBytes;
 
 /// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
 const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
@@ -26,6 +27,17 @@ pub fn is_task() -> bool {
 
 /// Contains this process, which must be single-threaded, and runs `body` on the engine's stack.
 pub fn enter_task(level: ContainmentLevel, settings: &TaskSettings, body: &dyn Fn()) -> ! {
+    run_on_engine_stack(&contain_process(level, settings), body);
+    crash::finish_task()
+}
+
+/// Every task that runs a plan has this one body, so that its stack addresses are always the same.
+pub fn create_body(run_task: fn(TaskBytes<'_>), task: TaskBytes<'_>) -> impl Fn() {
+    move || run_task(task)
+}
+
+/// Returns the engine's stack. The process must be single-threaded.
+pub fn contain_process(level: ContainmentLevel, settings: &TaskSettings) -> Range<usize> {
     IS_TASK.store(true, Relaxed);
     let is_contained = matches!(level, ContainmentLevel::Reduced | ContainmentLevel::Full);
     let stack = prepare_memory(is_contained, settings).unwrap_or_else(|error| {
@@ -39,10 +51,15 @@ pub fn enter_task(level: ContainmentLevel, settings: &TaskSettings, body: &dyn F
         // SAFETY: the memory is mapped, and the overrides trap the creation of a thread.
         unsafe { allocator::select_engine_heap() };
     }
+    stack
+}
+
+/// `stack` must come from [`contain_process`].
+#[inline(never)]
+pub fn run_on_engine_stack(stack: &Range<usize>, body: &dyn Fn()) {
     let stack_start = std::ptr::with_exposed_provenance_mut(stack.start);
     // SAFETY: the stack is mapped, aligned and unused, and a panic ends the task without unwinding.
     unsafe { psm::on_stack(stack_start, stack.len(), body) };
-    crash::finish_task()
 }
 
 /// Limits the task's memory and returns its stack.

@@ -8,57 +8,69 @@ use std::collections::BTreeMap;
 use std::ffi::c_long;
 use std::io;
 
+use seccompiler::SeccompAction::{Allow, Trap};
 use seccompiler::SeccompCmpOp::{Eq, Gt, MaskedEq, Ne};
 use seccompiler::{
-    BackendError, BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCondition, SeccompFilter,
-    SeccompRule,
+    BackendError, BpfProgram, SeccompCmpArgLen, SeccompCondition, SeccompFilter, SeccompRule,
 };
 
 use super::check_status;
 use super::policy::{ENTROPY_DESCRIPTOR, FUTEX_OPERATION_MASK};
+use crate::native::allocator::STACK_ADDRESS;
 
-/// Calls whose results do not depend on the host.
-const TASK_CALLS: &[c_long] = &[
-    libc::SYS_brk,
+/// Calls of a task or the server that leave the state of the process as it is.
+const STATELESS_CALLS: &[c_long] = &[
     libc::SYS_exit,
     libc::SYS_exit_group,
+    libc::SYS_getpid,
+    libc::SYS_getppid,
+    libc::SYS_gettid,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_poll,
+    libc::SYS_ppoll,
+    libc::SYS_restart_syscall,
+    libc::SYS_rt_sigreturn,
+    libc::SYS_sched_yield,
+    libc::SYS_write,
+    libc::SYS_writev,
+];
+
+/// Other calls whose results do not depend on the host.
+const TASK_CALLS: &[c_long] = &[
+    libc::SYS_brk,
     libc::SYS_madvise,
     libc::SYS_mmap,
     libc::SYS_mprotect,
     libc::SYS_mremap,
     libc::SYS_munmap,
-    libc::SYS_restart_syscall,
     libc::SYS_rt_sigaction,
-    libc::SYS_rt_sigreturn,
-    libc::SYS_sched_yield,
     libc::SYS_sigaltstack,
-    libc::SYS_write,
-    libc::SYS_writev,
 ];
 
-/// Calls with which the server starts, watches and reaps a task.
+/// Other calls with which the server starts and reaps a task.
 const SERVER_CALLS: &[c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_dup2,
     libc::SYS_dup3,
-    libc::SYS_getpid,
-    libc::SYS_getppid,
-    libc::SYS_gettid,
     libc::SYS_pipe2,
-    #[cfg(target_arch = "x86_64")]
-    libc::SYS_poll,
-    libc::SYS_ppoll,
     libc::SYS_prctl,
     libc::SYS_prlimit64,
     libc::SYS_sched_setaffinity,
+    libc::SYS_seccomp,
     libc::SYS_wait4,
     libc::SYS_waitid,
 ];
 
+type Rules = BTreeMap<c_long, Vec<SeccompRule>>;
+
+/// Returns rules that match each of `calls`, whatever its arguments.
+fn match_calls(calls: &[&[c_long]]) -> Rules {
+    let numbers = calls.iter().copied().flatten();
+    numbers.map(|&number| (number, Vec::new())).collect()
+}
+
 fn compile_filter() -> Result<BpfProgram, BackendError> {
-    let mut rules: BTreeMap<_, _> = (TASK_CALLS.iter().chain(SERVER_CALLS))
-        .map(|&number| (number, Vec::new()))
-        .collect();
+    let mut rules = match_calls(&[STATELESS_CALLS, TASK_CALLS, SERVER_CALLS]);
     for (number, argument_index, comparison, value) in [
         (libc::SYS_read, 0, Ne, ENTROPY_DESCRIPTOR),
         (libc::SYS_close, 0, Ne, ENTROPY_DESCRIPTOR),
@@ -79,21 +91,40 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
         rules.insert(number, vec![SeccompRule::new(vec![condition])?]);
     }
     let architecture = std::env::consts::ARCH.try_into()?;
-    SeccompFilter::new(
-        rules,
-        SeccompAction::Trap,
-        SeccompAction::Allow,
-        architecture,
-    )?
-    .try_into()
+    SeccompFilter::new(rules, Trap, Allow, architecture)?.try_into()
+}
+
+/// Compiles a second filter. It traps each call that the first one allows and that could change the
+/// state that the kernel keeps for a process, except for clearing the engine's stack.
+pub fn compile_reuse_filter() -> Result<BpfProgram, BackendError> {
+    let other_calls = [libc::SYS_clone, libc::SYS_close, libc::SYS_kill];
+    let mut rules = match_calls(&[TASK_CALLS, SERVER_CALLS, &other_calls]);
+    let create_rule = |argument_index, length, value| {
+        SeccompRule::new(vec![SeccompCondition::new(
+            argument_index,
+            length,
+            Ne,
+            value,
+        )?])
+    };
+    let advice_rules = vec![
+        create_rule(0, SeccompCmpArgLen::Qword, STACK_ADDRESS as u64)?,
+        create_rule(2, SeccompCmpArgLen::Dword, libc::MADV_DONTNEED as u64)?,
+    ];
+    rules.insert(libc::SYS_madvise, advice_rules);
+    let architecture = std::env::consts::ARCH.try_into()?;
+    SeccompFilter::new(rules, Allow, Trap, architecture)?.try_into()
 }
 
 /// Filters this process and its later forks. It needs no privilege and cannot be undone.
 pub fn install_system_call_filter() -> io::Result<()> {
-    let mut instructions = compile_filter().map_err(io::Error::other)?;
+    install_filter(&compile_filter().map_err(io::Error::other)?)
+}
+
+pub fn install_filter(instructions: &BpfProgram) -> io::Result<()> {
     let program = libc::sock_fprog {
         len: instructions.len() as u16,
-        filter: instructions.as_mut_ptr().cast(),
+        filter: instructions.as_ptr().cast_mut().cast(),
     };
     let arguments = [
         libc::SECCOMP_SET_MODE_FILTER as usize,

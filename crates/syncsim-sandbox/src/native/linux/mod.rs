@@ -8,6 +8,8 @@ mod malloc;
 pub mod overrides;
 mod policy;
 mod registers;
+mod reuse;
+mod snapshot;
 
 use std::ffi::{c_int, c_long, c_void};
 use std::io;
@@ -22,6 +24,7 @@ pub use self::affinity::CorePin;
 pub use self::filter::install_system_call_filter;
 pub use self::image::find_file_address;
 use self::registers::call_kernel;
+pub use self::reuse::ProcessReuse;
 use super::self_test::{Probe, has_finished, require};
 use super::{check_status, terminate_task};
 
@@ -97,6 +100,9 @@ pub fn configure_server() -> io::Result<()> {
     // The out-of-memory killer is to choose a task before its worker. Without `/proc` it does so
     // by size.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    // This fills a cache that tasks inherit. In a VM, each `cpuid` takes several microseconds.
+    #[cfg(target_arch = "x86_64")]
+    std::hint::black_box(std::arch::is_x86_feature_detected!("avx2"));
     let null_device = std::fs::File::open("/dev/null")?;
     // SAFETY: the process has just started, so no Rust value owns a descriptor this high.
     check_status(unsafe { libc::dup2(null_device.as_raw_fd(), policy::ENTROPY_DESCRIPTOR) })?;

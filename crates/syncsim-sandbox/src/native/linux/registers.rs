@@ -1,4 +1,4 @@
-//! The system call conventions of x86_64 and aarch64.
+//! The system call conventions and the floating-point state of x86_64 and aarch64.
 
 use std::arch::asm;
 use std::ffi::c_long;
@@ -89,3 +89,26 @@ mod architecture {
 }
 
 pub use self::architecture::*;
+
+/// The rounding mode, the handling of subnormal numbers and the exception flags.
+pub struct FloatControl([u64; 8]);
+
+#[link(name = "m")]
+unsafe extern "C" {
+    fn fegetenv(environment: *mut [u64; 8]) -> std::ffi::c_int;
+    fn fesetenv(environment: *const [u64; 8]) -> std::ffi::c_int;
+}
+
+impl FloatControl {
+    pub fn read() -> Self {
+        let mut environment = [0; 8];
+        // SAFETY: an `fenv_t` has at most 32 bytes on these architectures.
+        unsafe { fegetenv(&mut environment) };
+        Self(environment)
+    }
+
+    pub fn restore(&self) {
+        // SAFETY: `fegetenv` produced the value, when it was the default that Rust assumes.
+        unsafe { fesetenv(&self.0) };
+    }
+}

@@ -1,0 +1,99 @@
+//! An execution in a reused process has the result that it has in a new one.
+
+use rustix::process::{Signal, kill_process};
+use syncsim_core::result::{ExecutionResult, Outcome};
+use syncsim_core::runner::ContainmentLevel::{Full, Reduced};
+use syncsim_executor::Executor;
+
+use crate::fixture::*;
+use crate::process_tree::*;
+
+/// A traced execution always gets a new process.
+fn assert_equal_to_new_processes(
+    executor: &mut Executor,
+    seed_count: u64,
+    label: &str,
+) -> Vec<ExecutionResult> {
+    let execute_seed = |seed| {
+        let result = execute_source(executor, get_source(seed));
+        let (expected, _) = trace_source(executor, get_source(seed));
+        assert_eq!(result, expected, "seed {seed} with {label}");
+        result
+    };
+    (0..seed_count).map(execute_seed).collect()
+}
+
+fn check_action(action: &str, expected_process_count: usize) {
+    let (mut executor, runner) = start_identified_executor(&format!("action={action}"));
+    for result in assert_equal_to_new_processes(&mut executor, 12, action) {
+        assert_eq!(result.outcome, Outcome::Pass, "{action}");
+    }
+    let processes = list_children(runner);
+    assert_eq!(processes.len(), expected_process_count, "{action}");
+    execute_source(&mut executor, get_source(0));
+    assert_eq!(list_children(runner), processes, "{action}");
+}
+
+#[test]
+fn memory_is_reset_in_a_reused_process() {
+    for action in [
+        "change_static",
+        "change_thread_local",
+        "change_c_library",
+        "change_heaps",
+        "change_stack",
+        "change_rounding_mode",
+        "print",
+        "read_addresses",
+        "read_clocks",
+        "read_urandom",
+        "use_c_heap",
+    ] {
+        check_action(action, 1);
+    }
+}
+
+#[test]
+fn engine_that_changes_other_state_gets_new_processes() {
+    for action in [
+        "change_descriptors",
+        "change_environment",
+        "change_mappings",
+        "change_signal_handler",
+    ] {
+        check_action(action, 0);
+    }
+}
+
+#[test]
+fn crashes_between_passes_keep_their_results() {
+    let mut executor = start_executor("action=fail_by_hash_order", Full);
+    let results = assert_equal_to_new_processes(&mut executor, 100, "crashes");
+    let pass_count = (results.iter())
+        .filter(|result| result.outcome == Outcome::Pass)
+        .count();
+    assert!((50..100).contains(&pass_count), "{pass_count}");
+}
+
+#[test]
+fn killed_idle_process_changes_no_result() {
+    let (mut executor, runner) = start_identified_executor("");
+    let expected = execute_source(&mut executor, get_source(1));
+    assert_eq!(list_children(runner), []);
+    execute_source(&mut executor, get_source(2));
+    let process = wait_for_child(runner);
+    kill_process(process, Signal::KILL).unwrap();
+    wait_for_exit(process);
+    for _ in 0..3 {
+        assert_eq!(execute_source(&mut executor, get_source(1)), expected);
+    }
+    let process = wait_for_child(runner);
+    drop(executor);
+    wait_for_exit(process);
+}
+
+#[test]
+fn state_does_not_survive_without_the_filter() {
+    let mut executor = start_executor("action=change_mappings", Reduced);
+    assert_equal_to_new_processes(&mut executor, 4, "the level `reduced`");
+}

@@ -1,0 +1,231 @@
+//! Watches the process of one task: forwards its output, enforces its timeouts and reaps it.
+
+use std::io::{self, ErrorKind, PipeReader, Read};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::Ordering::Relaxed;
+use std::{mem, ptr};
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::protocol::TaskSettings;
+use syncsim_core::runner::termination::TerminationCause;
+
+use super::shared::get_shared_state;
+use super::{check_status, platform};
+
+const POLL_INTERVAL_MILLIS: u64 = 50;
+/// A task may use no CPU for this fraction of its CPU timeout.
+const BLOCKED_TIMEOUT_DIVISOR: u64 = 10;
+const MIN_BLOCKED_TIMEOUT_MILLIS: u64 = 2_000;
+
+pub type OutputSink<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;
+
+/// A task whose process has not been reaped.
+pub struct RunningTask {
+    process_id: libc::pid_t,
+    /// `None` after the end of the stream.
+    pub pipe: Option<PipeReader>,
+    pub received_bytes: usize,
+    /// The CPU time that the process had used before this task.
+    start_cpu_micros: u64,
+    cpu_micros: u64,
+    /// Counted in poll intervals, so that a pause of the whole machine does not add to it.
+    blocked_millis: u64,
+    /// The event count at the latest check, and the CPU time when it was first seen.
+    latest_event: (u64, u64),
+}
+
+impl RunningTask {
+    pub fn new(process_id: libc::pid_t, pipe: PipeReader, start_cpu_micros: u64) -> Self {
+        Self {
+            process_id,
+            pipe: Some(pipe),
+            received_bytes: 0,
+            start_cpu_micros,
+            cpu_micros: 0,
+            blocked_millis: 0,
+            latest_event: (0, 0),
+        }
+    }
+
+    /// Waits until the process exits or `has_ended` holds, or returns the reason to kill it.
+    ///
+    /// Anything readable on `socket`, including its end, cancels the task.
+    pub fn wait_until_ended(
+        &mut self,
+        socket: RawFd,
+        settings: &TaskSettings,
+        chunk: &mut [u8],
+        forward_output: OutputSink<'_>,
+        has_ended: fn(&Self) -> bool,
+    ) -> io::Result<Option<TerminationCause>> {
+        loop {
+            // After the end of the stream the process is usually about to exit.
+            let interval_millis = if self.pipe.is_some() {
+                POLL_INTERVAL_MILLIS
+            } else {
+                1
+            };
+
+            let [is_canceled, has_output] =
+                poll_descriptors([socket, self.get_pipe_descriptor()], interval_millis)?;
+            if is_canceled {
+                return Ok(Some(TerminationCause::Killed("canceled".into())));
+            }
+            if has_output {
+                self.forward_chunk(chunk, forward_output)?;
+                if has_ended(self) {
+                    return Ok(None);
+                }
+            } else if has_exited(self.process_id)? {
+                return Ok(None);
+            } else {
+                self.blocked_millis += interval_millis;
+            }
+            if let Some(timeout) = self.check_timeouts(settings) {
+                return Ok(Some(timeout));
+            }
+        }
+    }
+
+    /// Forwards what the pipe and the ring still hold after the task has ended.
+    pub fn forward_remaining_output(
+        &mut self,
+        chunk: &mut [u8],
+        forward_output: OutputSink<'_>,
+    ) -> io::Result<()> {
+        while poll_descriptors([self.get_pipe_descriptor()], 0)? == [true] {
+            self.forward_chunk(chunk, forward_output)?;
+        }
+        forward_output(&get_shared_state().read_remaining_output(self.received_bytes))
+    }
+
+    fn forward_chunk(
+        &mut self,
+        chunk: &mut [u8],
+        forward_output: OutputSink<'_>,
+    ) -> io::Result<()> {
+        let byte_count = (self.pipe.as_mut()).map_or(Ok(0), |pipe| pipe.read(chunk))?;
+        self.received_bytes += byte_count;
+        if byte_count == 0 {
+            self.pipe = None;
+        }
+        forward_output(&chunk[..byte_count])
+    }
+
+    fn get_pipe_descriptor(&self) -> RawFd {
+        self.pipe.as_ref().map_or(-1, AsRawFd::as_raw_fd)
+    }
+
+    /// Returns the timeout that has expired, if any.
+    fn check_timeouts(&mut self, settings: &TaskSettings) -> Option<TerminationCause> {
+        let limits = settings.limits;
+        let child_id = get_shared_state().child_process_id.load(Relaxed);
+        let total_micros: u64 = [self.process_id, child_id]
+            .into_iter()
+            .filter(|&id| id != 0)
+            .filter_map(platform::read_cpu_micros)
+            .sum();
+        let cpu_micros = total_micros.saturating_sub(self.start_cpu_micros);
+        if mem::replace(&mut self.cpu_micros, cpu_micros) != cpu_micros {
+            self.blocked_millis = 0;
+        }
+        let event_count = get_shared_state().progress.get_event_count();
+        if event_count != self.latest_event.0 {
+            self.latest_event = (event_count, cpu_micros);
+        }
+        let handler_millis = cpu_micros.saturating_sub(self.latest_event.1) / 1_000;
+        if settings
+            .handler_timeout_millis
+            .is_some_and(|timeout| handler_millis > timeout)
+        {
+            return Some(TerminationCause::Hang);
+        }
+        let blocked_timeout_millis =
+            (limits.cpu_timeout_millis / BLOCKED_TIMEOUT_DIVISOR).max(MIN_BLOCKED_TIMEOUT_MILLIS);
+        if self.blocked_millis > blocked_timeout_millis {
+            return Some(TerminationCause::Timeout(format!(
+                "the execution was blocked for {blocked_timeout_millis} ms without using the CPU"
+            )));
+        }
+        TerminationCause::check_cpu_timeout(cpu_micros, limits)
+    }
+}
+
+/// Kills a child and all that it spawned. Returns its wait status and what they used.
+pub fn reap_process(
+    process_id: libc::pid_t,
+    level: ContainmentLevel,
+) -> io::Result<(libc::c_int, ResourceUsage)> {
+    // SAFETY: the process has not been reaped, so its ID and its group's are still its own.
+    unsafe {
+        libc::kill(process_id, libc::SIGKILL);
+        if level != ContainmentLevel::Full {
+            libc::kill(-process_id, libc::SIGKILL);
+        }
+    }
+    let (status, mut usage) = wait_for_process(process_id)?;
+    if level == ContainmentLevel::Sdk {
+        // The server is a subreaper, so it inherits the processes that the task left.
+        while let Ok((_, orphan_usage)) = wait_for_process(-process_id) {
+            usage.cpu_micros += orphan_usage.cpu_micros;
+            usage.peak_memory_bytes += orphan_usage.peak_memory_bytes;
+        }
+    }
+    Ok((status, usage))
+}
+
+/// Returns which descriptors are readable or closed. Negative ones are ignored.
+fn poll_descriptors<const N: usize>(
+    descriptors: [RawFd; N],
+    timeout_millis: u64,
+) -> io::Result<[bool; N]> {
+    let mut entries = descriptors.map(|fd| libc::pollfd {
+        fd,
+        events: libc::POLLIN,
+        revents: 0,
+    });
+    // SAFETY: the pointer and the count describe `entries`.
+    retry_interrupted(|| unsafe { libc::poll(entries.as_mut_ptr(), N as _, timeout_millis as _) })?;
+    Ok(entries.map(|entry| entry.revents != 0))
+}
+
+/// Returns true if the process has ended. It does not reap it.
+fn has_exited(process_id: libc::pid_t) -> io::Result<bool> {
+    // SAFETY: all zeros is a valid `siginfo_t`, and `waitid` leaves it so if nothing has ended.
+    unsafe {
+        let mut details: libc::siginfo_t = mem::zeroed();
+        let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+        retry_interrupted(|| libc::waitid(libc::P_PID, process_id as _, &mut details, options))?;
+        Ok(details.si_pid() != 0)
+    }
+}
+
+pub struct ResourceUsage {
+    pub cpu_micros: u64,
+    pub peak_memory_bytes: u64,
+}
+
+fn wait_for_process(process_id: libc::pid_t) -> io::Result<(libc::c_int, ResourceUsage)> {
+    let mut status = 0;
+    // SAFETY: all zeros is a valid `rusage`, and both pointers are valid for writes.
+    let usage = unsafe {
+        let mut usage: libc::rusage = mem::zeroed();
+        retry_interrupted(|| libc::wait4(process_id, &mut status, 0, ptr::from_mut(&mut usage)))?;
+        usage
+    };
+    let to_micros = |time: libc::timeval| time.tv_sec as u64 * 1_000_000 + time.tv_usec as u64;
+    let usage = ResourceUsage {
+        cpu_micros: to_micros(usage.ru_utime) + to_micros(usage.ru_stime),
+        peak_memory_bytes: usage.ru_maxrss as u64 * platform::MAX_RSS_UNIT_BYTES,
+    };
+    Ok((status, usage))
+}
+
+fn retry_interrupted(mut call: impl FnMut() -> libc::c_int) -> io::Result<libc::c_int> {
+    loop {
+        match check_status(call()) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => return result,
+        }
+    }
+}
