@@ -57,6 +57,7 @@ pub enum NodeId {
 
 impl NodeId {
     /// Returns 0 for the backend and the client's ID plus 1 otherwise.
+    #[inline]
     pub fn to_number(self) -> u32 {
         match self {
             Self::Backend => 0,
@@ -65,6 +66,7 @@ impl NodeId {
     }
 
     /// The inverse of [`NodeId::to_number`].
+    #[inline]
     pub fn from_number(number: u32) -> Self {
         match number.checked_sub(1) {
             None => Self::Backend,

@@ -51,7 +51,7 @@ pub(super) fn compute_log2(value: u64) -> i64 {
 }
 
 /// Returns `value * 2^exponent`, rounded and saturated, with a relative error below 0.02%.
-#[inline]
+#[inline(always)]
 pub(super) fn multiply_by_exp2(value: i64, exponent: i64) -> i64 {
     let fraction = exponent as u64 & 0xffff;
     // A cubic approximation of 2^fraction that is exact at both ends of [0, 1].
@@ -64,6 +64,11 @@ pub(super) fn multiply_by_exp2(value: i64, exponent: i64) -> i64 {
     if (0..1 << 44).contains(&value) && (-64..0).contains(&shift) {
         return (((value * power as i64) >> (-shift - 1)) + 1) >> 1;
     }
+    multiply_and_shift(value, power, shift)
+}
+
+#[cold]
+fn multiply_and_shift(value: i64, power: u64, shift: i64) -> i64 {
     let product = value.max(0) as u128 * u128::from(power);
     let scaled = if shift >= 0 {
         product << shift

@@ -16,6 +16,7 @@ use crate::ledger::Ledger;
 use crate::plan::Plan;
 use crate::random::{Probability, RandomKey};
 use crate::result::Violation;
+use crate::runner::progress::Progress;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::hasher::{Tag, TraceHasher};
 use crate::trace::{Handler, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
@@ -70,6 +71,7 @@ pub(super) struct World {
     pub(super) hasher: TraceHasher,
     pub(super) interest: Interest,
     pub(super) observer: Box<dyn Observer>,
+    frame_target: Option<(&'static Progress, VirtualTime)>,
     pub(super) scratch_buffer: Vec<u8>,
 }
 
@@ -107,6 +109,7 @@ impl World {
             hasher: TraceHasher::new(),
             interest: observer.get_interest(),
             observer,
+            frame_target: None,
             scratch_buffer: Vec::new(),
         }
     }
@@ -162,19 +165,35 @@ impl World {
             is_read: handler == Handler::Read,
             choice_counts: [0; 5],
         };
-        let state = &mut self.nodes[node as usize];
-        state.handled_event_count += 1;
-        self.observer.enter_handler(&HandlerFrame {
+        self.nodes[node as usize].handled_event_count += 1;
+        match self.frame_target {
+            Some((progress, end_time)) if self.now < end_time => {
+                progress.set_frame(&self.create_frame(handler));
+            }
+            _ => self.report_frame(handler),
+        }
+        self.event_count += 1;
+    }
+
+    #[inline(always)]
+    fn create_frame(&self, handler: Handler) -> HandlerFrame {
+        let node = self.handler.node;
+        HandlerFrame {
             event_index: self.event_count,
             time: self.now,
             node: NodeId::from_number(node),
             handler,
-            wall_clock_micros: state.clock.get_micros(self.now),
-            random_key: cause.key.0,
+            wall_clock_micros: self.nodes[node as usize].clock.get_micros(self.now),
+            random_key: self.handler.cause.key.0,
             trace_hash: self.hasher.get_hash(),
             edit_count: self.ledger.get_records().len() as u32,
-        });
-        self.event_count += 1;
+        }
+    }
+
+    #[inline(never)]
+    fn report_frame(&mut self, handler: Handler) {
+        self.observer.enter_handler(&self.create_frame(handler));
+        self.frame_target = self.observer.get_frame_target();
     }
 
     /// Returns the cause of the running handler's next choice of this kind.

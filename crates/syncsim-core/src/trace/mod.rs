@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::record::{DropCause, TraceEvent, TraceRecord};
 use crate::id::{MessageKey, NodeId, TraceHash};
 use crate::plan::MessageFault;
+use crate::runner::progress::Progress;
 use crate::time::VirtualTime;
 
 /// The entry points of engine code.
@@ -81,6 +82,12 @@ pub struct Interest {
 pub trait Observer {
     fn get_interest(&self) -> Interest {
         Interest::default()
+    }
+
+    /// Returns where the simulator may store a frame instead of calling `enter_handler`, and the
+    /// time before which it may do so. It is read again after each call of `enter_handler`.
+    fn get_frame_target(&self) -> Option<(&'static Progress, VirtualTime)> {
+        None
     }
 
     /// Called before every entry into engine code.

@@ -111,6 +111,7 @@ impl ReferenceBackend {
         }
     }
 
+    #[inline(never)]
     fn handle_request(
         &mut self,
         context: &mut Context<'_>,
@@ -147,6 +148,7 @@ impl ReferenceBackend {
     }
 
     /// Broadcasts the operations of a synced push, and answers its request.
+    #[inline(never)]
     fn publish_commit(
         &mut self,
         context: &mut Context<'_>,

@@ -91,6 +91,7 @@ impl Subscription {
         }
     }
 
+    #[inline(never)]
     pub fn handle_update(
         &mut self,
         context: &mut Context<'_>,

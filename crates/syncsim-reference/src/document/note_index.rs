@@ -26,18 +26,18 @@ impl NoteIndex {
     }
 
     /// Like `search`, but faster for a note that was searched recently.
-    #[inline]
+    #[inline(always)]
     pub fn search_cached(&mut self, id: ItemId) -> Result<usize, usize> {
-        if self.hints.is_empty() {
-            self.hints = vec![0; HINT_COUNT];
+        match self.hints.get(id.0 as usize % HINT_COUNT) {
+            Some(&hint) if self.ids.get(usize::from(hint)) == Some(&id) => Ok(hint.into()),
+            _ => self.search_and_cache(id),
         }
-        let hint = &mut self.hints[id.0 as usize % HINT_COUNT];
-        if self.ids.get(usize::from(*hint)) == Some(&id) {
-            return Ok(usize::from(*hint));
-        }
-        self.ids
-            .binary_search(&id)
-            .inspect(|&index| *hint = index as u16)
+    }
+
+    #[inline(never)]
+    fn search_and_cache(&mut self, id: ItemId) -> Result<usize, usize> {
+        self.hints.resize(HINT_COUNT, 0);
+        (self.search(id)).inspect(|&index| self.hints[id.0 as usize % HINT_COUNT] = index as u16)
     }
 
     /// `index` must be the error of a search for `id`.

@@ -145,7 +145,7 @@ impl<'a> OperationReader<'a> {
     #[inline(always)]
     fn read_fields(&mut self) -> Option<Operation<'a>> {
         let (id, note) = (self.read_id()?, ItemId(self.read_integer()?));
-        let change = match self.read_integer()? {
+        let change = match *self.remainder.split_off_first()? {
             tag::CREATE => Change::Create {
                 title: self.read_text()?,
             },

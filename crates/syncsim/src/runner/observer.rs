@@ -68,6 +68,11 @@ impl Observer for TaskObserver {
         }
     }
 
+    /// A wasm runner has to call its host before every handler.
+    fn get_frame_target(&self) -> Option<(&'static Progress, VirtualTime)> {
+        cfg!(unix).then_some((self.progress, self.next_inspection_time))
+    }
+
     fn enter_handler(&mut self, frame: &HandlerFrame) {
         self.progress.set_frame(frame);
         enter_handler();

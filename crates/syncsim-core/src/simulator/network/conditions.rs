@@ -37,35 +37,58 @@ struct Rule<T> {
     value: T,
 }
 
-/// The active steps of one condition kind, oldest first.
-struct Rules<T>(Vec<Rule<T>>);
+/// The active steps of one condition kind.
+struct Rules<T> {
+    /// Oldest first.
+    rules: Vec<Rule<T>>,
+    /// The value of the newest rule, if that applies to every link.
+    universal_value: Option<T>,
+}
 
 impl<T> Default for Rules<T> {
     fn default() -> Self {
-        Self(Vec::new())
+        Self {
+            rules: Vec::new(),
+            universal_value: None,
+        }
     }
 }
 
-impl<T> Rules<T> {
-    #[inline]
+impl<T: Clone> Rules<T> {
+    #[inline(always)]
     fn find(&self, link: Link) -> Option<&T> {
+        match &self.universal_value {
+            None if !self.rules.is_empty() => self.search_rules(link),
+            value => value.as_ref(),
+        }
+    }
+
+    #[cold]
+    fn search_rules(&self, link: Link) -> Option<&T> {
         let is_match = |rule: &&Rule<T>| {
             rule.from.is_none_or(|from| from == link.0) && rule.to.is_none_or(|to| to == link.1)
         };
-        self.0.iter().rev().find(is_match).map(|rule| &rule.value)
+        (self.rules.iter().rfind(is_match)).map(|rule| &rule.value)
     }
 
     fn add(&mut self, step: StepId, from: Option<NodeId>, to: Option<NodeId>, value: T) {
-        self.0.push(Rule {
+        self.rules.push(Rule {
             step,
             from: from.map(NodeId::to_number),
             to: to.map(NodeId::to_number),
             value,
         });
+        self.update_universal_value();
     }
 
     fn remove(&mut self, step: StepId) {
-        self.0.retain(|rule| rule.step != step);
+        self.rules.retain(|rule| rule.step != step);
+        self.update_universal_value();
+    }
+
+    fn update_universal_value(&mut self) {
+        let newest = (self.rules.last()).filter(|rule| rule.from.is_none() && rule.to.is_none());
+        self.universal_value = newest.map(|rule| rule.value.clone());
     }
 }
 
@@ -154,35 +177,73 @@ impl Conditions {
         self.reordering.remove(step);
     }
 
+    /// Returns the delay of a message that gets no fault but its latency. Most messages do.
     #[inline(always)]
+    pub(super) fn draw_fault_free_delay(
+        &self,
+        link: Link,
+        key: RandomKey,
+    ) -> Option<VirtualDuration> {
+        let has_fault = self.has_explicit_faults()
+            || self.draw_loss(link, key).is_some()
+            || self.draw_reordering(link, key).is_some()
+            || self.draw_duplication(link, key);
+        (!has_fault).then(|| {
+            self.draw_latency(link, key.derive_named("latency"))
+                .unwrap_or(PROMPT_LATENCY)
+        })
+    }
+
     pub(super) fn decide_delivery(
         &mut self,
         link: Link,
         key: RandomKey,
         now: VirtualTime,
     ) -> Delivery {
-        let delivery = self.draw_delivery(link, key);
-        if !self.keyed_faults.is_empty() || !self.positional_faults.is_empty() {
-            // The copy lets the compiler keep `delivery` in registers on the common path.
-            let mut changed = delivery;
-            self.apply_explicit_faults(link, key, now, &mut changed);
-            return changed;
+        let mut delivery = self.draw_delivery(link, key);
+        if self.has_explicit_faults() {
+            self.apply_explicit_faults(link, key, now, &mut delivery);
         }
         delivery
     }
 
     #[inline(always)]
+    fn has_explicit_faults(&self) -> bool {
+        !self.keyed_faults.is_empty() || !self.positional_faults.is_empty()
+    }
+
+    #[inline(always)]
+    fn draw_latency(&self, link: Link, key: RandomKey) -> Option<VirtualDuration> {
+        Some(self.latency.find(link)?.sample(key))
+    }
+
+    /// Returns the link's probability of loss, if this message is lost.
+    #[inline(always)]
+    fn draw_loss(&self, link: Link, key: RandomKey) -> Option<Probability> {
+        let &probability = self.loss.find(link)?;
+        (key.derive_named("loss").draw_bool(probability)).then_some(probability)
+    }
+
+    /// Returns the sampler of the added delay, if this message is reordered.
+    #[inline(always)]
+    fn draw_reordering(&self, link: Link, key: RandomKey) -> Option<&Sampler<VirtualDuration>> {
+        let (probability, delay) = self.reordering.find(link)?;
+        (key.derive_named("reordering").draw_bool(*probability)).then_some(delay)
+    }
+
+    #[inline(always)]
+    fn draw_duplication(&self, link: Link, key: RandomKey) -> bool {
+        !self.is_ordered
+            && (self.duplication.find(link))
+                .is_some_and(|&probability| key.derive_named("duplication").draw_bool(probability))
+    }
+
     fn draw_delivery(&self, link: Link, key: RandomKey) -> Delivery {
-        let (latency, reordering) = (self.latency.find(link), self.reordering.find(link));
-        let draw_latency =
-            |purpose| latency.map(|sampler| sampler.sample(key.derive_named(purpose)));
         let mut delivery = Delivery {
-            delay: draw_latency("latency"),
+            delay: self.draw_latency(link, key.derive_named("latency")),
             ..Delivery::default()
         };
-        if let Some(&probability) = self.loss.find(link)
-            && key.derive_named("loss").draw_bool(probability)
-        {
+        if let Some(probability) = self.draw_loss(link, key) {
             let reset_probability = probability.max(MIN_RESET_PROBABILITY);
             if !self.is_ordered
                 || self.allows_resets && key.derive_named("reset").draw_bool(reset_probability)
@@ -200,25 +261,21 @@ impl Conditions {
                 FaultKind::MessageLoss,
             );
         }
-        if let Some((probability, delay)) = reordering
-            && key.derive_named("reordering").draw_bool(*probability)
-        {
+        if let Some(delay) = self.draw_reordering(link, key) {
             delivery.add_delay(
                 delay.sample(key.derive_named("delay")),
                 FaultKind::MessageReordering,
             );
         }
-        if let Some(&probability) = self.duplication.find(link)
-            && !self.is_ordered
-            && key.derive_named("duplication").draw_bool(probability)
-        {
+        if self.draw_duplication(link, key) {
             // Late copies are the ones that get past an engine's deduplication.
             let late_key = key.derive_named("late copy");
-            let lateness = reordering
+            let lateness = (self.reordering.find(link))
                 .filter(|_| late_key.draw_below(2) == 0)
                 .map(|(_, delay)| delay.sample(late_key.derive(0)));
+            let latency = self.draw_latency(link, key.derive_named("copy"));
             delivery.duplicate_delay =
-                Some(draw_latency("copy").unwrap_or(PROMPT_LATENCY) + lateness.unwrap_or_default());
+                Some(latency.unwrap_or(PROMPT_LATENCY) + lateness.unwrap_or_default());
         }
         delivery
     }

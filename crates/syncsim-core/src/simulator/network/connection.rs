@@ -29,6 +29,18 @@ pub(in crate::simulator) struct End {
     pub(super) simultaneous_send_count: u32,
 }
 
+impl End {
+    /// Returns the time at which a message arrives that is due at `time`.
+    #[inline(always)]
+    pub(super) fn reserve_arrival(&mut self, time: VirtualTime, is_ordered: bool) -> VirtualTime {
+        let arrival = self.earliest_arrival.max(time);
+        if is_ordered {
+            self.earliest_arrival = arrival;
+        }
+        arrival
+    }
+}
+
 pub(in crate::simulator) struct Connection {
     /// The connecting end, then the accepting end.
     pub(in crate::simulator) ends: [End; 2],

@@ -2,8 +2,6 @@
 
 use std::borrow::Cow;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::conditions::{Delivery, Link};
 use super::{PROMPT_LATENCY, PayloadId};
 use crate::contract::FaultKind;
@@ -13,11 +11,11 @@ use crate::plan::MessageFault;
 use crate::simulator::pending::{Cause, Input};
 use crate::simulator::world::World;
 use crate::trace::hasher::Tag;
-use crate::trace::{DropCause, FiredFault, TraceEvent};
+use crate::trace::{DropCause, FiredFault, Interest, TraceEvent};
 
 impl World {
     /// The key of `cause` is the message's key.
-    #[inline]
+    #[inline(always)]
     pub(in crate::simulator) fn send_message(
         &mut self,
         node: u32,
@@ -25,11 +23,35 @@ impl World {
         payload: PayloadId,
         cause: Cause,
     ) {
-        self.hasher.update(
-            Tag::Send,
-            connection.0.into(),
-            xxh3_64(self.payloads.get(&payload)),
-        );
+        let content_hash = self.payloads.compute_hash(payload);
+        (self.hasher).update(Tag::Send, connection.0.into(), content_hash);
+        let state = &mut self.connections[connection.0 as usize];
+        let is_plain = !state.is_broken && self.interest == Interest::default();
+        let peer_end = state.get_ends(node).1;
+        let peer = peer_end.node;
+        if is_plain
+            && let Some(delay) = (self.conditions).draw_fault_free_delay((node, peer), cause.key)
+        {
+            let arrival = peer_end.reserve_arrival(self.now + delay, self.is_ordered);
+            let message = Input::Message {
+                connection,
+                payload,
+                is_copy: false,
+            };
+            return self.schedule_input(arrival, peer, cause, message);
+        }
+        self.route_message(node, connection, payload, cause);
+    }
+
+    /// Handles any message, also one that is observed or gets a fault.
+    #[inline(never)]
+    fn route_message(
+        &mut self,
+        node: u32,
+        connection: ConnectionId,
+        payload: PayloadId,
+        cause: Cause,
+    ) {
         let state = &mut self.connections[connection.0 as usize];
         let is_broken = state.is_broken;
         let peer = state.get_ends(node).1.node;
@@ -64,10 +86,10 @@ impl World {
         }
         let peer_end = self.connections[connection.0 as usize].get_ends(node).1;
         let earliest_arrival = peer_end.earliest_arrival;
-        let arrival = earliest_arrival.max(self.now + delivery.delay.unwrap_or(PROMPT_LATENCY));
-        if self.is_ordered {
-            peer_end.earliest_arrival = arrival;
-        }
+        let arrival = peer_end.reserve_arrival(
+            self.now + delivery.delay.unwrap_or(PROMPT_LATENCY),
+            self.is_ordered,
+        );
         self.schedule_input(
             arrival,
             peer,

@@ -1,5 +1,7 @@
 //! The payloads of messages in flight: short ones inline, the others in buffers that are reused.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 /// A larger buffer is freed after use, so that one snapshot does not pin its memory.
 const MAX_REUSED_CAPACITY: usize = 1024;
 /// Heartbeats and acknowledgements, which are most of all messages, usually fit.
@@ -38,10 +40,26 @@ pub(in crate::simulator) struct Payloads {
 impl Payloads {
     #[inline(always)]
     pub(in crate::simulator) fn insert(&mut self, payload: &[u8]) -> PayloadId {
-        if payload.len() <= MAX_INLINE_BYTES {
-            let content = (payload.iter()).rfold(0, |word, &byte| word << 8 | u64::from(byte));
-            return PayloadId::new(content, payload.len() as u8);
-        }
+        let get_shifted_byte = |index: usize| u64::from(payload[index]) << (8 * index);
+        let content = match payload.len() {
+            // These lengths are common and unpredictable, so they share one path without a loop.
+            length @ 1..=3 => [0, length / 2, length - 1]
+                .map(get_shifted_byte)
+                .iter()
+                .fold(0, |word, byte| word | byte),
+            length @ 0..=MAX_INLINE_BYTES => (0..length).map(get_shifted_byte).sum(),
+            _ => return self.insert_buffer(payload),
+        };
+        PayloadId::new(content, payload.len() as u8)
+    }
+
+    #[inline(always)]
+    pub(super) fn compute_hash(&self, id: PayloadId) -> u64 {
+        xxh3_64(self.get(&id))
+    }
+
+    #[inline]
+    fn insert_buffer(&mut self, payload: &[u8]) -> PayloadId {
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.buffers.push(Vec::new());
             self.buffers.len() as u32 - 1
