@@ -2,7 +2,6 @@
 //!
 //! Small blocks have no header and come from one free list for each size class. Larger ones come
 //! from dlmalloc, which coalesces them and grows them in place, so that few pages are touched.
-//! The latest freed blocks of each medium size are reused first, because they are still in the cache.
 
 use std::alloc::Layout;
 use std::ptr::{self, null_mut};
@@ -14,13 +13,6 @@ const MAX_SMALL_BYTES: usize = 512;
 const CLASS_COUNT: usize = MAX_SMALL_BYTES / CLASS_STEP_BYTES + 1;
 /// The size of the chunks from which small blocks of all classes are cut.
 const CHUNK_BYTES: usize = 32 << 10;
-
-const MAX_MEDIUM_BYTES: usize = 128 << 10;
-/// A power of 2 has 8 medium classes, so rounding wastes at most an eighth.
-const MEDIUM_STEP_BITS: u32 = 3;
-const MEDIUM_CLASS_COUNT: usize =
-    ((MAX_MEDIUM_BYTES / MAX_SMALL_BYTES).ilog2() << MEDIUM_STEP_BITS) as usize;
-const MAX_CACHED_BLOCK_COUNT: usize = 4;
 
 /// Extends a heap by at least the given byte count. Returns the new range, or null and 0.
 ///
@@ -66,29 +58,7 @@ pub struct Heap {
     free_lists: [*mut u8; CLASS_COUNT],
     chunk_cursor: *mut u8,
     chunk_remaining_bytes: usize,
-    block_caches: [BlockCache; MEDIUM_CLASS_COUNT],
     large_blocks: Dlmalloc<PageSource>,
-}
-
-/// Freed blocks of one medium class, oldest first.
-#[derive(Clone, Copy)]
-struct BlockCache {
-    blocks: [*mut u8; MAX_CACHED_BLOCK_COUNT],
-    count: usize,
-}
-
-/// Returns the class of a block that is not small, if it has one, and the size to allocate.
-#[inline]
-fn round_size(layout: Layout) -> (Option<usize>, usize) {
-    if layout.size() > MAX_MEDIUM_BYTES || layout.align() > CLASS_STEP_BYTES {
-        return (None, layout.size());
-    }
-    let shift = (layout.size() - 1).ilog2() - MEDIUM_STEP_BITS;
-    let step_count = (layout.size() - 1) >> shift;
-    let class = (((shift + MEDIUM_STEP_BITS - MAX_SMALL_BYTES.ilog2()) as usize)
-        << MEDIUM_STEP_BITS)
-        + step_count % (1 << MEDIUM_STEP_BITS);
-    (Some(class), (step_count + 1) << shift)
 }
 
 /// Returns the size class of a small block.
@@ -107,10 +77,6 @@ impl Heap {
             free_lists: [null_mut(); CLASS_COUNT],
             chunk_cursor: null_mut(),
             chunk_remaining_bytes: 0,
-            block_caches: [BlockCache {
-                blocks: [null_mut(); MAX_CACHED_BLOCK_COUNT],
-                count: 0,
-            }; MEDIUM_CLASS_COUNT],
             large_blocks: Dlmalloc::new_with_allocator(PageSource(grow)),
         }
     }
@@ -123,7 +89,7 @@ impl Heap {
     #[inline]
     pub unsafe fn allocate(&mut self, layout: Layout) -> *mut u8 {
         let Some(class) = get_class(layout) else {
-            return self.allocate_large(layout);
+            return self.allocate_large(layout.size(), layout.align());
         };
         let block = self.free_lists[class];
         if block.is_null() {
@@ -147,7 +113,7 @@ impl Heap {
                     block.cast::<*mut u8>().write(self.free_lists[class]);
                     self.free_lists[class] = block;
                 }
-                None => self.deallocate_large(block, layout),
+                None => self.large_blocks.c_free(block),
             }
         }
     }
@@ -162,13 +128,10 @@ impl Heap {
             let new = Layout::from_size_align_unchecked(new_bytes, old.align());
             match (get_class(old), get_class(new)) {
                 (Some(old_class), Some(new_class)) if old_class == new_class => block,
-                (None, None) if round_size(old) == round_size(new) => block,
-                (None, None) if !self.has_cached_block(new) => (self.large_blocks).realloc(
-                    block,
-                    round_size(old).1,
-                    old.align(),
-                    round_size(new).1,
-                ),
+                (None, None) => {
+                    self.large_blocks
+                        .realloc(block, old.size(), old.align(), new_bytes)
+                }
                 _ => {
                     let moved = self.allocate(new);
                     if !moved.is_null() {
@@ -182,46 +145,15 @@ impl Heap {
     }
 
     #[inline(never)]
-    fn allocate_large(&mut self, layout: Layout) -> *mut u8 {
-        let (class, byte_count) = round_size(layout);
-        match class.map(|class| &mut self.block_caches[class]) {
-            Some(cache) if cache.count > 0 => {
-                cache.count -= 1;
-                cache.blocks[cache.count]
-            }
-            // SAFETY: the size is not 0, and the alignment is a power of 2.
-            _ => unsafe { self.large_blocks.malloc(byte_count, layout.align()) },
-        }
-    }
-
-    /// # Safety
-    ///
-    /// `block` must come from `allocate_large` with `layout`.
-    #[inline(never)]
-    unsafe fn deallocate_large(&mut self, mut block: *mut u8, layout: Layout) {
-        if let Some(class) = round_size(layout).0 {
-            let cache = &mut self.block_caches[class];
-            if cache.count < MAX_CACHED_BLOCK_COUNT {
-                cache.blocks[cache.count] = block;
-                cache.count += 1;
-                return;
-            }
-            for cached_block in cache.blocks.iter_mut().rev() {
-                std::mem::swap(cached_block, &mut block);
-            }
-        }
-        // SAFETY: the block is dlmalloc's, and is neither in use nor cached.
-        unsafe { self.large_blocks.c_free(block) };
-    }
-
-    fn has_cached_block(&self, layout: Layout) -> bool {
-        (round_size(layout).0).is_some_and(|class| self.block_caches[class].count > 0)
+    fn allocate_large(&mut self, byte_count: usize, alignment: usize) -> *mut u8 {
+        // SAFETY: callers pass a non-zero size and an alignment that is a power of 2.
+        unsafe { self.large_blocks.malloc(byte_count, alignment) }
     }
 
     #[inline]
     fn cut_block(&mut self, byte_count: usize) -> *mut u8 {
         if self.chunk_remaining_bytes < byte_count {
-            let chunk = self.allocate_large(Layout::new::<[u8; CHUNK_BYTES]>());
+            let chunk = self.allocate_large(CHUNK_BYTES, CLASS_STEP_BYTES);
             if chunk.is_null() {
                 return chunk;
             }
