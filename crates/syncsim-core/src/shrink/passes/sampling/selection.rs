@@ -111,6 +111,14 @@ fn sort_by_preference(steps: &mut [&Step], witness_time: VirtualTime, choices: &
         2..5 => steps.sort_by_cached_key(|step| compute_distance(step, witness_time)),
         _ => {}
     }
+    // In a plan that has been simplified, the edits that only add to a count are creations.
+    if choices.draw_bool(50) {
+        steps.sort_by_key(|step| {
+            step.action
+                .get_edit()
+                .is_some_and(|edit| edit.target.is_none())
+        });
+    }
 }
 
 /// Returns the microseconds between `time` and the period of `step`.

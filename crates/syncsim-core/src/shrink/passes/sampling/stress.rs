@@ -27,6 +27,10 @@ const LONGEST_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
     VirtualDuration::from_secs(1),
     VirtualDuration::from_secs(40),
 );
+const TIME_AFTER_FAULT: Distribution<VirtualDuration> = Distribution::LogUniform(
+    VirtualDuration::from_millis(10),
+    VirtualDuration::from_secs(10),
+);
 const LARGE_EDIT_BYTES: Distribution<u32> = Distribution::LogUniform(256, 16_384);
 const MEAN_LARGE_EDIT_COUNT: u64 = 4;
 const MAX_RESTART_COUNT: usize = 2;
@@ -39,13 +43,27 @@ struct Sample<'s, 'a, 'e> {
     search: &'s mut Search<'a, 'e>,
     plan: &'s mut Plan,
     choices: &'s mut Choices,
+    /// When the selected faults start and end.
+    fault_times: Vec<VirtualTime>,
 }
 
 pub(super) fn add_stress(search: &mut Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+    let faults = plan
+        .steps
+        .iter()
+        .filter(|step| !is_edit(step) && !is_permanent(step));
+    let fault_times = faults.flat_map(|step| {
+        [
+            step.at,
+            get_absence(step).map_or(step.at, |absence| absence.1),
+        ]
+    });
+    let fault_times = fault_times.map(|time| time.min(plan.barrier)).collect();
     let mut sample = Sample {
         search,
         plan,
         choices,
+        fault_times,
     };
     // Each kind of stress can also prevent the failure, so none is in every sample.
     let kinds: [(u32, ApplyStress); 7] = [
@@ -71,8 +89,15 @@ impl Sample<'_, '_, '_> {
         self.plan.steps.insert(0, Step { id, at, action });
     }
 
+    /// Half of the times follow the start or the end of a fault closely, where races are.
     fn insert_at_random_time(&mut self, action: Action) {
-        let at = VirtualTime(self.choices.draw_key().draw_below(self.plan.barrier.0 + 1));
+        let at = if !self.fault_times.is_empty() && self.choices.draw_bool(50) {
+            self.choices.draw_element(&self.fault_times)
+                + self.choices.draw_value(&TIME_AFTER_FAULT)
+        } else {
+            VirtualTime(self.choices.draw_key().draw_below(self.plan.barrier.0 + 1))
+        };
+        self.plan.barrier = self.plan.barrier.max(at);
         self.insert_step(at, action);
     }
 }
@@ -163,6 +188,7 @@ fn enlarge_edits(
         search,
         plan,
         choices,
+        ..
     }: &mut Sample<'_, '_, '_>,
 ) {
     let has_text = search.contract.edit_kinds.contains(&EditKind::InsertText);
