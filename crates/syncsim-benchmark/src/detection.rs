@@ -90,6 +90,17 @@ fn format_cell(samples: &[Sample]) -> String {
     )
 }
 
+/// Unlike the cells of the table, these figures add up over several seed ranges.
+fn print_totals(bug: Bug, variant_name: &str, samples: &[Sample]) {
+    let failure_count = samples.iter().filter(|sample| sample.is_failure()).count();
+    let cpu_seconds: f64 = samples.iter().map(|sample| sample.cpu_seconds).sum();
+    eprintln!(
+        "{bug}, {variant_name}: {failure_count} of {} seeds failed in {:.1} core-seconds",
+        samples.len(),
+        cpu_seconds * EXECUTIONS_PER_SEED
+    );
+}
+
 /// Returns true if the unchanged scenario finds every bug.
 pub fn print_detection_table(
     arguments: &Arguments,
@@ -131,6 +142,11 @@ pub fn print_detection_table(
             .iter()
             .map(|(_, scenario)| run_seeds(arguments, scenario, &[bug]))
             .collect();
+        if arguments.verbose {
+            for (name, samples) in names.iter().zip(&runs) {
+                print_totals(bug, name, samples);
+            }
+        }
         let oracles = runs[0].iter().filter_map(|sample| match &sample.outcome {
             Outcome::Pass => None,
             Outcome::Fail(violation) => Some(violation.oracle.to_string()),

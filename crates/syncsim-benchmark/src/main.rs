@@ -34,7 +34,7 @@ struct Arguments {
     failure_count: usize,
     #[arg(long, default_value_t = 8)]
     jobs: usize,
-    /// Prints every shrunk plan to stderr.
+    /// Also prints every shrunk plan, every group, or the totals of each cell of a detection table.
     #[arg(long)]
     verbose: bool,
 }

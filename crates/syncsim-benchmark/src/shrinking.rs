@@ -73,6 +73,9 @@ fn print_plan(
 }
 
 fn print_row(label: &str, measurements: &[Measurement]) {
+    if measurements.is_empty() {
+        return println!("| {label} | 0 |{}", " |".repeat(7));
+    }
     let get_percentile = |get_value: fn(&Measurement) -> f64, percent| {
         compute_percentile(measurements.iter().map(get_value), percent)
     };

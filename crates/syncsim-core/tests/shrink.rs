@@ -364,6 +364,8 @@ fn sampling_adds_no_fault_that_the_plan_or_the_contract_lacks() {
     );
     let mut step_kinds = BTreeSet::new();
     let judge_plan = |candidate: &Plan| {
+        // Rejected samples must not use up step IDs.
+        assert!(candidate.steps.iter().all(|step| step.id.0 < 100_200));
         step_kinds.extend(
             candidate
                 .steps

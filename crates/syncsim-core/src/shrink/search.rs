@@ -98,12 +98,7 @@ impl<'a, 'e> Search<'a, 'e> {
             },
             smaller_plan: None,
             tried_plans: BTreeSet::from([hash_plan(plan)]),
-            next_step_id: plan
-                .steps
-                .iter()
-                .map(|step| step.id.0 + 1)
-                .max()
-                .unwrap_or(0),
+            next_step_id: find_unused_step_id(plan),
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
                 * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, event_count)),
@@ -145,6 +140,11 @@ impl<'a, 'e> Search<'a, 'e> {
     pub fn generate_random_key(&mut self) -> RandomKey {
         self.random_key = self.random_key.derive_named("next");
         self.random_key
+    }
+
+    /// A candidate may use this ID and the following ones. They stay unused if it is rejected.
+    pub fn get_next_step_id(&self) -> StepId {
+        StepId(self.next_step_id)
     }
 
     pub fn allocate_step_id(&mut self) -> StepId {
@@ -206,9 +206,17 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 
     fn replace_best(&mut self, failing_plan: FailingPlan) {
+        self.next_step_id = self
+            .next_step_id
+            .max(find_unused_step_id(&failing_plan.plan));
         let previous = std::mem::replace(&mut self.best, failing_plan);
-        let smallest = self.smaller_plan.take().unwrap_or(previous);
-        self.smaller_plan = Some(smallest)
+        self.keep_if_smaller(Some(previous));
+    }
+
+    fn keep_if_smaller(&mut self, failing_plan: Option<FailingPlan>) {
+        let plans = self.smaller_plan.take().into_iter().chain(failing_plan);
+        self.smaller_plan = plans
+            .min_by_key(|failing| failing.plan.steps.len())
             .filter(|smallest| smallest.plan.steps.len() < self.best.plan.steps.len());
     }
 
@@ -236,12 +244,14 @@ impl<'a, 'e> Search<'a, 'e> {
         let previous_reserve = self.reserved_work;
         let available_work = self.remaining_work.saturating_sub(previous_reserve);
         self.reserved_work += available_work / 100 * (100 - percent);
+        let earlier_plan = self.smaller_plan.take();
         let is_complete = run_pass(self).is_ok();
         self.reserved_work = previous_reserve;
         // It may have stopped right after random faults became thousands of explicit steps.
         if !is_complete && let Some(smaller_plan) = self.smaller_plan.take() {
             self.best = smaller_plan;
         }
+        self.keep_if_smaller(earlier_plan);
         is_complete
     }
 
@@ -329,6 +339,11 @@ impl<'a, 'e> Search<'a, 'e> {
             )),
         }
     }
+}
+
+fn find_unused_step_id(plan: &Plan) -> u32 {
+    let ids = plan.steps.iter().map(|step| step.id.0 + 1);
+    ids.max().unwrap_or(0)
 }
 
 fn compute_work(plan: &Plan, event_count: u64) -> u64 {

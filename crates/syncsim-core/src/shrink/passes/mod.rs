@@ -127,11 +127,11 @@ fn reduce_finely(search: &mut Search<'_, '_>) -> SearchResult {
     if search.get_plan().steps.len() > MAX_SMALL_STEP_COUNT {
         return Ok(());
     }
-    startup::replace_faults_with_startup(search)?;
     message_selectors::select_messages_by_position(search)?;
     counted_faults::postpone_counted_faults(search)?;
     weaker_faults::weaken_faults(search)?;
     edit_values::simplify_edits(search)?;
+    startup::replace_faults_with_startup(search)?;
     fault_values::simplify_faults(search)?;
     time_gaps::round_gaps(search)
 }

@@ -6,7 +6,7 @@
 
 use super::MAX_READABLE_STEP_COUNT;
 use crate::id::StepId;
-use crate::plan::{Action, EffectKind, Plan};
+use crate::plan::{Action, EffectKind, ItemEffect, Plan, get_item_effect};
 use crate::shrink::candidate::{is_edit, map_times};
 use crate::shrink::search::{Search, SearchResult};
 use crate::time::{VirtualDuration, VirtualTime};
@@ -16,7 +16,18 @@ const CRASH_TIME: VirtualDuration = VirtualDuration::from_millis(1);
 
 pub(super) fn replace_faults_with_startup(search: &mut Search<'_, '_>) -> SearchResult {
     let faults = search.list_step_ids(|step| !is_edit(step));
-    if faults.len() < 2 || search.get_plan().steps.len() > MAX_READABLE_STEP_COUNT {
+    // An edit that could not become a creation is part of the cause, and at time 0 the plan could
+    // fail for a simpler one.
+    let mut edits = search
+        .get_plan()
+        .steps
+        .iter()
+        .filter_map(|step| step.action.get_edit());
+    let has_only_creations = edits.all(|edit| get_item_effect(&edit.kind) == ItemEffect::Create);
+    if faults.len() < 2
+        || !has_only_creations
+        || search.get_plan().steps.len() > MAX_READABLE_STEP_COUNT
+    {
         return Ok(());
     }
     for id in search.list_step_ids(|step| matches!(step.action, Action::Crash { .. })) {

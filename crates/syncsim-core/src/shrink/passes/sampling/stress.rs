@@ -9,6 +9,7 @@ use super::choices::Choices;
 use super::selection::is_permanent;
 use crate::contract::{EditKind, FaultKind};
 use crate::distribution::Distribution;
+use crate::id::StepId;
 use crate::plan::{Action, MessageFault, NetworkCondition, Plan, Step, is_fault_allowed};
 use crate::random::Probability;
 use crate::shrink::candidate::{is_edit, is_keyed_fault};
@@ -40,14 +41,15 @@ const MAX_COPY_FACTOR: u32 = 4;
 type ApplyStress = fn(&mut Sample<'_, '_, '_>);
 
 struct Sample<'s, 'a, 'e> {
-    search: &'s mut Search<'a, 'e>,
+    search: &'s Search<'a, 'e>,
     plan: &'s mut Plan,
     choices: &'s mut Choices,
     /// When the selected faults start and end.
     fault_times: Vec<VirtualTime>,
+    next_step_id: StepId,
 }
 
-pub(super) fn add_stress(search: &mut Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
+pub(super) fn add_stress(search: &Search<'_, '_>, plan: &mut Plan, choices: &mut Choices) {
     let faults = plan
         .steps
         .iter()
@@ -64,6 +66,7 @@ pub(super) fn add_stress(search: &mut Search<'_, '_>, plan: &mut Plan, choices: 
         plan,
         choices,
         fault_times,
+        next_step_id: search.get_next_step_id(),
     };
     // Each kind of stress can also prevent the failure, so none is in every sample.
     let kinds: [(u32, ApplyStress); 7] = [
@@ -83,9 +86,15 @@ pub(super) fn add_stress(search: &mut Search<'_, '_>, plan: &mut Plan, choices: 
 }
 
 impl Sample<'_, '_, '_> {
+    /// Thousands of samples would exhaust the IDs of the search.
+    fn allocate_step_id(&mut self) -> StepId {
+        self.next_step_id.0 += 1;
+        StepId(self.next_step_id.0 - 1)
+    }
+
     /// The step precedes the other steps of its time.
     fn insert_step(&mut self, at: VirtualTime, action: Action) {
-        let id = self.search.allocate_step_id();
+        let id = self.allocate_step_id();
         self.plan.steps.insert(0, Step { id, at, action });
     }
 
@@ -106,12 +115,8 @@ fn enable_fault_points(sample: &mut Sample<'_, '_, '_>) {
     for name in sample.search.contract.fault_points.clone() {
         if sample.choices.draw_bool(33) {
             let probability = Probability::from_percent(sample.choices.draw_element(&[50, 100]));
-            enable_fault_point(
-                sample.plan,
-                sample.search.allocate_step_id(),
-                name,
-                probability,
-            );
+            let id = sample.allocate_step_id();
+            enable_fault_point(sample.plan, id, name, probability);
         }
     }
 }
