@@ -126,8 +126,8 @@ impl Validator {
         let leader_ids = [vote.map(|it| it.leader_id), log_id.map(|it| it.leader_id)];
         for leader_id in leader_ids.into_iter().flatten() {
             validate_counter("term", leader_id.term)?;
-            // No node leads term 0, which has only the bootstrap entry.
-            if (leader_id.term, leader_id.node_id) != (0, 0) {
+            // Node ID 0 marks the bootstrap entry, and a vote for no node.
+            if leader_id.node_id != 0 {
                 self.validate_node_id(leader_id.node_id)?;
             }
         }

@@ -6,7 +6,8 @@ use futures_util::future::{Either, select};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, StreamAppendError,
+    VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
@@ -55,9 +56,13 @@ impl NetworkClient {
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> Result<AppendResult<TypeConfig>, PeerError> {
+        let own_vote = request.vote;
         let request = PeerRequest::AppendEntries(request);
         let peers = &self.node.peers;
         match peers.call(self.target, self.channel, request).await? {
+            PeerResponse::Appended(Err(StreamAppendError::HigherVote(vote))) => {
+                Ok(Err(AppendError::HigherVote(disown_vote(vote, own_vote))))
+            }
             PeerResponse::Appended(result) => Ok(result.map_err(Into::into)),
             _ => Err(PeerError::UnexpectedResponse),
         }
@@ -65,14 +70,18 @@ impl NetworkClient {
 
     async fn request_vote(
         &self,
-        request: PeerRequest,
+        request: VoteRequest<TypeConfig>,
+        create_request: fn(VoteRequest<TypeConfig>) -> PeerRequest,
     ) -> Result<VoteResponse<TypeConfig>, PeerError> {
-        let peers = &self.node.peers;
-        match peers
-            .call(self.target, PeerChannel::Control, request)
-            .await?
-        {
-            PeerResponse::Vote(response) => Ok(response),
+        let (peers, own_vote) = (&self.node.peers, request.vote);
+        let response = peers.call(self.target, PeerChannel::Control, create_request(request));
+        match response.await? {
+            PeerResponse::Vote(mut response) => {
+                if !response.vote_granted || response.vote != own_vote {
+                    response.vote = disown_vote(response.vote, own_vote);
+                }
+                Ok(response)
+            }
             _ => Err(PeerError::UnexpectedResponse),
         }
     }
@@ -97,7 +106,8 @@ impl NetworkClient {
         tokio::select! {
             biased;
             response = call => match response? {
-                PeerResponse::SnapshotInstalled(vote) => Ok(vote),
+                PeerResponse::SnapshotInstalled(peer_vote) if peer_vote == vote => Ok(vote),
+                PeerResponse::SnapshotInstalled(peer_vote) => Ok(disown_vote(peer_vote, vote)),
                 _ => Err(PeerError::UnexpectedResponse),
             },
             () = transfers.wait_until_expired(self.target) => Err(PeerError::Timeout),
@@ -143,6 +153,18 @@ impl NetworkClient {
     }
 }
 
+/// Returns the vote that Raft should adopt from a peer that has rejected `own_vote`.
+///
+/// The peer may have voted for an earlier run of this node, in a term that this run has not reached.
+/// openraft would take that vote for its own and keep campaigning or leading in the older term. The
+/// same term with node ID 0, which no node has, makes it a follower.
+fn disown_vote(peer_vote: Vote, own_vote: Vote) -> Vote {
+    match peer_vote.leader_id.node_id == own_vote.leader_id.node_id {
+        true => Vote::new(peer_vote.leader_id.term, 0),
+        false => peer_vote,
+    }
+}
+
 impl From<PeerError> for RPCError<TypeConfig> {
     fn from(error: PeerError) -> Self {
         Unreachable::new(&error).into()
@@ -172,7 +194,7 @@ impl RaftNetworkV2<TypeConfig> for NetworkClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        Ok(self.request_vote(PeerRequest::Vote(request)).await?)
+        Ok(self.request_vote(request, PeerRequest::Vote).await?)
     }
 
     async fn pre_vote(
@@ -180,7 +202,7 @@ impl RaftNetworkV2<TypeConfig> for NetworkClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        Ok(self.request_vote(PeerRequest::PreVote(request)).await?)
+        Ok(self.request_vote(request, PeerRequest::PreVote).await?)
     }
 
     async fn full_snapshot(
@@ -199,5 +221,19 @@ impl RaftNetworkV2<TypeConfig> for NetworkClient {
             Either::Right((Ok(vote), _)) => Ok(SnapshotResponse::new(vote)),
             Either::Right((Err(error), _)) => Err(Unreachable::new(&error).into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_vote_for_an_earlier_run_loses_its_node_id() {
+        let own_vote = Vote::new(2, 1);
+        let adopted = disown_vote(Vote::new(3, 1), own_vote);
+        assert!(adopted > own_vote && adopted == Vote::new(3, 0));
+        assert!(disown_vote(own_vote, own_vote) < own_vote);
+        assert_eq!(disown_vote(Vote::new(3, 2), own_vote), Vote::new(3, 2));
     }
 }
