@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::PeerError;
 use super::message::{LogSlice, PeerRequest, PeerResponse, PeerStatus};
-use super::validation::Validator;
+use super::validation::{Validator, validate_leader_completeness};
 use crate::builds::replication::save_build;
 use crate::node::Node;
 use crate::raft::state_machine::{Snapshot, SnapshotData};
@@ -33,6 +33,9 @@ impl Node {
             Ok(request) => self.dispatch_peer_request(sender, request).await,
             Err(error) => Err(error),
         };
+        if let Err(error @ PeerError::InvalidMessage(_)) = &result {
+            tracing::debug!("rejected a request of store node {sender}: {error}");
+        }
         let response = result.unwrap_or_else(|error| PeerResponse::Failed(error.to_string()));
         // The boot vector is read last, so that a run which was superseded meanwhile learns of it.
         self.peers.encode_message(response)
@@ -43,6 +46,9 @@ impl Node {
         sender: StoreId,
         request: PeerRequest,
     ) -> Result<PeerResponse, PeerError> {
+        let applied = self.state.get_applied_log_id();
+        validate_leader_completeness(&request, applied, self.log.get_vote())
+            .map_err(PeerError::InvalidMessage)?;
         Ok(match request {
             PeerRequest::AppendEntries(request) => {
                 let result = self.wait_for_raft().await?.append_entries(request).await;

@@ -1,4 +1,4 @@
-//! What a peer message must satisfy in any state of its receiver.
+//! What every message of a correct peer satisfies.
 //!
 //! openraft and the log assume these properties, and without them would panic or store a log with
 //! a gap. Peers are trusted, so this only keeps the defect of one node from spreading.
@@ -158,6 +158,34 @@ pub(crate) fn validate_successor(previous: Option<LogId>, next: LogId) -> Valida
     }
 }
 
+/// Checks that the log of a current leader can contain the entry `applied`, which is committed.
+/// `own_vote` must be read after `applied`. A deposed leader may differ, and Raft rejects it.
+pub(super) fn validate_leader_completeness(
+    request: &PeerRequest,
+    applied: Option<LogId>,
+    own_vote: Option<Vote>,
+) -> ValidationResult {
+    let (vote, log_ids, entries) = match request {
+        PeerRequest::AppendEntries(request) => {
+            let log_ids = [request.prev_log_id, request.leader_commit];
+            (request.vote, log_ids, &request.entries[..])
+        }
+        PeerRequest::InstallSnapshot { vote, meta } => (*vote, [meta.last_log_id, None], &[][..]),
+        _ => return Ok(()),
+    };
+    let is_current = Some(vote.leader_id) >= own_vote.map(|it| it.leader_id);
+    let Some(applied) = applied.filter(|_| is_current) else {
+        return Ok(());
+    };
+    let mut log_ids = (log_ids.into_iter().flatten()).chain(entries.iter().map(|it| it.log_id));
+    match log_ids.find(|it| it.cmp(&applied) != it.index.cmp(&applied.index)) {
+        Some(log_id) => Err(format!(
+            "entry {log_id} contradicts committed entry {applied}"
+        )),
+        None => Ok(()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -207,6 +235,19 @@ mod tests {
         ] {
             let error = VALIDATOR.validate_request(&request).unwrap_err();
             assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn only_a_deposed_leader_may_contradict_an_applied_entry() {
+        let applied = Some(create_log_id(1, 6));
+        for (entry, own_term, is_valid) in
+            [((1, 6), 2, true), ((2, 6), 2, false), ((2, 6), 3, true)]
+        {
+            let request = create_append((1, 5), &[entry]);
+            let result =
+                validate_leader_completeness(&request, applied, Some(Vote::new(own_term, 1)));
+            assert_eq!(result.is_ok(), is_valid, "{entry:?} in term {own_term}");
         }
     }
 
