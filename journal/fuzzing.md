@@ -24,5 +24,25 @@ A mutator that replaces decimal numbers with boundary values was added afterward
 Six scenarios at the limits (10,000 clients, a million edits, 100,000 faults of a kind, 1,000 phases or
 tiers) took at most 1.5 s of CPU time and 464 MiB to generate or refuse.
 
-**The wire layout test** traces the `Deserialize` implementations instead of encoding hand-written
+## Messages between store nodes
+
+Decoding alone would test only postcard, so `peer_messages` starts a real node on the farm simulation's
+disk in memory. The input is the responses that it gets during recovery and the requests that follow.
+The seed inputs are recorded from three real nodes, and cover both recovery paths, snapshots and elections.
+An execution takes about 8 ms. The first seeds had 15 KiB of documents and found nothing in 6,000 executions;
+with seeds of 4 KiB and a mutator for varints, the first finding took 5,400.
+
+| Finding | Can a correct peer cause it? | Fix |
+| --- | --- | --- |
+| A snapshot newer than its leader's vote made openraft panic | No | `peer/validation.rs` checks each message |
+| An append that contradicts an applied entry made openraft panic | No | It is rejected unless the leader is deposed. A first check, of the message against itself, did not help. |
+| A candidate adopted a peer's vote for itself in a later term, and then won the earlier term, which broke openraft's state invariant | Yes, after the node has lost its disk: an earlier run asked for that vote | The vote is adopted without its node ID, so the node becomes a follower |
+
+The third was found by openraft's debug validation (`validit`). That is now off in `fuzz/Cargo.toml`, because
+a peer that contradicts an entry which is committed but not yet applied also trips it. Turn it on to look
+for more of that kind.
+
+## The wire layout test
+
+It traces the `Deserialize` implementations instead of encoding hand-written
 samples, so a new variant or field is covered without a change to the test.

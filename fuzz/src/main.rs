@@ -6,7 +6,9 @@
 #![no_main]
 
 mod mutator;
+mod peer_recording;
 mod samples;
+mod store_node;
 mod targets;
 
 // These modules are private to their crates, and syncsim-executor would also compile wasmtime.
@@ -18,6 +20,17 @@ mod runner_file;
 #[path = "../../crates/syncsim-stdio/src/protocol.rs"]
 #[allow(dead_code)]
 mod stdio_protocol;
+
+// The disk in memory of the farm simulation, and the modules that it uses.
+#[path = "../../crates/syncsim-farm-simulation/src/disk/mod.rs"]
+#[allow(dead_code)]
+mod disk;
+#[path = "../../crates/syncsim-farm-simulation/src/process.rs"]
+#[allow(dead_code)]
+mod process;
+#[path = "../../crates/syncsim-farm-simulation/src/random.rs"]
+#[allow(dead_code)]
+mod random;
 
 use std::path::PathBuf;
 use std::sync::LazyLock;

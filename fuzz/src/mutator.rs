@@ -1,4 +1,4 @@
-//! Byte mutations rarely turn a decimal number into a boundary value, so this mutator does.
+//! Byte mutations rarely turn a decimal number or a varint into a boundary value, so this mutator does.
 
 use syncsim_core::id::Seed;
 use syncsim_core::random::RandomKey;
@@ -24,8 +24,12 @@ const BOUNDARY_VALUES: [u64; 14] = [
 /// Mutates `buffer[..size]` and returns the new size, which is at most `max_size`.
 pub fn mutate_input(buffer: &mut [u8], size: usize, max_size: usize, seed: u32) -> usize {
     let key = RandomKey::from_seed(Seed(seed.into()));
-    if key.draw_below(4) == 0
-        && let Some(input) = replace_number(&buffer[..size], key)
+    let mutated = match key.draw_below(8) {
+        0 | 1 => replace_number(&buffer[..size], key),
+        2 => replace_varint(&buffer[..size], key),
+        _ => None,
+    };
+    if let Some(input) = mutated
         && input.len() <= max_size
     {
         buffer[..input.len()].copy_from_slice(&input);
@@ -34,17 +38,31 @@ pub fn mutate_input(buffer: &mut [u8], size: usize, max_size: usize, seed: u32) 
     libfuzzer_sys::fuzzer_mutate(buffer, size, max_size)
 }
 
+fn draw_index(key: RandomKey, name: &str, length: usize) -> usize {
+    key.derive_named(name).draw_below(length as u64) as usize
+}
+
+fn draw_boundary_value(key: RandomKey) -> u64 {
+    BOUNDARY_VALUES[draw_index(key, "value", BOUNDARY_VALUES.len())]
+}
+
+/// Replaces the postcard varint at a random offset with a boundary value.
+fn replace_varint(input: &[u8], key: RandomKey) -> Option<Vec<u8>> {
+    let (prefix, rest) = input.split_at(draw_index(key, "offset", input.len() + 1));
+    let (_, suffix) = postcard::take_from_bytes::<u64>(rest).ok()?;
+    let varint = postcard::to_stdvec(&draw_boundary_value(key)).ok()?;
+    Some([prefix, &varint, suffix].concat())
+}
+
 /// Replaces the first decimal digits after a random offset with a boundary value.
 fn replace_number(input: &[u8], key: RandomKey) -> Option<Vec<u8>> {
-    let draw_index =
-        |name, length: usize| key.derive_named(name).draw_below(length as u64) as usize;
-    let offset = draw_index("offset", input.len() + 1);
+    let offset = draw_index(key, "offset", input.len() + 1);
     let start = offset + input[offset..].iter().position(u8::is_ascii_digit)?;
     let digit_count = input[start..]
         .iter()
         .take_while(|byte| byte.is_ascii_digit())
         .count();
-    let number = BOUNDARY_VALUES[draw_index("value", BOUNDARY_VALUES.len())].to_string();
+    let number = draw_boundary_value(key).to_string();
     Some(
         [
             &input[..start],

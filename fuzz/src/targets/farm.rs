@@ -107,8 +107,9 @@ pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
         .collect()
 }
 
-fn list_requests() -> Vec<Request> {
-    let content = samples::FAILURE_FILE.as_bytes();
+/// A store accepts the requests in this order.
+pub fn list_requests() -> Vec<Request> {
+    let content = &samples::FAILURE_FILE.as_bytes()[..256];
     let manifest = BuildManifest::from_content(content);
     let (build, campaign) = (manifest.digest, CampaignId(1));
     let worker = WorkerState {
@@ -116,10 +117,6 @@ fn list_requests() -> Vec<Request> {
         ..WorkerState::default()
     };
     vec![
-        Request::Exchange(Box::new(ExchangeRequest {
-            batches: vec![create_batch()],
-            worker,
-        })),
         Request::PutBuildChunk {
             build,
             index: 0,
@@ -128,8 +125,15 @@ fn list_requests() -> Vec<Request> {
         Request::CommitBuild(manifest),
         Request::SubmitCampaign {
             idempotency_key: "key".into(),
-            spec: Box::new(create_spec()),
+            spec: Box::new(CampaignSpec {
+                build,
+                ..create_spec()
+            }),
         },
+        Request::Exchange(Box::new(ExchangeRequest {
+            batches: vec![create_batch()],
+            worker,
+        })),
         Request::GetCampaign {
             campaign,
             wait_millis: 1_000,

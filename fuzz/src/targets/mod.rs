@@ -3,10 +3,13 @@
 mod build_file;
 mod failure_file;
 mod farm;
+mod peer;
 mod plan;
 mod runner;
 mod scenario;
 mod stdio;
+
+pub use self::farm::list_requests as list_farm_requests;
 
 #[derive(Clone, Copy)]
 pub struct Target {
@@ -25,7 +28,7 @@ macro_rules! define_targets {
     };
 }
 
-pub const TARGETS: [Target; 10] = define_targets! {
+pub const TARGETS: [Target; 11] = define_targets! {
     scenario_toml: scenario::check_toml, scenario::list_toml_inputs;
     scenario_postcard: scenario::check_postcard, scenario::list_postcard_inputs;
     plan_json: plan::check_json, plan::list_json_inputs;
@@ -36,4 +39,5 @@ pub const TARGETS: [Target; 10] = define_targets! {
     stdio_messages: stdio::check_input, stdio::list_inputs;
     farm_json: farm::check_json, farm::list_json_inputs;
     farm_postcard: farm::check_postcard, farm::list_postcard_inputs;
+    peer_messages: peer::check_input, crate::peer_recording::list_inputs;
 };
