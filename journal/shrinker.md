@@ -76,3 +76,64 @@ was the suspect, and was not the cause: the seeds that failed on the rare bug al
 passed. The injection of `ack_before_sync` emptied the queue that the rare bug acts on.
 With that fixed, the rare bug was the fourth of 34 groups in 1,500 seeds around a known rare failure. The
 50,000 seeds were not run again.
+
+## Outliers: failures that rest on a coincidence
+
+Of 40 hard failures, 26 ended above 36 steps and 20 were `partial`. They were 29 of the rare bug (8 from `release`,
+21 from a copy with one notebook, long delays and more loss), 6 outliers of other bugs and 5 of yrs. Work is events plus
+2,000 for each execution. The causes:
+
+1. The failure needs a race or a count of edits, so almost every removal passes. An amplification had to keep the
+   whole plan failing before it was used, and it broke the same coincidence.
+2. One stage used the whole budget. Seed 487 of `duplicate_applied` spent it on 85 coarse candidates.
+3. A fault selects "the 18th message", so removing any earlier edit moves it to another message (yrs).
+4. The failure kind was wrong (model-constraints.md, "A carry is not a loss").
+
+| Attempt, each on top of the previous ones | Above 36 steps, of 40 | Work |
+| --- | --- | --- |
+| Before | 26 | 572 million |
+| Random samples with random stress; equal work for each sample size | 12 | 532 million |
+| Copies of the witness edit and of faults; a share of the budget for each stage; a base budget of 40 million, not 20. Not measured apart. | 6 | 732 million |
+| Only the five largest sample sizes; three quarters of the budget for sampling; removing an edit together with one count | 5 | 686 million |
+| Copies placed just after faults; updates preferred over creations | 1 of the 29 rare ones, from 4 | 453 million, from 528 |
+
+The count pass took yrs plans of 42, 36, 35 and 22 steps to 9, 9, 9 and 7.
+
+To choose the stress, 16 hard plans were sampled about 3,000 times each without accepting a sample. About one sample in
+1,000 failed. Failures for equal work, with a choice and without it:
+
+| Choice | With / without | Decision |
+| --- | --- | --- |
+| Copies of the witness edit | 1.45 / 0.54, and more with more copies | In three samples of four |
+| Backend restarts at random times | 0.76 / 1.24 | Dropped |
+| Another seed for the plan's random choices | 1.03 / 0.97 | Dropped |
+| Long syncs, frequent message faults, large edits, restarts when a client returns | 0.9 to 1.3 each | Kept in half the samples, because each is what one class of threshold needs |
+| Samples of 128 steps or more, against smaller ones | 1.3 to 2.3 / 0.3 to 0.5 | A wrong guess: the smallest samples were expected to be the best value. |
+
+On seeds that were not used for tuning, before and after:
+
+| Failures | Steps: median / p95 | Above 36 steps | Median work, thousands |
+| --- | --- | --- | --- |
+| 369 of 17 bugs on `release` | 4 / 10, then 4 / 9 | 3, then 0 | 415, then 418 |
+| 76 on full_scale.toml | 3 / 10, then 3 / 9 | 1, then 0 | 1,636 both times |
+| 17 of the rare bug | 73 / 4,691, then 15 / 32 | 11, then 0 | 16,332, then 20,198 |
+
+This revises "Rejected: searching small random plans". A sample has only the plan's own kinds of fault, plus fault points,
+syncs and backend restarts, and is tried only above 36 steps. With `ack_before_sync` enabled too, 17 of the 29 rare
+failures ended without a client crash, both before and after.
+
+Still open: seed 2000278 of `backend_ack_before_write` stays at about 2,200 steps, because no sample fails. A count that
+no stress replaces now costs up to 40 million units of work before the search gives up.
+
+## Fewer groups for one bug
+
+802 failures of `ack_before_sync` on `release` made 44 groups, because any fault that keeps the edit off the network stays
+in the plan.
+
+| Option | Groups | Result |
+| --- | --- | --- |
+| One step kind for all network faults in the key | | Rejected on paper. `stale_connection_state` needs a reset and `skipped_batch_item` a delay, with one failure kind. |
+| Merge a group into one whose step kinds are a subset | | Rejected on paper. It puts `compaction_deletes_snapshot` into the group of `ack_before_sync`. |
+| Keep one fault and move the plan to time 0 | 38 | A crash at time 0 precedes the client's start, and a trigger on a sent message fires too late. |
+| Crash at 1 ms, and drop a trigger on the network | 12 | Beside `ack_before_sync` in 4,000 `quick` seeds, the plans that show `compaction_deletes_snapshot` fell from 33 to 16. |
+| The same, only if every edit is a creation (chosen) | 17 | 30 plans show that bug, and its first group is the 7th, not the 18th. The median falls from 3 steps to 2, for 4% less work. |
