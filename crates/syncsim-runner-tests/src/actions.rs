@@ -111,6 +111,13 @@ fn perform_platform_action(action: &str) -> String {
                 while std::arch::x86_64::_rdrand64_step(&mut value) == 0 {}
                 value.to_string()
             }
+            // rustix makes its system calls like this, without libc.
+            #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+            "read_real_process_id" => {
+                let mut value = libc::SYS_getpid;
+                std::arch::asm!("syscall", inout("rax") value, out("rcx") _, out("r11") _);
+                value.to_string()
+            }
             "read_local_time" => {
                 let mut local_time: libc::tm = std::mem::zeroed();
                 libc::localtime_r(&0, &mut local_time);

@@ -43,6 +43,15 @@ pub fn change_state(action: &str) -> String {
                     blocks.map(|block| increment_byte(block.add(2 << 20)))
                 )
             }
+            "change_large_block" => {
+                let mut block = Vec::with_capacity(200 << 20);
+                let offsets = [1 << 10, 100 << 20, (200 << 20) - (1 << 10)];
+                let start: *mut u8 = block.as_mut_ptr();
+                format!(
+                    "{:?}",
+                    offsets.map(|offset| increment_byte(start.add(offset)))
+                )
+            }
             "change_stack" => {
                 let mut local = 0_u8;
                 let top = black_box(&raw mut local);

@@ -41,6 +41,7 @@ fn memory_is_reset_in_a_reused_process() {
         "change_thread_local",
         "change_c_library",
         "change_heaps",
+        "change_large_block",
         "change_stack",
         "change_rounding_mode",
         "print",
@@ -63,6 +64,29 @@ fn engine_that_changes_other_state_gets_new_processes() {
     ] {
         check_action(action, 0);
     }
+}
+
+#[test]
+fn reserved_memory_does_not_become_resident() {
+    let (mut executor, runner) = start_identified_executor("action=change_large_block");
+    for seed in 0..4 {
+        execute_source(&mut executor, get_source(seed));
+    }
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", wait_for_child(runner))).unwrap();
+    let mut fields = status
+        .split_whitespace()
+        .skip_while(|&field| field != "VmRSS:");
+    let resident_kibibytes: u64 = fields.nth(1).unwrap().parse().unwrap();
+    assert!(resident_kibibytes < 100 << 10, "{resident_kibibytes}");
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn second_execution_detects_the_real_process_id() {
+    let mut executor = start_executor("action=read_real_process_id", Full);
+    let hashes = [(); 8].map(|()| execute_source(&mut executor, get_source(0)).trace_hash);
+    assert!(hashes.windows(2).all(|pair| pair[0] != pair[1]));
 }
 
 #[test]

@@ -20,10 +20,15 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const STACK_BYTES: usize = (8 << 20) + (128 << 10);
 const GUARD_BYTES: usize = 1 << 20;
 /// These addresses are free even in a 39-bit address space.
-pub const STACK_ADDRESS: usize = 0x20_0000_0000;
+const STACK_ADDRESS: usize = 0x20_0000_0000;
 /// The C heap starts below a huge page, because most Rust engines allocate only a few bytes there.
 const C_HEAP_ADDRESS: usize = 0x30_0000_0000 - (256 << 10);
 const MAX_HEAP_BYTES: u64 = 60 << 30;
+/// The stack and both heaps are within this range.
+#[cfg(target_os = "linux")]
+pub const ENGINE_ADDRESSES: Range<usize> = STACK_ADDRESS..C_HEAP_ADDRESS + MAX_HEAP_BYTES as usize;
+/// A block of this size is often a reservation whose pages the engine never touches.
+const MIN_DISCARDED_BYTES: usize = 8 << 20;
 
 /// A reserved address range that one heap grows into.
 pub struct Arena {
@@ -76,8 +81,30 @@ impl Arena {
             std::ptr::with_exposed_provenance_mut(self.start.load(Relaxed) + offset);
         let stale_bytes = self.stale_bytes.load(Relaxed).saturating_sub(offset);
         // SAFETY: the range is within the mapping, and no one has received it yet.
-        unsafe { start.write_bytes(0, stale_bytes.min(byte_count)) };
+        unsafe { clear_memory(start, stale_bytes.min(byte_count)) };
         (start, byte_count)
+    }
+}
+
+/// Fills a range with zeros. The huge pages of a large one are returned to the kernel instead.
+///
+/// # Safety
+///
+/// The range must be unused and within a private anonymous mapping. Only Linux may pass a large one.
+#[inline(never)]
+unsafe fn clear_memory(start: *mut u8, byte_count: usize) {
+    let head_bytes = start.addr().wrapping_neg() % HUGE_PAGE_BYTES;
+    let tail_bytes = (start.addr() + byte_count) % HUGE_PAGE_BYTES;
+    // SAFETY: the head, the huge pages and the tail of a large range are its three parts.
+    unsafe {
+        if byte_count >= MIN_DISCARDED_BYTES {
+            let (pages, page_bytes) = (start.add(head_bytes), byte_count - head_bytes - tail_bytes);
+            if libc::madvise(pages.cast(), page_bytes, libc::MADV_DONTNEED) == 0 {
+                start.write_bytes(0, head_bytes);
+                return pages.add(page_bytes).write_bytes(0, tail_bytes);
+            }
+        }
+        start.write_bytes(0, byte_count);
     }
 }
 

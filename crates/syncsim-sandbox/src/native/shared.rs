@@ -82,6 +82,7 @@ impl SharedState {
         self.progress.reset();
         self.child_process_id.store(0, Relaxed);
         for length in [
+            &self.heap_bytes,
             &self.written_bytes,
             &self.cause_bytes,
             &self.backtrace_length,

@@ -9,22 +9,20 @@ use std::ffi::c_long;
 use std::io;
 
 use seccompiler::SeccompAction::{Allow, Trap};
-use seccompiler::SeccompCmpOp::{Eq, Gt, MaskedEq, Ne};
+use seccompiler::SeccompCmpOp::{Eq, Ge, Gt, Lt, MaskedEq, Ne};
 use seccompiler::{
     BackendError, BpfProgram, SeccompCmpArgLen, SeccompCondition, SeccompFilter, SeccompRule,
 };
 
 use super::check_status;
 use super::policy::{ENTROPY_DESCRIPTOR, FUTEX_OPERATION_MASK};
-use crate::native::allocator::STACK_ADDRESS;
+use crate::native::allocator::ENGINE_ADDRESSES;
 
 /// Calls of a task or the server that leave the state of the process as it is.
 const STATELESS_CALLS: &[c_long] = &[
     libc::SYS_exit,
     libc::SYS_exit_group,
-    libc::SYS_getpid,
     libc::SYS_getppid,
-    libc::SYS_gettid,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_poll,
     libc::SYS_ppoll,
@@ -34,6 +32,9 @@ const STATELESS_CALLS: &[c_long] = &[
     libc::SYS_write,
     libc::SYS_writev,
 ];
+
+/// Calls whose results differ between forks, so that a second execution detects their use.
+const IDENTITY_CALLS: &[c_long] = &[libc::SYS_getpid, libc::SYS_gettid];
 
 /// Other calls whose results do not depend on the host.
 const TASK_CALLS: &[c_long] = &[
@@ -70,7 +71,7 @@ fn match_calls(calls: &[&[c_long]]) -> Rules {
 }
 
 fn compile_filter() -> Result<BpfProgram, BackendError> {
-    let mut rules = match_calls(&[STATELESS_CALLS, TASK_CALLS, SERVER_CALLS]);
+    let mut rules = match_calls(&[STATELESS_CALLS, IDENTITY_CALLS, TASK_CALLS, SERVER_CALLS]);
     for (number, argument_index, comparison, value) in [
         (libc::SYS_read, 0, Ne, ENTROPY_DESCRIPTOR),
         (libc::SYS_close, 0, Ne, ENTROPY_DESCRIPTOR),
@@ -94,22 +95,19 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
     SeccompFilter::new(rules, Trap, Allow, architecture)?.try_into()
 }
 
-/// Compiles a second filter. It traps each call that the first one allows and that could change the
-/// state that the kernel keeps for a process, except for clearing the engine's stack.
+/// Compiles a second filter. It traps each call that the first one allows and that identifies the
+/// process or could change its state in the kernel, except for clearing the engine's memory.
 pub fn compile_reuse_filter() -> Result<BpfProgram, BackendError> {
     let other_calls = [libc::SYS_clone, libc::SYS_close, libc::SYS_kill];
-    let mut rules = match_calls(&[TASK_CALLS, SERVER_CALLS, &other_calls]);
-    let create_rule = |argument_index, length, value| {
-        SeccompRule::new(vec![SeccompCondition::new(
-            argument_index,
-            length,
-            Ne,
-            value,
-        )?])
+    let mut rules = match_calls(&[IDENTITY_CALLS, TASK_CALLS, SERVER_CALLS, &other_calls]);
+    let create_rule = |argument_index, length, comparison, value| {
+        let condition = SeccompCondition::new(argument_index, length, comparison, value as u64)?;
+        SeccompRule::new(vec![condition])
     };
     let advice_rules = vec![
-        create_rule(0, SeccompCmpArgLen::Qword, STACK_ADDRESS as u64)?,
-        create_rule(2, SeccompCmpArgLen::Dword, libc::MADV_DONTNEED as u64)?,
+        create_rule(0, SeccompCmpArgLen::Qword, Lt, ENGINE_ADDRESSES.start)?,
+        create_rule(0, SeccompCmpArgLen::Qword, Ge, ENGINE_ADDRESSES.end)?,
+        create_rule(2, SeccompCmpArgLen::Dword, Ne, libc::MADV_DONTNEED as usize)?,
     ];
     rules.insert(libc::SYS_madvise, advice_rules);
     let architecture = std::env::consts::ARCH.try_into()?;

@@ -54,6 +54,8 @@ pub unsafe fn answer_filtered_call(number: c_long, arguments: Arguments) -> c_lo
         {
             -c_long::from(libc::ESPIPE)
         }
+        // Only a reused process filters these. The task runs again in a fork, which has a new ID.
+        libc::SYS_getpid | libc::SYS_gettid => trap_operation("read the ID of a reused process"),
         // `abort` and `raise` signal the calling thread.
         libc::SYS_tgkill => terminate_task(|| describe_signal(arguments[2] as c_int)),
         libc::SYS_tkill | libc::SYS_kill => {

@@ -8,7 +8,9 @@
 //! | Statics and thread-local variables, also those of C libraries | Restored from a snapshot |
 //! | The engine's heaps and stack | Filled with zeros |
 //! | The system's heap | Read-only |
+//! | The floating-point environment | Restored |
 //! | Mappings, descriptors, signal handlers and limits | A second filter traps every change |
+//! | The process ID | That filter traps every query |
 //!
 //! Only a task that runs to its end counts. After a trap, fault or panic the process is discarded,
 //! and the task runs again in a fork.

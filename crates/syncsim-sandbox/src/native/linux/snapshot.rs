@@ -3,6 +3,8 @@
 use std::io;
 use std::ops::Range;
 use std::ptr::with_exposed_provenance_mut;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::compiler_fence;
 
 use crate::native::check_status;
 
@@ -99,9 +101,12 @@ impl Snapshot<'_> {
 
     /// # Safety
     ///
+    /// `capture` must have succeeded, or `content` is uninitialized.
     /// No value that was created since `capture` may be used again, and no static may be borrowed.
     #[inline(never)]
     pub unsafe fn restore(&self) {
+        // The compiler does not know that the ranges alias statics whose address is never exposed.
+        compiler_fence(SeqCst);
         let mut source = self.content.as_ptr();
         for range in &self.memory.ranges {
             // SAFETY: `capture` copied these ranges in this order.
@@ -111,5 +116,6 @@ impl Snapshot<'_> {
                 source = source.add(range.len());
             }
         }
+        compiler_fence(SeqCst);
     }
 }
