@@ -20,6 +20,7 @@ use crate::scenario::Scenario;
 use crate::trace::{FiredFault, HandlerFrame, TraceRecord};
 
 /// Incremented whenever the encoding of a message, or of a type inside one, changes.
+/// Appending a variant to an enum that only a runner sends needs no new version.
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The section that marks a file as a runner. It holds [`PROTOCOL_VERSION`], little-endian.
 pub const MARKER_SECTION_NAME: &str = ".syncsim";

@@ -14,14 +14,26 @@ use syncsim_core::runner::protocol::{
 
 use self::tracer::Layout;
 
-fn describe_protocol() -> String {
-    let mut layout = Layout::default();
+/// What was appended to enums since the fixture of this version was released.
+///
+/// Only an enum that no executor sends may grow, as a saved runner cannot decode a new variant.
+const APPENDED_LINES: &[&str] = &[
+    "HarnessErrorReason::06_internal_error: ()",
+    "TerminationCause::11_HarnessCrash: string",
+];
+
+fn trace_protocol(mut layout: Layout) -> Layout {
     layout.add_message::<Request>();
     layout.add_message::<Response>();
     layout.add_message::<TaskMessage>();
     // Messages carry these two as encoded bytes.
     layout.add_message::<EngineConfiguration>();
     layout.add_message::<Plan>();
+    layout
+}
+
+fn describe_released_protocol() -> String {
+    let layout = trace_protocol(Layout::omit_variants(APPENDED_LINES));
     // The executor reads this image from the memory of a wasm build. Word `i` has the value `i + 1`.
     let image = std::array::from_fn(|index| {
         if index % 8 == 0 {
@@ -44,7 +56,7 @@ fn encoding_matches_the_fixture_of_the_protocol_version() {
     let fixture_path = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("tests/fixtures")
         .join(&file_name);
-    let actual = describe_protocol();
+    let actual = describe_released_protocol();
     if std::fs::read_to_string(&fixture_path).is_ok_and(|expected| expected == actual) {
         return;
     }
@@ -53,8 +65,26 @@ fn encoding_matches_the_fixture_of_the_protocol_version() {
     panic!(
         "the layout in {actual_path:?} differs from {fixture_path:?}. If the encoding changed, \
          increment PROTOCOL_VERSION and add the new version's fixture. Edit an existing fixture \
-         only for a renamed type, field or variant, or to append a variant that only a runner sends."
+         only for a renamed type, field or variant. List an appended variant in APPENDED_LINES."
     );
+}
+
+#[test]
+fn appended_variants_keep_their_layout_and_reach_no_runner() {
+    let mut expected = trace_protocol(Layout::omit_variants(APPENDED_LINES)).get_lines();
+    expected.extend(APPENDED_LINES.iter().map(|&line| line.to_owned()));
+    assert_eq!(trace_protocol(Layout::default()).get_lines(), expected);
+
+    let mut runner_input = Layout::default();
+    runner_input.add_message::<Request>();
+    runner_input.add_message::<EngineConfiguration>();
+    runner_input.add_message::<Plan>();
+    for line in runner_input.get_lines() {
+        assert!(
+            !APPENDED_LINES.contains(&line.as_str()),
+            "a saved runner cannot decode {line}; increment PROTOCOL_VERSION"
+        );
+    }
 }
 
 /// Evaluates to the layout of an enum with the given variants.

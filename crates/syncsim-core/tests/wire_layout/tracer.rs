@@ -17,6 +17,8 @@ const SAMPLE_COUNT: usize = 1_000;
 /// The fields of some messages, and the encoding of their sample values.
 #[derive(Default)]
 pub struct Layout {
+    /// The lines of the variants that are never sampled. Each must be at the end of its enum.
+    omitted_lines: &'static [&'static str],
     lines: RefCell<BTreeSet<String>>,
     /// By enum name. Each sample of an enum is its next variant.
     enum_usage: RefCell<BTreeMap<String, EnumUsage>>,
@@ -30,6 +32,17 @@ struct EnumUsage {
 }
 
 impl Layout {
+    pub fn omit_variants(omitted_lines: &'static [&'static str]) -> Self {
+        Self {
+            omitted_lines,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_lines(&self) -> BTreeSet<String> {
+        self.lines.borrow().clone()
+    }
+
     pub fn add_message<T: Serialize + Deserialize<'static>>(&mut self) {
         for _ in 0..SAMPLE_COUNT {
             let tracer = Tracer {
@@ -191,6 +204,12 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let definition = self.enter_type::<V::Value>();
+        let is_omitted = |index: usize| {
+            let prefix = format!("{}::{index:02}_", definition.path);
+            (definition.layout.omitted_lines.iter()).any(|line| line.starts_with(&prefix))
+        };
+        let variant_count = (0..variants.len()).take_while(|&index| !is_omitted(index));
+        let variants = &variants[..variant_count.count()];
         let index = {
             let mut enum_usage = definition.layout.enum_usage.borrow_mut();
             let usage = enum_usage.entry(definition.path.clone()).or_default();
