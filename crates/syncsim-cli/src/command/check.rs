@@ -77,8 +77,7 @@ pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
     let sample = (fault_free_outcome == Outcome::Pass)
         .then(|| sample_seeds(&engine, &scenario, limits))
         .transpose()?;
-    let finding = sample.as_ref().and_then(|sample| sample.finding.as_ref());
-    let status = ExitStatus::from(finding.map_or(&fault_free_outcome, |(_, outcome)| outcome));
+    let status = (sample.as_ref()).map_or((&fault_free_outcome).into(), SampleReport::get_status);
     let report = CheckReport {
         version: CHECK_VERSION,
         outcome: status.get_outcome_name(),
@@ -194,10 +193,16 @@ fn sample_seeds(
 }
 
 impl SampleReport {
+    fn get_status(&self) -> ExitStatus {
+        match &self.finding {
+            Some((_, outcome)) => outcome.into(),
+            None if self.timeout_count == SAMPLE_SEED_COUNT => ExitStatus::Incomplete,
+            None => ExitStatus::Success,
+        }
+    }
+
     fn record_outcome(&mut self, seed: Seed, outcome: Outcome) {
-        let worst_status =
-            (self.finding.as_ref()).map_or(ExitStatus::Success, |(_, worst)| worst.into());
-        if ExitStatus::from(&outcome) > worst_status {
+        if ExitStatus::from(&outcome) > self.get_status() {
             self.finding = Some((seed, outcome));
         }
     }
@@ -299,6 +304,12 @@ fn format_report(report: &CheckReport) -> String {
                 "{label:<16}{}",
                 format_finding(outcome, engine.checks_convergence_only)
             ));
+        } else {
+            let text = "INCOMPLETE: raise --cpu-timeout, or choose a smaller --scenario";
+            lines.push(format_row(
+                &format_quantity(SAMPLE_SEED_COUNT, "seed"),
+                text,
+            ));
         }
     }
     lines.join("\n")
@@ -385,6 +396,24 @@ mod tests {
                 create_attempt(second, second_hash),
             );
             assert_eq!(ExitStatus::from(&outcome), expected, "{first:?} {second:?}");
+        }
+    }
+
+    #[test]
+    fn sample_is_incomplete_only_if_every_seed_times_out() {
+        for (timeout_count, expected) in [(7, ExitStatus::Success), (8, ExitStatus::Incomplete)] {
+            let attempts = (0..SAMPLE_SEED_COUNT).map(|seed| match seed < timeout_count {
+                true => Attempt::Failed(FailedAttempt {
+                    cause: AttemptFailureCause::CpuTimeout,
+                    message: String::new(),
+                    cpu_micros: 1,
+                }),
+                false => create_attempt(&Outcome::Pass, 0),
+            });
+            assert_eq!(
+                summarize_attempts(attempts.collect()).get_status(),
+                expected
+            );
         }
     }
 
