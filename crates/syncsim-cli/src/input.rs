@@ -9,6 +9,7 @@ use syncsim_core::scenario::Scenario;
 use syncsim_farm_protocol::limits::MAX_DOCUMENT_BYTES;
 
 use crate::error::{CliError, CliResult};
+use crate::terminal::print_warning;
 
 const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
 
@@ -24,7 +25,11 @@ pub fn load_scenario(name: &Path) -> CliResult<Scenario> {
             Scenario::PRESET_NAMES.join(", ")
         )));
     }
-    Scenario::parse(&read_text(name, MAX_DOCUMENT_BYTES)?).map_err(|error| {
+    let text = read_text(name, MAX_DOCUMENT_BYTES)?;
+    for warning in Scenario::list_warnings(&text) {
+        print_warning(format_args!("scenario {}: {warning}", name.display()));
+    }
+    Scenario::parse(&text).map_err(|error| {
         CliError::InvalidInput(format!("invalid scenario {}: {error}", name.display()))
     })
 }

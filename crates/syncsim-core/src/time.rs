@@ -144,6 +144,14 @@ pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> 
     humantime::parse_duration(text)
 }
 
+/// Returns a message if the duration `text` has the unit `M`, which is easily typed for `m`.
+pub fn describe_month_unit(text: &str) -> Option<String> {
+    let mut units = text.split(|character: char| !character.is_alphabetic());
+    units.any(|unit| unit == "M").then(|| {
+        format!("the unit `M` in {text:?} means months; write `m` for minutes, or `months`")
+    })
+}
+
 impl std::str::FromStr for VirtualDuration {
     type Err = String;
 

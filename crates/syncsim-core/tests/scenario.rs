@@ -179,3 +179,48 @@ fn durations_whose_terms_overflow_are_rejected() {
         }
     }
 }
+
+#[test]
+fn month_unit_gets_a_warning_and_keeps_its_value() {
+    let text = "duration = \"30M\"\n[crashes]\ndowntime = { choice = [\"2months\", \"1h 5M\"] }";
+    assert_eq!(
+        Scenario::parse(text),
+        Scenario::parse(&text.replace('M', "months"))
+    );
+    let warnings = Scenario::list_warnings(text);
+    assert_eq!(warnings.len(), 2, "{warnings:?}");
+    assert!(warnings[0].starts_with("line 1 ") && warnings[0].contains("\"30M\" means months"));
+    assert!(warnings[1].starts_with("line 3 "));
+    // The warning also explains why this value is above its limit.
+    assert_eq!(Scenario::list_warnings("network.latency = \"1M\"").len(), 1);
+    for name in Scenario::PRESET_NAMES {
+        assert!(Scenario::list_warnings(Scenario::get_preset_text(name).unwrap()).is_empty());
+    }
+}
+
+#[test]
+fn phase_that_no_plan_reaches_gets_a_warning() {
+    for (session_count, start, expected) in [
+        (
+            1,
+            r#""2h""#,
+            Some("`session_count` of 1 ends every plan by 1h"),
+        ),
+        (1, r#""59m""#, None),
+        (1, r#"{ uniform = ["59m", "2h"] }"#, None),
+        (2, r#""2h""#, None),
+        (2, r#""9d""#, Some("`duration` ends every plan by 9d")),
+    ] {
+        let text = format!(
+            "duration = '9d'
+             sessions = {{ max_device_time = '3h', session_count = {session_count} }}
+             phases = [{{ start = {start}, duration = '1m' }}]"
+        );
+        Scenario::parse(&text).unwrap();
+        let warnings = Scenario::list_warnings(&text);
+        assert_eq!(warnings.len(), expected.iter().len(), "{text}");
+        for (warning, expected) in warnings.iter().zip(expected) {
+            assert!(warning.starts_with("line 3 ") && warning.ends_with(expected));
+        }
+    }
+}

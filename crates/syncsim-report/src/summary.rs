@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::contract::{AcknowledgementLevel, Contract};
+use syncsim_core::contract::{AcknowledgementLevel, Contract, FaultKind};
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::list_disabled_features;
@@ -178,6 +178,13 @@ pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec
         .iter()
         .filter(|(level, _)| !contract.acknowledgement_levels.contains(level))
         .map(|(_, name)| name);
+    let allows_suspension = contract.survived_faults.contains(&FaultKind::Suspension);
+    let always_unreached = scenario.list_unreached_phases(true);
+    let phases = (scenario
+        .list_unreached_phases(allows_suspension)
+        .into_iter())
+    .filter(|index| !always_unreached.contains(index))
+    .map(|index| format!("phases.{index}"));
     [
         (
             "Faults never injected",
@@ -188,6 +195,10 @@ pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec
             join_items(disabled_features.edit_kinds),
         ),
         ("Acknowledgement levels never checked", join_items(levels)),
+        (
+            "Phases never reached without suspension",
+            join_items(phases),
+        ),
     ]
     .into_iter()
     .filter(|(_, names)| !names.is_empty())
@@ -197,7 +208,7 @@ pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec
 
 #[cfg(test)]
 mod tests {
-    use syncsim_core::contract::{EditKind, FaultKind};
+    use syncsim_core::contract::EditKind;
 
     use super::*;
 
@@ -214,6 +225,23 @@ mod tests {
                 CampaignOutcome::from_counts(is_complete, fail_count, harness_error_count);
             assert_eq!(outcome, expected);
         }
+    }
+
+    #[test]
+    fn lists_a_phase_that_only_pauses_between_sessions_reach() {
+        let scenario = Scenario::parse(
+            r#"
+            duration = "9d"
+            sessions.max_device_time = "3h"
+            phases = [{ start = "59m", duration = "1m" }, { start = "2d", duration = "1m" }]
+            "#,
+        )
+        .unwrap();
+        let mut contract = Contract::default();
+        let expected = "Phases never reached without suspension: phases.1".to_owned();
+        assert!(!list_contract_exclusions(&scenario, &contract).contains(&expected));
+        contract.survived_faults.remove(&FaultKind::Suspension);
+        assert!(list_contract_exclusions(&scenario, &contract).contains(&expected));
     }
 
     #[test]

@@ -21,6 +21,9 @@ pub fn parse_seed(text: &str) -> Result<Seed, String> {
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    if let Some(message) = syncsim_core::time::describe_month_unit(text) {
+        return Err(message);
+    }
     match syncsim_core::time::parse_duration(text) {
         Ok(duration) if (Duration::from_millis(1)..=MAX_DURATION).contains(&duration) => {
             Ok(duration)
@@ -83,5 +86,7 @@ mod tests {
     #[test]
     fn duration_that_overflows_is_rejected() {
         assert!(parse_duration("18446744073709551615s 1000ms").is_err());
+        assert!(parse_duration("5M").unwrap_err().contains("means months"));
+        assert!(parse_duration("5months").is_ok());
     }
 }

@@ -64,6 +64,15 @@ impl<T: Quantity> Distribution<T> {
         }
     }
 
+    /// Returns a lower and an upper bound of every sample, in units. `T` must be unsigned.
+    pub(crate) fn get_bounds(&self) -> (u64, u64) {
+        let (low, high) = self.get_parameter_range();
+        match self {
+            Self::LogNormal { .. } => (0, u64::MAX),
+            _ => (low.to_units() as u64, high.to_units() as u64),
+        }
+    }
+
     /// Returns the distribution with each parameter replaced. `map_value` must be monotonic.
     pub fn map_parameters(&self, map_value: impl Fn(T) -> T) -> Self {
         let (low, high) = self.get_parameter_range();

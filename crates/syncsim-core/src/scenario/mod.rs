@@ -2,6 +2,7 @@
 
 mod limits;
 mod sections;
+mod warnings;
 
 use std::ops::Range;
 

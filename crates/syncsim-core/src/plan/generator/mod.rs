@@ -24,6 +24,7 @@ pub(crate) use self::features::is_fault_allowed;
 pub use self::features::{DisabledFeatures, list_disabled_features};
 use self::moments::Moments;
 use self::notebooks::Notebooks;
+pub(crate) use self::sessions::compute_latest_barrier;
 use super::{
     Action, MAX_CLIENT_COUNT, MAX_DURATION, MAX_GENERATED_STEP_COUNT, PLAN_VERSION, Plan,
     PlanError, SettlementPlan, Step,

@@ -34,6 +34,24 @@ pub(super) fn draw_session_time(
         })
 }
 
+/// Returns an upper bound of the barrier of every plan of `scenario`.
+pub(crate) fn compute_latest_barrier(
+    scenario: &Scenario,
+    allows_suspension: bool,
+) -> VirtualDuration {
+    let duration = VirtualDuration(scenario.duration.get_bounds().1);
+    let has_pauses = allows_suspension && scenario.sessions.session_count.get_bounds().1 > 1;
+    match &scenario.sessions.max_device_time {
+        Some(device_time) if !has_pauses => {
+            let client_count = scenario.client_count.get_bounds().0.max(1);
+            VirtualDuration(device_time.get_bounds().1 / client_count)
+                .max(MIN_SESSION_TIME)
+                .min(duration)
+        }
+        _ => duration,
+    }
+}
+
 impl Generator<'_> {
     /// Stretches the plan to `duration`. Without suspension it keeps its session time instead.
     pub(super) fn insert_session_pauses(&mut self, duration: VirtualDuration) {
