@@ -27,6 +27,9 @@ pub fn perform_action(action: &str) -> String {
         "spin" => loop {
             black_box(());
         },
+        "compute" => (0..200_000_000_u64)
+            .fold(0, |sum, term| black_box(sum ^ term))
+            .to_string(),
         "sleep" => format!("{:?}", std::thread::sleep(Duration::from_secs(3_600))),
         "allocate" => loop {
             black_box(vec![1_u8; 1 << 20].leak());

@@ -1,6 +1,6 @@
 //! The reference engine, except that one client performs the option `action` whenever it starts.
 //! The option `client` selects it; the default is client 1. The option `model_action` is performed
-//! when the model is created.
+//! when the model is created. The option `assertion_count` enlarges the result's coverage.
 
 mod actions;
 #[cfg(target_os = "linux")]
@@ -18,6 +18,7 @@ struct MisbehavingEngine {
     action: Option<String>,
     model_action: Option<String>,
     client: ClientId,
+    assertion_count: u32,
 }
 
 impl Engine for MisbehavingEngine {
@@ -38,6 +39,8 @@ impl Engine for MisbehavingEngine {
                     .remove("client")
                     .map_or(Ok(1), |text| text.parse())?,
             ),
+            assertion_count: (options.remove("assertion_count"))
+                .map_or(Ok(0), |text| text.parse())?,
             inner: ReferenceEngine::configure(&options)?,
         })
     }
@@ -69,6 +72,9 @@ impl Engine for MisbehavingEngine {
             let observation = actions::perform_action(action);
             context.put_value(b"observation", observation.as_bytes());
             context.log(format_args!("observed {observation}"));
+        }
+        for index in 0..self.assertion_count {
+            context.assert_sometimes(&format!("{index:0100}"), true);
         }
         self.inner.start_client(context, config)
     }

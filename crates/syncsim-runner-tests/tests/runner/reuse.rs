@@ -1,8 +1,9 @@
 //! An execution in a reused process has the result that it has in a new one.
 
 use rustix::process::{Signal, kill_process};
-use syncsim_core::result::{ExecutionResult, Outcome};
+use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome};
 use syncsim_core::runner::ContainmentLevel::{Full, Reduced};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_executor::Executor;
 
 use crate::fixture::*;
@@ -97,6 +98,71 @@ fn crashes_between_passes_keep_their_results() {
         .filter(|result| result.outcome == Outcome::Pass)
         .count();
     assert!((50..100).contains(&pass_count), "{pass_count}");
+}
+
+#[test]
+fn result_larger_than_the_output_ring_is_complete() {
+    let mut executor = start_executor("assertion_count=1000", Full);
+    for result in assert_equal_to_new_processes(&mut executor, 3, "a large result") {
+        assert!(result.coverage.sometimes_counts.len() >= 1_000);
+    }
+}
+
+#[test]
+fn lower_memory_limit_applies_to_the_next_execution() {
+    let mut executor = start_executor("action=change_large_block", Full);
+    assert_equal_to_new_processes(&mut executor, 2, "the default limit");
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 64 << 20,
+        ..ExecutionLimits::default()
+    };
+    let result = get_result(executor.execute(get_source(0), limits).unwrap());
+    assert_eq!(
+        get_harness_error(result).reason,
+        HarnessErrorReason::MemoryLimit
+    );
+}
+
+#[test]
+fn cpu_time_is_counted_for_each_execution() {
+    let (mut executor, runner) = start_identified_executor("configure_action=compute");
+    let mut execute_within = |cpu_timeout_millis| {
+        let limits = ExecutionLimits {
+            cpu_timeout_millis,
+            ..ExecutionLimits::default()
+        };
+        executor.execute(get_source(0), limits).unwrap()
+    };
+    let Attempt::Completed(forked) = execute_within(60_000) else {
+        panic!("expected a result");
+    };
+    // The executions together exceed this several times.
+    let timeout_micros = 5 * forked.cpu_micros;
+    for _ in 0..15 {
+        match execute_within(timeout_micros / 1_000) {
+            Attempt::Completed(report) => assert!(report.cpu_micros < timeout_micros),
+            Attempt::Failed(attempt) => panic!("expected a result: {attempt:?}"),
+        }
+    }
+    assert_eq!(list_children(runner).len(), 1);
+}
+
+#[test]
+fn timeout_ends_a_reused_process() {
+    let (mut executor, runner) = start_identified_executor("");
+    let expected = execute_source(&mut executor, get_source(0));
+    execute_source(&mut executor, get_source(0));
+    kill_process(wait_for_child(runner), Signal::STOP).unwrap();
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 1_000,
+        ..ExecutionLimits::default()
+    };
+    let Attempt::Failed(attempt) = executor.execute(get_source(0), limits).unwrap() else {
+        panic!("expected a failed attempt");
+    };
+    assert_eq!(attempt.cause, AttemptFailureCause::CpuTimeout);
+    assert_eq!(list_children(runner), []);
+    assert_eq!(execute_source(&mut executor, get_source(0)), expected);
 }
 
 #[test]
