@@ -92,7 +92,7 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     directory = evidence.directory
     build_audit_engine(directory / "engine.build")
     workloads = create_workloads(arguments.seed, arguments.duration, directory / "engine.build")
-    record_undisturbed_runs(workloads, evidence)
+    record_undisturbed_runs(workloads, evidence, arguments.duration)
     store_count = 3 if arguments.seed % 2 else 5
     farm = None if arguments.farm else LocalFarm(directory / "farm", store_count)
     farm_directory = farm.directory if farm else arguments.farm

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,9 +40,13 @@ class Disk:
                 corrupt_file(path, generator)
 
 
-def corrupt_file(path: Path, generator: random.Random) -> None:
+def corrupt_file(
+    path: Path,
+    generator: random.Random,
+    kinds: Sequence[str] = ("flip", "flip", "zero", "truncate"),
+) -> None:
     """Truncates the file, or flips a bit in or zeroes up to 64 of the pages that are in use."""
-    kind = generator.choice(("flip", "flip", "zero", "truncate"))
+    kind = generator.choice(kinds)
     with path.open("r+b", buffering=0) as file:
         size = os.fstat(file.fileno()).st_size
         if kind == "truncate":

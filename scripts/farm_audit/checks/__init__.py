@@ -23,6 +23,7 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "a resent result adds nothing, so none was lost": probes.check_resends,
     "no result is counted twice or invented": worker_records.check_result_counts,
     "every node serves the same build chunks": durability.check_build_chunks,
+    "a build survives damage on each node in turn (runs of 1m or more)": probes.check_builds,
     "a damaged or replaced node stops only with its message": probes.check_stops,
     "log IDs never go back": consensus.check_log_order,
     "nothing is confirmed or answered without a majority": consensus.check_majority,

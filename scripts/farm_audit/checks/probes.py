@@ -26,6 +26,10 @@ def check_commands(history: History) -> Iterator[str]:
     return _check_topic(history, "commands", is_required=True)
 
 
+def check_builds(history: History) -> Iterator[str]:
+    return _check_topic(history, "builds", is_required=False)
+
+
 def check_resends(history: History) -> Iterator[str]:
     return _check_topic(history, "resends", is_required=history.is_local)
 
