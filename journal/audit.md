@@ -37,3 +37,35 @@ results, log IDs and reused campaign IDs all failed, and a worker stopped with a
 With only the traffic into the leader blocked for 20 s, saving stopped for 8.3 s on the first such fault
 and 2.6 s on the second, with 3 and with 5 nodes. A killed leader costs about 1.5 s. The leader gave up its
 role after 1.5 s, but no other node was elected. No answer was wrong.
+
+## Second version: engines, disks, commands and roles
+
+A second auditor, who also read no Rust code, listed every documented promise and added what the first version left out.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| How to check promise 3 | An engine whose clients share one copy, so exactly one final state is right. It damages that state in one of 11 ways, or diverges, keeps changing, omits acknowledgements or forgets at a restart. The audit applies the trace's edits to its own model and requires a pass if and only if the logged states match. | The reference engine's trace has digests but no content, so it shows agreement only. A model of concurrent edits would be a second copy of the oracles. |
+| How to make the lost-result check exact | Resend the confirmed batches as a worker: `result_count` must not grow. One new execution ID, which must add 1, is the control. | Tighter bounds cannot tell a lost confirmed result from a saved unconfirmed one. That affects 20 of 7,206 campaigns in 30 minutes, and deleted ones are still only bounded. |
+| How to judge nondeterministic engines without a baseline | The documented verdict function over the workers' records, and agreement between retained campaigns. Half of these campaigns reuse seeds. | With random seeds a 40 s run revised no verdict. With reuse, 4 minutes revise 39 to 84. |
+| How to fill a disk | A file size limit of 0, with the log on a pipe | A small file system needs root |
+| How to see a write that was confirmed but not made | Fill a majority, then lose the other disks | Reads during the fault are legal, so the majority check does not apply |
+| How to keep the check fast | Parse the history once, with the garbage collector off. Replays, resends and checks of a 30-minute run take 28 s. | Each of 30 checks parsing the file again |
+
+### Wrong guesses
+
+- The reader of worker histories looked for `{"version"` to find a line that was appended to a torn one. Workers
+  write sorted keys, so it would have dropped that line and reported its results as invented.
+- An engine whose state depends only on the clock did not fail `settlement`, but `model`: without an event, nobody
+  reads it again. It now sets a timer.
+- The engine first wrote its states to stderr, which `trace` does not show for a child process. It uses `log` effects.
+- An execution of the Python engine cost 115 ms, most of it in a version manager's `python3` shim. The audit puts its
+  own interpreter first on `PATH`.
+- The store counts at most 16 equal results of a seed, so the control cannot be repeated without limit. A different
+  17th result still gave `nondeterminism`.
+
+### Finding
+
+A node whose build file had one flipped bit reported that it had recovered 0.3 to 0.8 s before it noticed the damage.
+Damaging the three nodes in turn, each after all had recovered, lost the build, and its campaign stayed queued. With 3 s
+between the nodes it was repaired. Random faults never hit this, because they are at least 0.1 s apart and rarely repeat,
+so it has a probe of its own. A log line in a passing run, which named a damaged build after the recovery, gave it away.
