@@ -5,7 +5,7 @@ use serde::Serialize;
 use syncsim::EngineResult;
 
 /// Appends the encoding of `value` to `buffer`.
-#[inline]
+#[inline(always)]
 pub fn append_encoded(buffer: &mut Vec<u8>, value: &impl Serialize) -> EngineResult<()> {
     Ok(postcard::serialize_with_flavor(value, Appender(buffer))?)
 }

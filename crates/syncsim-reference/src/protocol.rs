@@ -22,6 +22,10 @@ pub enum ClientMessage<'a> {
     Request(Request<'a>),
 }
 
+/// The encoding of [`ClientMessage::Heartbeat`], and the prefix of that of the backend's answer.
+/// Nine messages in ten are heartbeats, so they bypass the decoder of whole messages.
+pub const HEARTBEAT_TAG: &[u8] = &[0];
+
 /// Pushes the start of the outbox and pulls the log from `cursor` on.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request<'a> {
@@ -104,14 +108,14 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    #[inline]
+    #[inline(always)]
     pub fn encode_message(&mut self, message: &impl Serialize) -> EngineResult<&[u8]> {
         self.buffer.clear();
         append_encoded(&mut self.buffer, message)?;
         Ok(&self.buffer)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send_message(
         &mut self,
         context: &mut Context<'_>,
@@ -120,5 +124,20 @@ impl Encoder {
     ) -> EngineResult<()> {
         context.send(connection, self.encode_message(message)?);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heartbeat_tag_matches_the_encoding_of_both_heartbeats() {
+        let encoder = &mut Encoder::default();
+        let request = encoder.encode_message(&ClientMessage::Heartbeat);
+        assert_eq!(request.unwrap(), HEARTBEAT_TAG);
+        let answer = encoder.encode_message(&BackendMessage::Heartbeat { head_sum: 300 });
+        let head_sum = answer.unwrap().strip_prefix(HEARTBEAT_TAG).unwrap();
+        assert_eq!(postcard::from_bytes(head_sum), Ok(300_u64));
     }
 }

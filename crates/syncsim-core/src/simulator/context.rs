@@ -67,7 +67,7 @@ impl Context<'_> {
     }
 
     /// `name` appears in traces and reports; `token` is for the engine.
-    #[inline]
+    #[inline(always)]
     pub fn set_timer(&mut self, name: &'static str, token: u64, delay: Duration) -> TimerId {
         let (node, start_count, delay) = (
             self.world.handler.node,

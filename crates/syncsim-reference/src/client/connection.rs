@@ -6,7 +6,7 @@ use syncsim::{ConnectionId, Context, EngineResult, NodeId, TimerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::engine::sometimes;
-use crate::protocol::{ClientMessage, Encoder};
+use crate::protocol::{ClientMessage, Encoder, HEARTBEAT_TAG};
 
 pub const HEARTBEAT_TIMER: &str = "heartbeat";
 pub const RECONNECT_TIMER: &str = "reconnect";
@@ -110,7 +110,8 @@ impl Connection {
         }
         self.unanswered_heartbeat_count += 1;
         self.schedule_heartbeat(context, id);
-        self.send_message(context, &ClientMessage::Heartbeat)
+        context.send(id, HEARTBEAT_TAG);
+        Ok(())
     }
 
     pub fn send_message(

@@ -20,7 +20,7 @@ use crate::defects::Defects;
 use crate::document::Document;
 use crate::engine::sometimes;
 use crate::operation::AuthorId;
-use crate::protocol::BackendMessage;
+use crate::protocol::{BackendMessage, HEARTBEAT_TAG};
 
 struct ReferenceClient {
     author: AuthorId,
@@ -78,18 +78,30 @@ impl ReferenceClient {
         }
     }
 
+    #[inline(always)]
     fn handle_message(&mut self, context: &mut Context<'_>, payload: &[u8]) -> EngineResult<()> {
         self.connection.record_message();
+        match payload.strip_prefix(HEARTBEAT_TAG) {
+            Some(head_sum) => self.handle_heartbeat(context, postcard::from_bytes(head_sum)?),
+            None => self.decode_message(context, payload),
+        }
+    }
+
+    #[inline(always)]
+    fn handle_heartbeat(&mut self, context: &mut Context<'_>, head_sum: u64) -> EngineResult<()> {
+        let subscriptions = self.subscriptions.iter();
+        let cursors = subscriptions.map(|subscription| subscription.replica.get_cursor());
+        if cursors.sum::<u64>() >= head_sum {
+            return Ok(());
+        }
+        context.assert_sometimes(sometimes::HEARTBEAT_FINDS_GAP, true);
+        self.start_requests(context)
+    }
+
+    #[inline(never)]
+    fn decode_message(&mut self, context: &mut Context<'_>, payload: &[u8]) -> EngineResult<()> {
         match postcard::from_bytes(payload)? {
-            BackendMessage::Heartbeat { head_sum } => {
-                let subscriptions = self.subscriptions.iter();
-                let cursors = subscriptions.map(|subscription| subscription.replica.get_cursor());
-                if cursors.sum::<u64>() >= head_sum {
-                    return Ok(());
-                }
-                context.assert_sometimes(sometimes::HEARTBEAT_FINDS_GAP, true);
-                self.start_requests(context)
-            }
+            BackendMessage::Heartbeat { head_sum } => self.handle_heartbeat(context, head_sum),
             BackendMessage::Update(update) => {
                 let index = self.find_index(update.notebook)?;
                 self.subscriptions[index].handle_update(context, &mut self.connection, update)
