@@ -37,6 +37,7 @@ with seeds of 4 KiB and a mutator for varints, the first finding took 5,400.
 | A snapshot newer than its leader's vote made openraft panic | No | `peer/validation.rs` checks each message |
 | An append that contradicts an applied entry made openraft panic | No | It is rejected unless the leader is deposed. A first check, of the message against itself, did not help. |
 | A candidate adopted a peer's vote for itself in a later term, and then won the earlier term, which broke openraft's state invariant | Yes, after the node has lost its disk: an earlier run asked for that vote | The vote is adopted without its node ID, so the node becomes a follower |
+| A node copied entries of a term above every vote that it had seen, led an earlier term, and openraft panicked | Only one of 0.1.0 whose log file was deleted | Recovery ends by raising the vote to that of the last entry. The first guess was an append result that does not fit its request, which is now rejected too. |
 
 The third was found by openraft's debug validation (`validit`). That is now off in `fuzz/Cargo.toml`, because
 a peer that contradicts an entry which is committed but not yet applied also trips it. Turn it on to look

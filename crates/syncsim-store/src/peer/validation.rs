@@ -3,7 +3,7 @@
 //! openraft and the log assume these properties, and without them would panic or store a log with
 //! a gap. Peers are trusted, so this only keeps the defect of one node from spreading.
 
-use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult, VoteResponse};
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::BootVector;
@@ -158,6 +158,23 @@ pub(crate) fn validate_successor(previous: Option<LogId>, next: LogId) -> Valida
     }
 }
 
+/// Checks that `result` answers an append of the entries after `previous` up to `last`.
+pub(crate) fn validate_append_result(
+    result: &StreamAppendResult<TypeConfig>,
+    previous: Option<LogId>,
+    last: Option<LogId>,
+) -> ValidationResult {
+    match *result {
+        Ok(matched) if matched != last => {
+            Err(format!("the peer matched {matched:?}, not {last:?}"))
+        }
+        Err(StreamAppendError::Conflict(conflict)) if Some(conflict) != previous => Err(format!(
+            "the peer has a conflict at {conflict}, not at {previous:?}"
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Checks that the log of a current leader can contain the entry `applied`, which is committed.
 /// `own_vote` must be read after `applied`. A deposed leader may differ, and Raft rejects it.
 pub(super) fn validate_leader_completeness(
@@ -248,6 +265,20 @@ mod tests {
             let result =
                 validate_leader_completeness(&request, applied, Some(Vote::new(own_term, 1)));
             assert_eq!(result.is_ok(), is_valid, "{entry:?} in term {own_term}");
+        }
+    }
+
+    #[test]
+    fn append_result_names_an_entry_of_its_request() {
+        let (previous, last) = (create_log_id(1, 5), create_log_id(1, 7));
+        for (result, is_valid) in [
+            (Ok(Some(last)), true),
+            (Ok(Some(create_log_id(1, 8))), false),
+            (Err(StreamAppendError::Conflict(previous)), true),
+            (Err(StreamAppendError::Conflict(last)), false),
+        ] {
+            let validation = validate_append_result(&result, Some(previous), Some(last));
+            assert_eq!(validation.is_ok(), is_valid, "{result:?}");
         }
     }
 

@@ -15,6 +15,7 @@ use super::state_machine::{Snapshot, SnapshotData};
 use super::{LogId, TypeConfig, Vote};
 use crate::node::Node;
 use crate::peer::message::{PeerRequest, PeerResponse};
+use crate::peer::validation::validate_append_result;
 use crate::peer::{PeerChannel, PeerError};
 use crate::state::checkpoint::Checkpoint;
 
@@ -56,14 +57,23 @@ impl NetworkClient {
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> Result<AppendResult<TypeConfig>, PeerError> {
-        let own_vote = request.vote;
+        let (own_vote, previous) = (request.vote, request.prev_log_id);
+        let last = request
+            .entries
+            .last()
+            .map(|entry| entry.log_id)
+            .or(previous);
         let request = PeerRequest::AppendEntries(request);
         let peers = &self.node.peers;
         match peers.call(self.target, self.channel, request).await? {
             PeerResponse::Appended(Err(StreamAppendError::HigherVote(vote))) => {
                 Ok(Err(AppendError::HigherVote(disown_vote(vote, own_vote))))
             }
-            PeerResponse::Appended(result) => Ok(result.map_err(Into::into)),
+            PeerResponse::Appended(result) => {
+                validate_append_result(&result, previous, last)
+                    .map_err(PeerError::InvalidMessage)?;
+                Ok(result.map_err(Into::into))
+            }
             _ => Err(PeerError::UnexpectedResponse),
         }
     }

@@ -42,10 +42,16 @@ pub(super) async fn copy_until_target(node: &Node, target: &Target) -> Result<()
             LogSlice::Purged => copy_snapshot(node, target.source).await?,
         };
     }
+    // New entries need a later term than the last one, even if its vote was lost with a log file.
+    let last_log_id = node
+        .log
+        .get_last_log_id()
+        .filter(|it| it.leader_id.term > 0);
+    raise_vote(node, last_log_id.map(raft::get_entry_vote)).await?;
     Ok(node.log.write(Change::Flush).await?)
 }
 
-pub(super) async fn raise_vote(node: &Node, vote: Option<Vote>) -> Result<(), StoreError> {
+async fn raise_vote(node: &Node, vote: Option<Vote>) -> Result<(), StoreError> {
     let own_leader_id = node.log.get_vote().map(|vote| vote.leader_id);
     match vote.filter(|vote| Some(vote.leader_id) > own_leader_id) {
         Some(vote) => {

@@ -16,7 +16,6 @@ use crate::builds;
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::peer::PeerError;
-use crate::raft;
 use crate::raft::log_writer::Change;
 use crate::settings::Defect;
 pub(crate) use target::RecoveryPath;
@@ -78,8 +77,6 @@ async fn align_log_with_state(node: &Node) -> Result<(), StoreError> {
     if let Some(applied) = applied
         && !node.contains_log_id(Some(applied)).await?
     {
-        // A lost log takes the vote with it, and new entries need a term after that of `applied`.
-        copy::raise_vote(node, Some(raft::get_entry_vote(applied))).await?;
         node.log.write(Change::TruncateAfter(purged)).await?;
         node.log.write(Change::Purge(applied)).await?;
     }
