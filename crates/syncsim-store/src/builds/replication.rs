@@ -22,6 +22,7 @@ use crate::peer::{PeerChannel, PeerError};
 use crate::state::command::Command;
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
+const CONCURRENT_BUILD_COUNT: usize = 4;
 /// How long one `SaveBuild` request waits for the download. The leader then repeats it.
 const SAVE_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
@@ -189,7 +190,8 @@ pub(crate) async fn save_on_majority(
     saved.take(majority).count().await == majority
 }
 
-/// Downloads every build of the state and of the unapplied log that this node lacks.
+/// Verifies every build of the state and of the unapplied log, and downloads those that are missing
+/// or damaged. Until then, an operator may not count on this node's copies.
 pub(crate) async fn fetch_recovered_builds(node: &Arc<Node>) -> Result<(), PeerError> {
     let (applied, mut manifests) = node.state.list_build_manifests().await?;
     let mut index = applied.next_index();
@@ -203,15 +205,15 @@ pub(crate) async fn fetch_recovered_builds(node: &Arc<Node>) -> Result<(), PeerE
             }
         }
     }
-    for manifest in manifests {
-        let build = manifest.digest;
-        if !node.builds.contains(build)
-            && ensure_build(node, &manifest).await == DownloadOutcome::Failed
-        {
-            return Err(PeerError::BuildUnavailable(build));
+    let recover_build = |manifest: BuildManifest| async move {
+        match ensure_build(node, &manifest).await {
+            DownloadOutcome::Failed => Err(PeerError::BuildUnavailable(manifest.digest)),
+            DownloadOutcome::Saved | DownloadOutcome::Absent => Ok(()),
         }
-    }
-    Ok(())
+    };
+    (stream::iter(manifests).map(Ok))
+        .try_for_each_concurrent(CONCURRENT_BUILD_COUNT, recover_build)
+        .await
 }
 
 /// Keeps the files equal to the state's builds: verifies each once, downloads missing and damaged

@@ -65,6 +65,26 @@ async fn a_damaged_build_is_copied_from_a_peer() {
     assert!(fs::read(get_path(2)).unwrap() == original);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_build_is_repaired_before_its_node_has_recovered() {
+    let mut farm = TestFarm::start(3);
+    let content = create_build_content();
+    let build = farm.client.upload_build(&content).await.unwrap();
+    let paths = [1, 2, 3].map(|id| farm.get_data_directory(id).join(format!("build-{build}")));
+    wait_until(async || paths.iter().all(|path| path.exists())).await;
+    for (id, path) in (1..).zip(&paths) {
+        farm.stop_node(id).await;
+        let original = fs::read(path).unwrap();
+        let mut damaged = original.clone();
+        damaged[BUILD_CHUNK_BYTES * 3 / 2] ^= 1;
+        fs::write(path, damaged).unwrap();
+        farm.start_node(id);
+        farm.wait_for_recovery(id).await;
+        assert!(fs::read(path).unwrap() == original, "node {id}");
+    }
+    assert!(farm.client.download_build(build).await.unwrap() == content);
+}
+
 #[tokio::test]
 async fn a_single_node_gets_a_damaged_build_from_the_next_upload() {
     let farm = TestFarm::start(1);
