@@ -175,7 +175,7 @@ pub fn reap_process(
 }
 
 /// Returns which descriptors are readable or closed. Negative ones are ignored.
-fn poll_descriptors<const N: usize>(
+pub fn poll_descriptors<const N: usize>(
     descriptors: [RawFd; N],
     timeout_millis: u64,
 ) -> io::Result<[bool; N]> {

@@ -60,7 +60,8 @@ macro_rules! define_main {
     };
 }
 
-/// Creates an engine and passes it to [`Task::run`]. It is called in a new process for each task.
+/// Creates an engine and passes it to [`Task::run`]. It is called once for each task, in a
+/// process whose memory is in its initial state.
 pub type TaskFunction = fn(Task) -> Result<TaskOutput, RunnerError>;
 
 /// A request to execute one plan, or to describe the engine.
@@ -84,7 +85,7 @@ impl Task {
         self.settings.limits.memory_limit_bytes
     }
 
-    /// Runs the task on `engine`. The engine's nodes are not dropped, as the process exits next.
+    /// Runs the task on `engine`. The engine's nodes are not dropped, as the process is reset or exits next.
     pub fn run<E: Engine>(self, engine: &E, engine_name: &str) -> Result<TaskOutput, RunnerError> {
         let Some(plan) = self.plan else {
             return Ok(TaskOutput::Description {

@@ -16,6 +16,7 @@
 //! and the task runs again in a fork.
 
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{ptr, slice};
 
@@ -26,7 +27,9 @@ use syncsim_core::runner::termination::{Termination, TerminationCause};
 use super::snapshot::StaticMemory;
 use super::{filter, read_cpu_micros, registers};
 use crate::TaskBytes;
-use crate::native::running_task::{OutputSink, ResourceUsage, RunningTask, reap_process};
+use crate::native::running_task::{
+    OutputSink, ResourceUsage, RunningTask, poll_descriptors, reap_process,
+};
 use crate::native::shared::get_shared_state;
 use crate::native::supervisor::{Fork, Supervisor};
 use crate::native::{allocator, map_memory, task};
@@ -34,9 +37,11 @@ use crate::native::{allocator, map_memory, task};
 /// A task with a larger configuration and plan gets a fork.
 const MAX_INPUT_BYTES: usize = 64 << 20;
 /// A longer task gains too little to risk running it twice.
-const MAX_CPU_MICROS: u64 = 2_000_000;
-/// A process with larger heaps is discarded, so that an idle runner holds little memory.
-const MAX_RETAINED_HEAP_BYTES: usize = 256 << 20;
+const MAX_CPU_MICROS: u64 = 10_000_000;
+/// A process is discarded if it holds this much more than its latest task used.
+const MAX_UNUSED_HEAP_BYTES: u64 = 128 << 20;
+/// A process without a task for this long exits, so that an idle runner holds little memory.
+const IDLE_TIMEOUT_MILLIS: u64 = 60_000;
 const MAX_BACKOFF_TASK_COUNT: u32 = 1024;
 
 /// Decides for each task between a fork and the reused process.
@@ -68,6 +73,7 @@ struct ReusedProcess {
     /// Yields one byte for each finished task.
     completions: Option<PipeReader>,
     charged_cpu_micros: u64,
+    max_heap_bytes: u64,
 }
 
 impl ProcessReuse {
@@ -155,7 +161,8 @@ impl ProcessReuse {
         if running.received_bytes != 1 || !has_finished || !shared.has_all_output() {
             return Ok(None);
         }
-        if usage.peak_memory_bytes <= MAX_RETAINED_HEAP_BYTES as u64 {
+        process.max_heap_bytes = process.max_heap_bytes.max(usage.peak_memory_bytes);
+        if process.max_heap_bytes - usage.peak_memory_bytes <= MAX_UNUSED_HEAP_BYTES {
             process.completions = running.pipe;
             self.process = Some(process);
         }
@@ -174,9 +181,7 @@ fn is_unobserved_execution(task: &TaskBytes<'_>) -> bool {
 }
 
 fn is_short_task(termination: &Termination) -> bool {
-    termination.cause == TerminationCause::Finished
-        && termination.cpu_micros <= MAX_CPU_MICROS
-        && termination.peak_memory_bytes <= MAX_RETAINED_HEAP_BYTES as u64
+    termination.cause == TerminationCause::Finished && termination.cpu_micros <= MAX_CPU_MICROS
 }
 
 impl ReusedProcess {
@@ -194,6 +199,7 @@ impl ReusedProcess {
                 requests,
                 completions: Some(completions),
                 charged_cpu_micros: 0,
+                max_heap_bytes: 0,
             }),
             Fork::Child(completions) => {
                 drop(requests);
@@ -249,7 +255,7 @@ fn serve_tasks(
     filter::install_filter(&filter)?;
 
     let (mut lengths, mut stale_bytes) = (InputLengths::default(), [0; 2]);
-    loop {
+    while poll_descriptors([requests.as_raw_fd()], IDLE_TIMEOUT_MILLIS)? == [true] {
         requests.read_exact(lengths.as_flattened_mut())?;
         // SAFETY: the mapping has this size, and the server does not write to it during a task.
         let mut input = unsafe { &*ptr::slice_from_raw_parts(resources.input, MAX_INPUT_BYTES) };
@@ -275,4 +281,5 @@ fn serve_tasks(
         allocator::set_stale_heap_bytes(stale_bytes);
         completions.write_all(&[0])?;
     }
+    Ok(())
 }
