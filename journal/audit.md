@@ -69,3 +69,8 @@ A node whose build file had one flipped bit reported that it had recovered 0.3 t
 Damaging the three nodes in turn, each after all had recovered, lost the build, and its campaign stayed queued. With 3 s
 between the nodes it was repaired. Random faults never hit this, because they are at least 0.1 s apart and rarely repeat,
 so it has a probe of its own. A log line in a passing run, which named a damaged build after the recovery, gave it away.
+
+## The fix for damaged builds
+
+Recovery fetched only the builds whose file was missing, and left verification to the repair loop a second later. It now verifies
+every build first, four at a time. A restart so reads all builds once, which a node with many large builds will notice.

@@ -72,9 +72,64 @@ simulator. Under load that took 497 ms, against 506 without it and 486 with the 
 | A heap that survives the fork | Avoids page zeroing, but stale bytes would make uninitialized reads in C code nondeterministic. |
 | Skipping operations on notes that a later operation deletes | Rejected: every replica must apply every operation. |
 
+## Second attempt
+
+The start is `01a7436`. Seed 1 took 1,810 million instructions and 4.1 million misses of a 1 MiB cache, now counted with the
+runner's own heap. The times are relative to the start: all versions ran at once on 12 cores, 24 to 48 times each, beside
+compilers. Their ranges are about 25% either way, so differences below 5% rest on the counts. A lent 8-core VM was no quieter.
+Every version kept the trace hashes of seeds 0 to 3.
+
+### A text whose edits take constant time: dropped
+
+Text edits were the largest part of the engine: 660 instructions an insertion and 1,200 a deletion, for scanning and shifting
+spans. So the spans of a document went into one append-only store, as linked lists with a hash table from operation to span.
+
+| Version (the last is commit `b004f06`) | Time | MiB | Million instructions | Million misses |
+| --- | --- | --- | --- | --- |
+| Flat vectors for each note | 1 | 76 | 1,810 | 4.1 |
+| Linked, in vectors that double | 1.08-1.12 | 93 | not measured | not measured |
+| Reserved before a merge, trimmed after it, prefetched | 0.96-1.02 | 88 | 1,793 | 5.9 |
+| In pages that never move, prefetched | 0.97-1.04 | 74 | 1,797 | 4.5 |
+
+The estimate had been 230 million fewer instructions. It missed that the work moves: a read copies a body span by span (830,000
+`memcpy` calls), a snapshot does the same, and the table rehashes. Reserving before a merge was a second wrong guess: it moved
+every store, cold, and added 1.8 million misses. With ten times the edits the paged version took 0.95, but on `release` 1.21.
+
+### A cache of medium blocks in the heap: dropped
+
+Half of the misses are in `memcpy`, mostly for `realloc`. Reusing the four latest freed blocks of each size from 512 bytes to
+128 KiB (commit `96ebe7d`) should have given warm targets. Misses rose from 4.10 to 4.45 million and memory by 2 MiB, perhaps
+because cached blocks keep dlmalloc from coalescing and growing in place. The time was within the noise.
+
+### Kept
+
+| Change (cumulative) | Time | Its own gain in million instructions |
+| --- | --- | --- |
+| Process reuse (process-reuse.md), and a notebook read in one call | 0.95-0.97 | Kernel time from 3-6% to 1% |
+| A short path for a message without faults; frames stored without a call; inlined note lookup | 0.90-0.93 | 97 together; about 60 of them in sending |
+| Heartbeats bypass the decoder of whole messages; `set_timer` inlined | 0.95 of the row above | 43 |
+
+Writing a queue entry in place, to save reading it back, made the compiler build the item on the stack and reload it with wider
+loads than it had stored, so it was undone.
+
+On an idle machine, three alternating runs of the start and `d5402ae` (without the last row) gave 390 (385-397) and 347 (347-369) ms
+with 32 executions at once, and 250 (245-290) and 240 (240-242) ms alone.
+
 ## What remains
 
-The goal is missed: 240 ms against 144. The harness alone takes about 100 ms. Its hot path is about 300
-instructions for each event and 450 for each send, spread over many short blocks:
-the hash chain, the published frame, five keyed draws and the wheel. The goal would need the engine at
-a third of its present cost.
+The goal is missed: about 240 ms against 144, and about 340 against the 192 that 10 minutes on 32 cores need. An execution of
+small.toml, which stays in the cache, slows down almost as much beside 31 others (1.39 times, against 1.45). So that factor
+seems to be the host's two threads on each core, not memory bandwidth.
+
+The event loop and sending are about 700 million instructions, spread over many short blocks: the hash chain, the published frame,
+five keyed draws and the wheel. The hash and the draws cannot change, because committed plans depend on them. The engine would need
+a third of its present cost. These were estimated and not built:
+
+| Design | Estimate |
+| --- | --- |
+| XXH3 with AVX2, chosen at run time | 1% |
+| Spans in snapshots as raw bytes | 5% of the instructions, but larger snapshots make compactions rarer, which weakens the faults |
+| A backend that resolves operations to offsets, so that clients keep no spans | Perhaps 15%, but the engine would no longer be a CRDT |
+
+With yrs, the simulator and the model take 8% against a goal of 5%: the loop 4.6%, the key-value store 2.3% and the model 0.8%.
+An event costs 290 ns there instead of 64, probably because yrs evicts the simulator's data from the cache between events.

@@ -54,3 +54,7 @@ machine is known only from the `taskset` row above, not from a run of the built-
 An execution takes 1.2 ms alone and 1.7 ms beside 31 others, and over 40% of all CPU time is in the kernel:
 the fork, zeroing a huge page, and tearing the process down. Reusing a process would remove that, but also
 the isolation that makes a seed independent of the seeds before it.
+
+process-reuse.md did that without losing the isolation. Before it, the built-in pinning gave 157 seeds a second a core
+in one idle run, and 175-193 in three more on another host, with 54% of the CPU time in the kernel. That is below the `taskset`
+row. Whether the hosts or the pinning differed was not found out, because the cost went away with the forks.

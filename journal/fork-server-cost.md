@@ -53,4 +53,5 @@ So full containment costs nothing against none: it is faster, through its heap.
 About 0.4 ms of small.toml's 1.0-1.3 ms is the process. The server takes about 25 write faults a task while it
 generates the plan. Generating it in the task would avoid them, but then the engine's heap must be reset
 afterwards, and its garbage would differ between `run` and `replay`. Restoring a snapshot instead of forking would
-remove most of the rest, but it must undo whatever a segfaulting engine did to its address space. Neither was built.
+remove most of the rest, but it must undo whatever a segfaulting engine did to its address space. Neither was built then;
+process-reuse.md has the second.
