@@ -18,6 +18,7 @@ use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::{
     LocalNode, NodeProcess, create_farm, list_node_processes, list_worker_nodes,
 };
+use crate::output::sync_tree;
 use crate::terminal::{print_line, quote_path};
 
 const DEFAULT_STORE_COUNT: u64 = 3;
@@ -34,7 +35,9 @@ pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
     match command {
         FarmCommand::Init(arguments) => initialize_farm(arguments)?,
         FarmCommand::AddTeam { directory, team } => {
-            print_line(FarmDirectory::new(directory).add_team(&team)?.display())?
+            let config_path = FarmDirectory::new(&directory).add_team(&team)?;
+            sync_tree(&directory.join("clients"))?;
+            print_line(config_path.display())?
         }
         FarmCommand::Up(arguments) => start_farm(&arguments).await?,
         FarmCommand::Status { path, farm, json } => {
