@@ -8,6 +8,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::BootVector;
 use super::message::{LogSlice, PeerRequest, PeerResponse};
+use crate::disk::database::verify_value;
 use crate::raft::{self, Entry, LogId, TypeConfig, Vote};
 
 /// Terms, log indexes and boot sequences are incremented, so they must be far from an overflow.
@@ -79,8 +80,10 @@ impl Validator {
                 }
                 self.validate_position(vote, last_log_id)
             }
-            PeerResponse::SnapshotChunk(_)
-            | PeerResponse::BuildSaved(_)
+            PeerResponse::SnapshotChunk(ref rows) => (rows.iter())
+                .try_for_each(|(key, value)| verify_value(key, value).map(drop))
+                .map_err(|error| error.to_string()),
+            PeerResponse::BuildSaved(_)
             | PeerResponse::BuildChunk { .. }
             | PeerResponse::Failed(_) => Ok(()),
         }
@@ -265,6 +268,17 @@ mod tests {
             let result =
                 validate_leader_completeness(&request, applied, Some(Vote::new(own_term, 1)));
             assert_eq!(result.is_ok(), is_valid, "{entry:?} in term {own_term}");
+        }
+    }
+
+    #[test]
+    fn snapshot_row_has_the_checksum_of_its_key() {
+        let value = crate::disk::database::encode_value(b"key", &1_u8);
+        for (key, is_valid) in [(&b"key"[..], true), (b"k", false)] {
+            let chunk = vec![(key.to_vec().into(), value.clone().into())];
+            let response = PeerResponse::SnapshotChunk(chunk);
+            let validation = VALIDATOR.validate_response(&response);
+            assert_eq!(validation.is_ok(), is_valid, "{key:?}");
         }
     }
 
