@@ -149,7 +149,8 @@ impl Session {
             settings,
         };
         let ended_task = run_task(&mut *self.runner, request, visit_message)?;
-        self.total_cpu_micros += ended_task.termination.cpu_micros;
+        self.total_cpu_micros =
+            (self.total_cpu_micros).saturating_add(ended_task.termination.cpu_micros);
         Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
     }
 

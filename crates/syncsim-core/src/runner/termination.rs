@@ -211,7 +211,7 @@ impl Termination {
             outcome,
             client_count: self.progress.client_count,
             edit_count: frame.map_or(0, |frame| frame.edit_count),
-            event_count: frame.map_or(0, |frame| frame.event_index + 1),
+            event_count: frame.map_or(0, |frame| frame.event_index.saturating_add(1)),
             coverage: Coverage::default(),
         }
     }
@@ -238,6 +238,32 @@ fn describe_source_line(frames: &[SourceFrame]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn greatest_event_index_does_not_overflow_the_event_count() {
+        let mut snapshot = Progress::new().take_snapshot();
+        snapshot.frame = Some(crate::trace::HandlerFrame {
+            event_index: u64::MAX,
+            time: Default::default(),
+            node: crate::id::NodeId::Backend,
+            handler: crate::trace::Handler::Start,
+            wall_clock_micros: 0,
+            random_key: 0,
+            trace_hash: TraceHash(0),
+            edit_count: 0,
+        });
+        let termination = Termination {
+            cause: TerminationCause::StackOverflow,
+            backtrace: Vec::new(),
+            progress: snapshot,
+            cpu_micros: 0,
+            peak_memory_bytes: 0,
+        };
+        let Attempt::Completed(report) = termination.into_attempt(None, &[]) else {
+            panic!("a stack overflow is a result");
+        };
+        assert_eq!(report.result.event_count, u64::MAX);
+    }
 
     #[test]
     fn panic_in_the_simulator_is_not_the_engines_even_inside_a_handler() {

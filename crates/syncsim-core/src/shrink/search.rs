@@ -293,7 +293,8 @@ impl<'a, 'e> Search<'a, 'e> {
     ) -> SearchResult<Option<ExecutionResult>> {
         let result = (self.execute)(plan, kind)?;
         self.execution_count += 1;
-        self.event_count += result.as_ref().map_or(0, |result| result.event_count);
+        let event_count = result.as_ref().map_or(0, |result| result.event_count);
+        self.event_count = self.event_count.saturating_add(event_count);
         Ok(result)
     }
 

@@ -170,7 +170,7 @@ fn add_result(
     if lease.task == (Task::Execute { is_first: true }) {
         batch.coverage.merge(&result.coverage);
     }
-    batch.cpu_micros += report.cpu_micros;
+    batch.cpu_micros = batch.cpu_micros.saturating_add(report.cpu_micros);
     batch.results.push(ResultRecord {
         seed,
         execution_id,
