@@ -35,6 +35,15 @@ enum DownloadOutcome {
     Failed,
 }
 
+/// Whether a peer has a build.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeAnswer {
+    Present,
+    Missing,
+    MissingWhileRecovering,
+    Unknown,
+}
+
 /// The downloads in progress, at most one for each build. They outlive the requests for them.
 #[derive(Default)]
 pub(crate) struct Downloads(
@@ -95,25 +104,31 @@ async fn download_build(
         )
     };
     let mut probes: FuturesUnordered<_> = peer_ids.iter().copied().map(probe).collect();
-    let (mut lacking_count, mut running_lacking_count) = (0, 0);
+    let mut answers = Vec::new();
     while let Some((source, answer)) = probes.next().await {
-        match answer {
+        answers.push(match answer {
             Ok((Some(_), _)) if copy_build(node, source, manifest).await.is_ok() => {
                 return Ok(DownloadOutcome::Saved);
             }
-            Ok((None, is_running)) => {
-                lacking_count += 1;
-                running_lacking_count += usize::from(is_running);
-            }
-            _ => {}
-        }
+            Ok((Some(_), _)) => ProbeAnswer::Present,
+            Ok((None, true)) => ProbeAnswer::Missing,
+            Ok((None, false)) => ProbeAnswer::MissingWhileRecovering,
+            Err(_) => ProbeAnswer::Unknown,
+        });
     }
+    Ok(classify_failed_download(&answers))
+}
+
+/// `answers` has one item for each peer.
+fn classify_failed_download(answers: &[ProbeAnswer]) -> DownloadOutcome {
+    let count_answers = |expected| answers.iter().filter(|&&it| it == expected).count();
     // A confirmed build is on a majority. A peer that is recovering may have lost its copy too.
-    let is_absent = lacking_count == peer_ids.len() || running_lacking_count > peer_ids.len() / 2;
-    Ok(match is_absent {
+    let is_unconfirmed = count_answers(ProbeAnswer::Unknown) == 0
+        || count_answers(ProbeAnswer::Missing) > answers.len() / 2;
+    match is_unconfirmed && count_answers(ProbeAnswer::Present) == 0 {
         true => DownloadOutcome::Absent,
         false => DownloadOutcome::Failed,
-    })
+    }
 }
 
 async fn copy_build(
@@ -251,5 +266,24 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
         }
         reported_builds = absent_builds;
         repaired_digests = Some::<BTreeSet<BuildDigest>>(digests);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DownloadOutcome::{Absent, Failed};
+    use super::ProbeAnswer::{Missing, MissingWhileRecovering, Present, Unknown};
+    use super::classify_failed_download;
+
+    #[test]
+    fn build_is_absent_only_if_no_peer_has_it_and_no_majority_can() {
+        for (answers, expected) in [
+            ([Present, Missing, Missing, Missing], Failed),
+            ([Unknown, Missing, Missing, Missing], Absent),
+            ([Unknown, Missing, Missing, MissingWhileRecovering], Failed),
+            ([MissingWhileRecovering; 4], Absent),
+        ] {
+            assert_eq!(classify_failed_download(&answers), expected);
+        }
     }
 }
