@@ -74,3 +74,6 @@ so it has a probe of its own. A log line in a passing run, which named a damaged
 
 Recovery fetched only the builds whose file was missing, and left verification to the repair loop a second later. It now verifies
 every build first, four at a time. A restart so reads all builds once, which a node with many large builds will notice.
+
+After that fix, 30 minutes with 5 and with 3 store nodes (seeds 88006 and 88007, commit `7bc8012`) and 4 minutes on separate machines
+found no violation. Fuzzing and the fleet then led to three more fixes, and the audit was repeated after them (docs/guarantees.md).

@@ -43,3 +43,11 @@ it. Twenty times the workers cost the tree 1.1 s more. The calculated 1.3 s was 
 calculation had only the link in it, and no CPU. The direct run at 994 workers was lost: one store node did not
 come back, and restarting the other four to change the setting left the farm waiting for it, as the recovery rule
 demands (see [fleet-campaign.md](fleet-campaign.md)).
+
+A second fleet gave the tree 4.8, 4.9 and 4.8 s. Direct download had reached 523 of the 994 workers after 60 s, when those had finished
+the campaign. Its traffic also made the leader miss its heartbeats and lose its term.
+
+That run logged "no store node has a valid copy" for a build that a majority had. The likely cause, from reading the code: a node asks
+all peers at once and copies from the first that has the build. The copy timed out under the load, and the other answers, given before
+those peers had received it, then counted as a majority without it. The repair loop retried, so nothing was lost. A build that any peer
+has is now never absent.

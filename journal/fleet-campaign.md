@@ -37,3 +37,9 @@ Five store nodes and 40 workers of 8 cores ran two campaigns in a loop for five 
 1,006 fail and are shrunk, and 2,000 correct full-scale seeds. docs/guarantees.md has the faults and figures. Nothing
 failed. It did not find what the audit then found on one machine, a leader that can send but not receive and stalls saving
 for 8 s, although it had one-way partitions: they were not aimed at the leader.
+
+## With process reuse
+
+A second fleet of 994 workers (`06c5ca8`) took 32.2, 31.9 and 31.6 s, with 294-300 ms an execution instead of 355 and the same 93% in
+executions. With 50 workers killed, 20 paused and the leader's power cut it took 34.8 s. All four `verdicts.jsonl` were identical. The
+hosts differ from those of the first fleet, so not all of the gain need be the code's: alternating runs on one host showed 11%.

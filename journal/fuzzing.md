@@ -47,3 +47,14 @@ for more of that kind.
 
 It traces the `Deserialize` implementations instead of encoding hand-written
 samples, so a new variant or field is covered without a change to the test.
+
+## A later run of all targets
+
+With new corpora, two of the eleven targets failed within two minutes, although both had passed ten minutes before.
+
+| Finding | Fix |
+| --- | --- |
+| An event index of 2^64 - 1 from a runner overflowed the event count. Release builds wrap. | That sum and three like it saturate. |
+| A snapshot row with a truncated key made the store panic when it listed its builds. | The receiver verifies each row's checksum, which covers the key. Before, only the sender did. |
+
+One passing run is therefore weak evidence. After the fixes, those two targets passed nine runs of ten minutes each.

@@ -76,3 +76,15 @@ empty node needed only 63 s in all, which points to snapshots, and the code show
 After these two changes, with 100 million verdicts (6.1 GiB), 198,000 results a second of load and a shared
 machine, one run took 26.6 s to recover from a cold page cache, and 8.9 s more to catch up. An empty node
 took 82 s.
+
+That run was the lucky one. Three more, beside an audit on the same disk, recovered after 44.0, 45.6 and 46.0 s and caught up 17 to 20 s later.
+Sampling `/proc/PID/io` of the restarted node, with 40 million verdicts and 2.5 GiB, showed where its 22 s go:
+
+| Seconds | Work |
+| --- | --- |
+| 0 to 7 | The file comes from the disk at 350 MiB/s, while the first pass runs. |
+| 7 to 19 | No disk reads and one busy core. By then the process has read 14 GiB, over five times the file, which fits redb's repair followed by its integrity check. |
+| 19 to 22 | The missing log is copied. |
+
+So the passes, not the disk, are the larger part. Quick repair would skip the repair passes for a second fsync in each commit, and
+splitting the state into several files would let the passes run in parallel. Neither was tried.
