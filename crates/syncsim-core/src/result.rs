@@ -26,7 +26,7 @@ pub enum Outcome {
     HarnessError(HarnessError),
 }
 
-/// The oracles, in the order in which they are evaluated.
+/// The judges of an execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Oracle {
@@ -37,6 +37,7 @@ pub enum Oracle {
     Model,
     Acknowledgement,
     Recovery,
+    View,
 }
 
 impl fmt::Display for Oracle {
@@ -102,6 +103,10 @@ pub enum HarnessErrorReason {
     VacuousExecution,
     /// The simulator, an oracle or the model panicked or crashed.
     InternalError,
+    /// The engine made a call that the simulation does not provide.
+    Unsupported,
+    /// One handler exceeded its time limit in two attempts.
+    HandlerTimeout,
 }
 
 impl fmt::Display for HarnessErrorReason {

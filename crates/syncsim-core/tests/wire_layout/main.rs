@@ -19,6 +19,9 @@ use self::tracer::Layout;
 /// Only an enum that no executor sends may grow, as a saved runner cannot decode a new variant.
 const APPENDED_LINES: &[&str] = &[
     "HarnessErrorReason::06_internal_error: ()",
+    "HarnessErrorReason::07_unsupported: ()",
+    "HarnessErrorReason::08_handler_timeout: ()",
+    "Oracle::07_view: ()",
     "TerminationCause::11_HarnessCrash: string",
 ];
 
