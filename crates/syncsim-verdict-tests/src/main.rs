@@ -1,0 +1,77 @@
+//! The engine of the Rust `init` template, with moves and with the engine option `defect`.
+
+mod backend;
+mod client;
+mod defect;
+#[path = "../../syncsim-cli/templates/rust/src/journal.rs"]
+mod journal;
+mod merge;
+#[path = "../../syncsim-cli/templates/rust/src/protocol.rs"]
+mod protocol;
+
+use syncsim::model::notebook::NotebookModel;
+use syncsim::{
+    BackendConfig, ClientConfig, Context, Contract, EditKind, Engine, EngineError, EngineOptions,
+    EngineResult, TransportMode,
+};
+
+use crate::backend::NotesBackend;
+use crate::client::NotesClient;
+use crate::defect::Defect;
+
+struct NotesEngine {
+    defect: Defect,
+}
+
+impl Engine for NotesEngine {
+    type Model = NotebookModel;
+    type Client = NotesClient;
+    type Backend = NotesBackend;
+
+    fn configure(options: &EngineOptions) -> EngineResult<Self> {
+        let mut defect = Defect::None;
+        for (key, value) in options {
+            match key.as_str() {
+                "defect" => defect = Defect::parse(value)?,
+                _ => return Err(EngineError::new(format!("unknown engine option {key}"))),
+            }
+        }
+        Ok(Self { defect })
+    }
+
+    /// Plans contain only these edit kinds. The defaults claim to survive every fault.
+    fn get_contract(&self) -> Contract {
+        Contract {
+            // As with WebSocket, a connection delivers in order until it closes.
+            transport_mode: TransportMode::Ordered,
+            edit_kinds: [
+                EditKind::CreateNote,
+                EditKind::DeleteNote,
+                EditKind::MoveNote,
+                EditKind::SetTitle,
+                EditKind::SetTag,
+                EditKind::IncrementCounter,
+            ]
+            .into(),
+            ..Contract::default()
+        }
+    }
+
+    fn start_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<NotesClient> {
+        NotesClient::start(context, config, self.defect)
+    }
+
+    fn start_backend(
+        &self,
+        context: &mut Context<'_>,
+        _config: &BackendConfig,
+    ) -> EngineResult<NotesBackend> {
+        NotesBackend::start(context, self.defect)
+    }
+}
+
+syncsim::define_main!(NotesEngine);

@@ -1,0 +1,8 @@
+//! Each defect of the engine must be reported by the right oracle, and the correct engine by none.
+#![cfg(unix)]
+
+mod harness;
+
+mod conflicts;
+
+mod correct_engine;
