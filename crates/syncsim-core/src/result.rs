@@ -134,6 +134,16 @@ pub struct Coverage {
 }
 
 impl Coverage {
+    /// Returns every map of named counters, so that the farm can bound their sizes.
+    pub fn list_maps_mut(&mut self) -> impl Iterator<Item = &mut BTreeMap<String, u64>> {
+        [
+            &mut self.fault_counts,
+            &mut self.sometimes_counts,
+            &mut self.timer_counts,
+        ]
+        .into_iter()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         merge_counts(&mut self.fault_counts, &other.fault_counts);
         merge_counts(&mut self.sometimes_counts, &other.sometimes_counts);

@@ -5,6 +5,7 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::runner::ContainmentLevel;
 use syncsim_farm_protocol::client::{ClientError, FarmClient};
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{CampaignId, SeedRange};
 use syncsim_farm_protocol::message::{CampaignCounts, CampaignSpec, Environment, VerdictEntry};
 use syncsim_farm_protocol::verdict::Verdict;
@@ -36,6 +37,7 @@ pub async fn create_spec(
             containment_level: ContainmentLevel::Full,
         },
         limits: Default::default(),
+        protocol_version: ProtocolVersion::CURRENT,
     })
 }
 

@@ -5,6 +5,7 @@
 pub mod client;
 pub mod config;
 pub mod document;
+pub mod encoding;
 pub mod http;
 pub mod id;
 pub mod identity;

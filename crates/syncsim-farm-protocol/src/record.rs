@@ -7,6 +7,7 @@ use syncsim_core::result::{Coverage, Outcome};
 use syncsim_core::runner::{AttemptFailureCause, Checkpoints};
 
 use crate::document::Document;
+use crate::encoding::core_value;
 use crate::id::{CampaignId, ExecutionId, MachineId};
 
 /// Records of one campaign from one worker. A resend is identical to the original.
@@ -22,6 +23,7 @@ pub struct RecordBatch {
     pub attempts: Vec<AttemptRecord>,
     pub shrinks: Vec<ShrinkRecord>,
     /// The sum over those results that were leased as their seed's first execution.
+    #[serde(with = "core_value")]
     pub coverage: Coverage,
     /// The CPU time of the executions in `results`.
     pub cpu_micros: u64,
@@ -50,6 +52,7 @@ impl RecordBatch {
 pub struct ResultRecord {
     pub seed: Seed,
     pub execution_id: ExecutionId,
+    #[serde(with = "core_value")]
     pub outcome: Outcome,
     pub trace_hash: TraceHash,
     pub client_count: u32,
@@ -73,6 +76,7 @@ pub struct AttemptRecord {
     pub seed: Seed,
     pub execution_id: ExecutionId,
     pub task: TaskKind,
+    #[serde(with = "core_value")]
     pub cause: AttemptFailureCause,
     /// The cause in words, with the node and handler where they are known.
     pub message: String,
@@ -90,6 +94,7 @@ pub struct ShrinkRecord {
 #[serde(rename_all = "snake_case")]
 pub enum ShrinkResult {
     Shrunk {
+        #[serde(with = "core_value")]
         group: FailureGroupKey,
         step_count: u32,
         /// A `syncsim_core::failure::ShrunkFailure`.

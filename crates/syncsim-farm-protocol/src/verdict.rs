@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 
+use crate::encoding::core_value;
 use crate::limits::MAX_ATTEMPT_COUNT;
 use crate::record::ResultRecord;
 
@@ -25,8 +26,8 @@ use crate::record::ResultRecord;
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Pass,
-    Fail(Oracle),
-    HarnessError(HarnessErrorReason),
+    Fail(#[serde(with = "core_value")] Oracle),
+    HarnessError(#[serde(with = "core_value")] HarnessErrorReason),
 }
 
 impl Verdict {

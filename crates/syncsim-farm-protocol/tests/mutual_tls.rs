@@ -181,7 +181,7 @@ async fn oversized_and_malformed_requests_are_rejected() {
     let farm = TestFarm::start().await;
     let connection = farm.connect(&farm.load_client());
     for body in [vec![0xff; 3], Vec::new(), vec![13; MAX_MESSAGE_BYTES + 1]] {
-        let (status, _) = connection.post(RPC_PATH, body.into()).await.unwrap();
+        let (status, _) = connection.post("/v1/rpc", body.into()).await.unwrap();
         assert_eq!(status, 400);
     }
     assert!(

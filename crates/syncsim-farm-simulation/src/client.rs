@@ -6,6 +6,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::runner::{BuildDigest, ExecutionLimits};
 use syncsim_farm_protocol::client::{ClientError, FarmClient};
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{CampaignId, SeedRange};
 use syncsim_farm_protocol::identity::Identity;
 use syncsim_farm_protocol::message::{CampaignSpec, CampaignState, FarmError, Request};
@@ -110,6 +111,7 @@ impl Team {
             max_shrink_count: random.choose(&[None, None, Some(2)]),
             environment: create_environment(),
             limits: ExecutionLimits::default(),
+            protocol_version: ProtocolVersion::CURRENT,
         }
     }
 

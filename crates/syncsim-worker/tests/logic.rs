@@ -8,6 +8,7 @@ use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
 use syncsim_core::runner::*;
 use syncsim_farm_protocol::client::*;
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::*;
 use syncsim_farm_protocol::message::*;
 use syncsim_worker::*;
@@ -163,6 +164,7 @@ impl Leader {
                 cpu_timeout_millis: 1000,
                 ..Default::default()
             },
+            protocol_version: ProtocolVersion::CURRENT,
         };
         let build_offers = vec![BuildOffer {
             manifest,

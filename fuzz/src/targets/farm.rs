@@ -7,6 +7,7 @@ use syncsim_core::runner::protocol::encode_value;
 use syncsim_core::runner::{ContainmentLevel, EngineDescription};
 use syncsim_core::scenario::Scenario;
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{CampaignId, SeedRange};
 use syncsim_farm_protocol::identity::Identity;
 use syncsim_farm_protocol::message::*;
@@ -185,6 +186,7 @@ fn create_spec() -> CampaignSpec {
         max_shrink_count: None,
         environment: Environment::from(&description),
         limits: Default::default(),
+        protocol_version: ProtocolVersion::CURRENT,
     }
 }
 

@@ -6,6 +6,7 @@ use syncsim_core::scenario::Scenario;
 use syncsim_executor::Build;
 use syncsim_farm_protocol::client::{ClientError, FarmClient};
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::SeedRange;
 use syncsim_farm_protocol::message::{CampaignSpec, CampaignStatus};
 use syncsim_report::text::truncate_text;
@@ -62,6 +63,7 @@ impl CampaignInput {
             max_shrink_count: arguments.max_shrink_count,
             environment: (&description).into(),
             limits: arguments.engine.override_limits(ExecutionLimits::default()),
+            protocol_version: ProtocolVersion::CURRENT,
         };
         spec.validate().map_err(ClientError::from)?;
         Ok(Self {

@@ -17,10 +17,11 @@ use tokio_rustls::TlsConnector;
 use super::{POSTCARD_CONTENT_TYPE, TlsContext, WINDOW_BYTES};
 use crate::client::{Transport, TransportError};
 use crate::config::FarmAccess;
+use crate::encoding::ProtocolVersion;
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::message::{RPC_PATH, Reply, Request};
+use crate::message::{Reply, Request, format_rpc_path};
 
 /// Short enough that a healed network is noticed despite the kernel's exponential SYN backoff.
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -76,15 +77,25 @@ impl Connection {
             .map_err(|error| describe_error(&self.address, error))
     }
 
+    /// Sends `request` in the highest version that the node knows.
     pub async fn send_request(&self, request: &Request) -> Result<Reply, TransportError> {
-        let body = postcard::to_stdvec(request).expect("postcard encodes every request");
-        let (status, body) = self.post(RPC_PATH, body.into()).await?;
-        postcard::from_bytes(&body).map_err(|error| {
-            TransportError(format!(
-                "{}: invalid reply with status {status}: {error}",
-                self.address
-            ))
-        })
+        let address = &self.address;
+        let min_version = request.get_min_version();
+        for version in ProtocolVersion::list_known().filter(|&it| it >= min_version) {
+            let Ok(body) = version.encode(request) else {
+                break;
+            };
+            let (status, body) = self.post(&format_rpc_path(version), body.into()).await?;
+            if status != StatusCode::NOT_FOUND || !body.is_empty() {
+                return version.decode(&body).map_err(|error| {
+                    TransportError(format!("{address}: reply with status {status}: {error}"))
+                });
+            }
+        }
+        Err(TransportError(format!(
+            "{address}: the node's version of syncsim is too old for this request; upgrade the \
+             store nodes first"
+        )))
     }
 
     /// Starts to connect in the background, unless the connection is open or being opened.

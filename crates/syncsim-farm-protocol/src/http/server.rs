@@ -17,10 +17,11 @@ use tokio_rustls::TlsAcceptor;
 
 use super::tls::read_identity;
 use super::{JSON_CONTENT_TYPE, POSTCARD_CONTENT_TYPE, TlsContext, WINDOW_BYTES};
+use crate::encoding::ProtocolVersion;
 use crate::id::ClusterId;
 use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::message::{FarmError, RPC_PATH, Reply, Request};
+use crate::message::{FarmError, Reply, Request, format_rpc_path};
 
 /// Room for a whole fleet that connects at once. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -96,19 +97,19 @@ async fn serve_connection(
         .await
 }
 
-/// Returns a router for [`RPC_PATH`]. It bounds and decodes each request and checks the sender's
+/// Returns a router for every version. It bounds and decodes each request and checks the sender's
 /// role before it calls `handle_request`. The reply has the encoding of the request.
 pub fn create_rpc_router<H, F>(cluster_id: ClusterId, handle_request: H) -> Router
 where
     H: Fn(Identity, Request) -> F + Clone + Send + Sync + 'static,
     F: Future<Output = Reply> + Send,
 {
-    let handler = move |Extension(identity), headers: HeaderMap, body: Body| async move {
+    let handler = move |Extension(identity), Extension(version), headers: HeaderMap, body: Body| async move {
         let content_type = headers
             .get(header::CONTENT_TYPE)
             .map(|value| value.as_bytes());
         let is_json = content_type != Some(POSTCARD_CONTENT_TYPE.as_bytes());
-        let reply = match read_request(&identity, body, is_json).await {
+        let reply = match read_request(&identity, body, version, is_json).await {
             Ok(request) => handle_request(identity, request).await,
             Err(error) => Reply {
                 cluster_id,
@@ -116,14 +117,18 @@ where
                 result: Err(error),
             },
         };
-        encode_reply(&reply, is_json)
+        encode_reply(reply, version, is_json)
     };
-    Router::new().route(RPC_PATH, axum::routing::post(handler))
+    ProtocolVersion::list_known().fold(Router::new(), |router, version| {
+        let route = axum::routing::post(handler.clone()).layer(Extension(version));
+        router.route(&format_rpc_path(version), route)
+    })
 }
 
 async fn read_request(
     identity: &Identity,
     body: Body,
+    version: ProtocolVersion,
     is_json: bool,
 ) -> Result<Request, FarmError> {
     let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES)
@@ -136,7 +141,7 @@ async fn read_request(
     let request: Request = if is_json {
         serde_json::from_slice(&body).map_err(|error| error.to_string())
     } else {
-        postcard::from_bytes(&body).map_err(|error| error.to_string())
+        version.decode(&body).map_err(|error| error.to_string())
     }
     .map_err(FarmError::InvalidRequest)?;
     if !request.is_permitted(identity) {
@@ -147,7 +152,21 @@ async fn read_request(
     Ok(request)
 }
 
-fn encode_reply(reply: &Reply, is_json: bool) -> impl IntoResponse + use<> {
+fn encode_reply(mut reply: Reply, version: ProtocolVersion, is_json: bool) -> impl IntoResponse {
+    let (content_type, body) = if is_json {
+        let body = serde_json::to_vec(&reply).expect("replies have string keys only");
+        (JSON_CONTENT_TYPE, body)
+    } else {
+        let body = version.encode(&reply).or_else(|error| {
+            let message = format!("{error}; use a newer version of syncsim");
+            reply.result = Err(FarmError::InvalidRequest(message));
+            version.encode(&reply)
+        });
+        (
+            POSTCARD_CONTENT_TYPE,
+            body.expect("every version has this error"),
+        )
+    };
     let status = match &reply.result {
         Ok(_) => StatusCode::OK,
         Err(FarmError::NotLeader { .. }) => StatusCode::MISDIRECTED_REQUEST,
@@ -157,17 +176,6 @@ fn encode_reply(reply: &Reply, is_json: bool) -> impl IntoResponse + use<> {
         Err(FarmError::PermissionDenied(_)) => StatusCode::FORBIDDEN,
         Err(FarmError::NotFound(_)) => StatusCode::NOT_FOUND,
         Err(FarmError::UploadIncomplete) => StatusCode::CONFLICT,
-    };
-    let (content_type, body) = if is_json {
-        (
-            JSON_CONTENT_TYPE,
-            serde_json::to_vec(reply).expect("replies have string keys only"),
-        )
-    } else {
-        (
-            POSTCARD_CONTENT_TYPE,
-            postcard::to_stdvec(reply).expect("postcard encodes every reply"),
-        )
     };
     (
         status,

@@ -8,6 +8,7 @@ use syncsim_core::runner::{BuildDigest, ContainmentLevel, EngineDescription, Exe
 
 use super::FarmError;
 use crate::document::Document;
+use crate::encoding::{ProtocolVersion, core_value, encode_canonically, since_version_2};
 use crate::id::{CampaignId, Digest, SeedRange};
 use crate::identity::TeamName;
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_NAME_BYTES, MAX_SEED_COUNT};
@@ -30,13 +31,19 @@ pub struct CampaignSpec {
     /// Only workers on which the build starts with this environment get the campaign's leases.
     pub environment: Environment,
     /// The limits of a seed's first attempt. Each CPU timeout doubles the next one.
+    #[serde(with = "core_value")]
     pub limits: ExecutionLimits,
+    /// The submitter's version. The campaign needs a farm and workers that have at least this one,
+    /// and gets only verdicts that it has.
+    #[serde(default, with = "since_version_2")]
+    pub protocol_version: ProtocolVersion,
 }
 
 /// The properties of a host that a build's trace hashes may depend on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Environment {
     pub platform: String,
+    #[serde(with = "core_value")]
     pub containment_level: ContainmentLevel,
 }
 
@@ -87,12 +94,12 @@ impl CampaignSpec {
     /// input digests must have equal results.
     pub fn compute_input_digest(&self) -> Digest {
         let input = (
-            &self.build,
-            &self.scenario,
-            &self.environment,
+            self.build,
+            self.scenario.clone(),
+            self.environment.clone(),
             self.limits.memory_limit_bytes,
         );
-        Digest::from_content(&postcard::to_stdvec(&input).expect("postcard encodes strings"))
+        Digest::from_content(&encode_canonically(&input))
     }
 }
 
@@ -164,6 +171,7 @@ pub struct CampaignStatus {
     /// Largest first.
     pub failure_groups: Vec<FailureGroup>,
     pub harness_error_groups: Vec<HarnessErrorGroup>,
+    #[serde(with = "core_value")]
     pub coverage: Coverage,
     /// What the current leader's scheduler knows. It is not durable.
     pub scheduling: Option<SchedulingStatus>,
@@ -171,6 +179,7 @@ pub struct CampaignStatus {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailureGroup {
+    #[serde(with = "core_value")]
     pub key: FailureGroupKey,
     pub failure_count: u64,
     /// The seed with the fewest steps after shrinking; among equals, the lowest.
@@ -181,6 +190,7 @@ pub struct FailureGroup {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HarnessErrorGroup {
+    #[serde(with = "core_value")]
     pub reason: HarnessErrorReason,
     pub seed_count: u64,
     pub example_seed: Seed,

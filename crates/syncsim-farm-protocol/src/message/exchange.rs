@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::runner::BuildDigest;
 
 use super::{BuildManifest, CampaignSpec, Environment, FarmError};
+use crate::encoding::{ProtocolVersion, since_version_2};
 use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
 use crate::limits::{MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_NAME_BYTES};
 use crate::record::{RecordBatch, TaskKind};
@@ -41,6 +42,9 @@ pub struct WorkerState {
     pub prefetch_count: u32,
     /// How long the leader may hold the request if it has nothing for the worker.
     pub wait_millis: u32,
+    /// The highest version that the worker knows.
+    #[serde(default, with = "since_version_2")]
+    pub protocol_version: ProtocolVersion,
 }
 
 impl ExchangeRequest {

@@ -1,7 +1,7 @@
-//! Requests and responses. Every request is a `POST` of one [`Request`] to [`RPC_PATH`], answered
-//! with one [`Reply`].
+//! Requests and responses. Every request is a `POST` of one [`Request`] to [`format_rpc_path`],
+//! answered with one [`Reply`].
 //!
-//! Postcard encodes a variant by its index, so new variants go last.
+//! [`crate::encoding`] says how to add a field or variant.
 
 mod build;
 mod campaign;
@@ -20,11 +20,16 @@ pub use self::campaign::*;
 pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;
+use crate::encoding::ProtocolVersion;
 use crate::id::{CampaignId, ClusterId, LogId, StoreId};
 use crate::identity::Identity;
 use crate::limits::MAX_WAIT;
 
-pub const RPC_PATH: &str = "/v1/rpc";
+/// Returns the path for requests of `version`. A node that does not know the version answers with
+/// the status 404 and no body.
+pub fn format_rpc_path(version: ProtocolVersion) -> String {
+    format!("/v{version}/rpc")
+}
 
 /// Every request is idempotent. Only the leader answers, except where a variant says otherwise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +87,14 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns the lowest version in which the request keeps its meaning.
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::SubmitCampaign { spec, .. } => spec.protocol_version,
+            _ => ProtocolVersion::FIRST,
+        }
+    }
+
     /// Returns how long the node may hold the request before it answers.
     pub fn get_wait(&self) -> Duration {
         let wait_millis = match self {

@@ -8,6 +8,7 @@ use syncsim_executor::{Build, Executor};
 use syncsim_farm_protocol::client::{CampaignExport, FarmClient};
 use syncsim_farm_protocol::config::*;
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{CampaignId, SeedRange, generate_random_u64};
 use syncsim_farm_protocol::identity::TeamName;
 use syncsim_farm_protocol::message::{CampaignSpec, CampaignStatus, SchedulingStatus};
@@ -87,6 +88,7 @@ impl TestFarm {
             max_shrink_count: None,
             environment: (&description).into(),
             limits: Default::default(),
+            protocol_version: ProtocolVersion::CURRENT,
         }
     }
 

@@ -1,11 +1,13 @@
 //! redb on a [`Disk`], and the encoding of stored values.
 //!
 //! redb verifies its page checksums only when a database is opened, so every value also carries a
-//! checksum of its own, which is verified at each read.
+//! checksum of its own, which is verified at each read. The seed of that checksum tells the value's
+//! protocol version, so values of all versions share a file and none needs a tag.
 
 use redb::{BackendError, Database, StorageBackend};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Disk, DiskFile};
@@ -93,30 +95,49 @@ impl StorageBackend for FileBackend {
     }
 }
 
-fn compute_checksum(key: &[u8], payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    xxh3_64_with_seed(payload, xxh3_64(key)).to_le_bytes()
+fn compute_checksum(key: &[u8], payload: &[u8], version: ProtocolVersion) -> [u8; CHECKSUM_BYTES] {
+    let version_offset = u64::from(version.0 - ProtocolVersion::FIRST.0);
+    xxh3_64_with_seed(payload, xxh3_64(key).wrapping_add(version_offset)).to_le_bytes()
 }
 
-/// Serializes `value` and appends a checksum that also covers `key`.
+/// Serializes a value whose layout is the same in all versions.
 pub(crate) fn encode_value(key: &[u8], value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(value).expect("stored types are serializable");
-    let checksum = compute_checksum(key, &bytes);
+    encode_versioned_value(key, value, ProtocolVersion::FIRST)
+}
+
+/// Serializes `value` and appends a checksum that also covers `key` and `version`.
+pub(crate) fn encode_versioned_value(
+    key: &[u8],
+    value: &impl Serialize,
+    version: ProtocolVersion,
+) -> Vec<u8> {
+    let bytes = version.encode(value);
+    let mut bytes = bytes.expect("a log entry has only variants of the enabled version");
+    let checksum = compute_checksum(key, &bytes, version);
     bytes.extend_from_slice(&checksum);
     bytes
 }
 
-/// Verifies the checksum of a stored value and returns its payload.
-pub(crate) fn verify_value<'a>(key: &[u8], bytes: &'a [u8]) -> Result<&'a [u8], StoreError> {
-    match bytes.split_last_chunk() {
-        Some((payload, checksum)) if *checksum == compute_checksum(key, payload) => Ok(payload),
-        _ => Err(StoreError::Corrupt(format!(
+/// Verifies the checksum of a stored value, and returns its version and payload.
+pub(crate) fn verify_value<'a>(
+    key: &[u8],
+    bytes: &'a [u8],
+) -> Result<(ProtocolVersion, &'a [u8]), StoreError> {
+    let verified = bytes.split_last_chunk().and_then(|(payload, checksum)| {
+        ProtocolVersion::list_known()
+            .find(|&version| *checksum == compute_checksum(key, payload, version))
+            .map(|version| (version, payload))
+    });
+    verified.ok_or_else(|| {
+        StoreError::Corrupt(format!(
             "the value with key {key:02x?} has a wrong checksum"
-        ))),
-    }
+        ))
+    })
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T, StoreError> {
-    postcard::from_bytes(verify_value(key, bytes)?).map_err(|error| {
+    let (version, payload) = verify_value(key, bytes)?;
+    version.decode(payload).map_err(|error| {
         StoreError::Corrupt(format!(
             "the value with key {key:02x?} cannot be decoded: {error}"
         ))

@@ -1,6 +1,7 @@
 //! `store.json`: the format version of a data directory, and the node that it belongs to.
 
 use serde::{Deserialize, Serialize};
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{ClusterId, StoreId};
 
 use super::Disk;
@@ -9,8 +10,9 @@ use crate::error::StoreError;
 const FILE_NAME: &str = "store.json";
 const TEMPORARY_FILE_NAME: &str = "store.json.new";
 const MAX_FILE_BYTES: u64 = 4096;
-/// Covers the layout of all files and the encoding of log entries and rows.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The highest version of the log entries and rows that the directory may hold. Those of all
+/// earlier versions stay readable, so a migration only raises this number.
+const FORMAT_VERSION: u32 = ProtocolVersion::CURRENT.0 as u32;
 
 /// A node's position in its farm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,10 +43,10 @@ fn read_identity_file(disk: &dyn Disk) -> Result<Option<IdentityFile>, StoreErro
     file.read_at(0, &mut text)?;
     let describe = |error| StoreError::Corrupt(format!("{FILE_NAME}: {error}"));
     let FormatVersion { format_version } = serde_json::from_slice(&text).map_err(describe)?;
-    if format_version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&format_version) {
         return Err(StoreError::Config(format!(
             "the data directory has format version {format_version}, but this program reads \
-             version {FORMAT_VERSION}; run the version of syncsim that wrote it"
+             versions 1 to {FORMAT_VERSION}; run the version of syncsim that wrote it, or a later one"
         )));
     }
     serde_json::from_slice(&text).map(Some).map_err(describe)
@@ -95,7 +97,14 @@ pub fn initialize_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<(), St
 /// Checks that the directory is this node's or unused, and returns whether it was initialized.
 pub(crate) fn claim_disk(disk: &dyn Disk, identity: NodeIdentity) -> Result<bool, StoreError> {
     match read_identity_file(disk)? {
-        Some(file) => check_identity(file.identity, identity).map(|()| file.is_bootstrap),
+        Some(file) => {
+            check_identity(file.identity, identity)?;
+            // An older program must refuse the directory before it holds anything newer.
+            if file.format_version < FORMAT_VERSION {
+                write_identity_file(disk, identity, file.is_bootstrap)?;
+            }
+            Ok(file.is_bootstrap)
+        }
         None if has_database(disk)? => Err(StoreError::Corrupt(format!("{FILE_NAME} is missing"))),
         None => write_identity_file(disk, identity, false).map(|()| false),
     }

@@ -17,9 +17,13 @@ use crate::state::checkpoint::SnapshotChunk;
 /// On a slower link or disk, a large request would time out again and again.
 const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 
+/// The layout of the envelope and of the existing variants. New variants go last.
+pub(super) const FORMAT_VERSION: u32 = 1;
+
+/// It is followed by the sender's highest protocol version, which a node of version 1 omits and
+/// ignores. Log entries and rows travel in their stored encoding, and each tells its own version.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
-    /// Log entries and rows travel in their stored encoding, so both nodes need the same format.
     pub format_version: u32,
     pub cluster_id: ClusterId,
     pub sender_boot_id: BootId,

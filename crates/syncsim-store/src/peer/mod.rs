@@ -6,20 +6,21 @@ pub(crate) mod message;
 pub(crate) mod transfer;
 pub(crate) mod validation;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{ClusterId, StoreId};
 use tokio::time::timeout;
 
 pub(crate) use self::boot::{BootId, BootVector};
-use self::message::{Envelope, PeerRequest, PeerResponse, PeerStatus};
+use self::message::{Envelope, FORMAT_VERSION, PeerRequest, PeerResponse, PeerStatus};
 use self::validation::Validator;
-use crate::disk::identity::{FORMAT_VERSION, NodeIdentity};
+use crate::disk::identity::NodeIdentity;
 use crate::error::{FatalError, StoreError};
 use crate::raft::log::Log;
 use crate::raft::log_writer::Change;
@@ -99,6 +100,7 @@ pub(crate) struct Peers {
     fatal_error: Arc<FatalError>,
     boot: Mutex<BootState>,
     unreachable_ids: Mutex<BTreeSet<StoreId>>,
+    versions: Mutex<BTreeMap<StoreId, ProtocolVersion>>,
 }
 
 impl Peers {
@@ -128,6 +130,7 @@ impl Peers {
             log,
             fatal_error,
             unreachable_ids: Mutex::default(),
+            versions: Mutex::default(),
             boot: Mutex::new(BootState {
                 own_id: boot_id,
                 vector,
@@ -139,6 +142,12 @@ impl Peers {
 
     pub fn get_peer_ids(&self) -> &[StoreId] {
         &self.peer_ids
+    }
+
+    /// Returns the highest version that `peer` knew in its latest message, or the first version.
+    pub fn get_version(&self, peer: StoreId) -> ProtocolVersion {
+        let versions = self.versions.lock().unwrap();
+        versions.get(&peer).copied().unwrap_or_default()
     }
 
     pub fn get_boot_id(&self) -> BootId {
@@ -175,7 +184,7 @@ impl Peers {
             body,
         };
         drop(boot);
-        let bytes = postcard::to_stdvec(&envelope);
+        let bytes = postcard::to_stdvec(&(envelope, ProtocolVersion::CURRENT));
         bytes.expect("peer messages are serializable").into()
     }
 
@@ -196,7 +205,8 @@ impl Peers {
                 header.1, header.0, self.node_id, self.cluster_id
             )));
         }
-        let envelope: Envelope<T> = postcard::from_bytes(bytes).map_err(describe)?;
+        let (envelope, trailer): (Envelope<T>, _) =
+            postcard::take_from_bytes(bytes).map_err(describe)?;
         (self.validator.validate_boot_vector(&envelope.boot_vector))
             .and_then(|()| validate_body(self.validator, &envelope.body))
             .map_err(PeerError::InvalidMessage)?;
@@ -212,6 +222,8 @@ impl Peers {
         if boot.vector.get(sender) != envelope.sender_boot_id {
             return Err(PeerError::Restarted { node_id: sender });
         }
+        let version = postcard::from_bytes(trailer).unwrap_or_default();
+        self.versions.lock().unwrap().insert(sender, version);
         Ok(envelope.body)
     }
 

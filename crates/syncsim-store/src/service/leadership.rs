@@ -14,6 +14,7 @@ use syncsim_farm_protocol::message::FarmError;
 use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::version;
 use crate::error::StoreError;
 use crate::node::Node;
 use crate::raft::log::MAX_READ_BYTES;
@@ -86,7 +87,8 @@ impl Leadership {
             operation,
             unix_millis,
         }
-        .encode();
+        .encode(node.state.get_enabled_version())
+        .map_err(|error| version::describe_pending_upgrade(node, error))?;
         let entry_bytes = command.0.len();
         if entry_bytes > MAX_ENTRY_BYTES {
             return Err(FarmError::InvalidRequest(format!(
@@ -184,6 +186,7 @@ impl Leadership {
             sleep(HOUSEKEEPING_INTERVAL).await;
             self.remove_abandoned_waiters();
             self.measure_disk(node).await?;
+            version::enable_common_version(node, self).await;
             while node.state.read(Rows::has_garbage).await?.1
                 && self.propose(node, Operation::CollectGarbage).await.is_ok()
             {}

@@ -4,6 +4,7 @@ mod build;
 mod campaign;
 pub(crate) mod leadership;
 mod status;
+mod version;
 
 use std::sync::{Arc, Mutex};
 
@@ -112,6 +113,7 @@ struct RequestContext<'a> {
 
 impl RequestContext<'_> {
     async fn answer_request(&self, request: Request) -> Result<Response, FarmError> {
+        self.require_version(request.get_min_version()).await?;
         match request {
             Request::Exchange(request) => self.answer_exchange(*request).await,
             request => Box::pin(self.answer_client_request(request)).await,

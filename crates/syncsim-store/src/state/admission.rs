@@ -110,10 +110,7 @@ impl Transaction<'_> {
             &(),
         );
         rows.put(key::encode_data(id, CampaignData::Spec), spec);
-        rows.put(
-            key::encode_data(id, CampaignData::Coverage),
-            &Coverage::default(),
-        );
+        rows.put_coverage(id, Coverage::default());
         rows.put(
             key::encode_campaign(id),
             &Campaign::new(id, &submission, self.unix_millis),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 
 use super::rows::Changes;
 use super::{State, key};
@@ -36,6 +37,7 @@ pub(crate) struct StoredSize {
 pub(crate) struct Checkpoint {
     pub meta: SnapshotMeta,
     pub size: StoredSize,
+    pub(super) enabled_version: ProtocolVersion,
     /// `None` before the first checkpoint.
     pub(super) table: Option<Arc<RowTable>>,
     database: Arc<Database>,
@@ -61,9 +63,16 @@ impl Checkpoint {
                 Some(Arc::new(table)),
             ),
         };
+        let enabled_version = match &table {
+            Some(table) if table.get(key::ENABLED_VERSION)?.is_some() => {
+                read_required(table, key::ENABLED_VERSION)?
+            }
+            _ => ProtocolVersion::FIRST,
+        };
         Ok(Self {
             meta,
             size,
+            enabled_version,
             table,
             database,
         })

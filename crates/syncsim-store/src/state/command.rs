@@ -1,6 +1,7 @@
 //! The commands of the replicated log. Applying one depends on nothing but the rows.
 
 use serde::{Deserialize, Serialize};
+use syncsim_farm_protocol::encoding::{EncodingError, ProtocolVersion};
 use syncsim_farm_protocol::id::CampaignId;
 use syncsim_farm_protocol::identity::TeamName;
 use syncsim_farm_protocol::message::{BuildManifest, FarmError};
@@ -13,7 +14,10 @@ use crate::raft::EncodedCommand;
 use crate::scheduler::SchedulerEvent;
 use crate::settings::Defect;
 
-/// Postcard encodes a variant by its index, so new variants go last.
+/// Precedes the version of a command. One of version 1 starts with its variant index instead.
+const VERSION_MARKER: u8 = 0xff;
+
+/// New variants go last, and are proposed only once their version is enabled.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     AddBuild {
@@ -32,6 +36,8 @@ pub(crate) enum Operation {
     },
     /// Removes a bounded number of the rows of deleted campaigns.
     CollectGarbage,
+    /// Every store node has reported that it knows this version.
+    EnableVersion(ProtocolVersion),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,13 +51,18 @@ pub(crate) struct Command {
 pub(crate) type Reply = Result<Option<CampaignId>, FarmError>;
 
 impl Command {
-    pub fn encode(&self) -> EncodedCommand {
-        let bytes = postcard::to_stdvec(self).expect("commands are serializable");
-        EncodedCommand(bytes.into_boxed_slice().into())
+    pub fn encode(&self, version: ProtocolVersion) -> Result<EncodedCommand, EncodingError> {
+        let bytes = match version {
+            ProtocolVersion::FIRST => version.encode(self),
+            _ => version.encode(&(VERSION_MARKER, version, self)),
+        };
+        Ok(EncodedCommand(bytes?.into_boxed_slice().into()))
     }
 
     pub fn decode(command: &EncodedCommand) -> Result<Self, StoreError> {
-        postcard::from_bytes(&command.0)
+        let (version, payload) = split_version(command);
+        let result = version.decode(payload);
+        result
             .map_err(|error| StoreError::Corrupt(format!("a log entry cannot be decoded: {error}")))
     }
 
@@ -60,13 +71,20 @@ impl Command {
         command: &EncodedCommand,
     ) -> Result<Option<BuildManifest>, StoreError> {
         const ADD_BUILD_VARIANT_INDEX: u8 = 0;
-        if command.0.first() != Some(&ADD_BUILD_VARIANT_INDEX) {
+        if split_version(command).1.first() != Some(&ADD_BUILD_VARIANT_INDEX) {
             return Ok(None);
         }
         Ok(match Self::decode(command)?.operation {
             Operation::AddBuild { manifest, .. } => Some(manifest),
             _ => None,
         })
+    }
+}
+
+fn split_version(command: &EncodedCommand) -> (ProtocolVersion, &[u8]) {
+    match &command.0[..] {
+        [VERSION_MARKER, version, payload @ ..] => (ProtocolVersion(*version), payload),
+        payload => (ProtocolVersion::FIRST, payload),
     }
 }
 
@@ -138,6 +156,7 @@ impl Transaction<'_> {
                 self.delete_campaign(&team, campaign)?
             }
             Operation::CollectGarbage => self.collect_garbage()?,
+            Operation::EnableVersion(version) => self.rows.enable_version(version),
         }
         Ok(None)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::result::Coverage;
+use syncsim_farm_protocol::encoding::core_value::Embedded;
 use syncsim_farm_protocol::id::CampaignId;
 
 use super::key::{self, CampaignData};
@@ -31,6 +32,16 @@ fn bound_new_names(totals: &BTreeMap<String, u64>, counts: &mut BTreeMap<String,
 }
 
 impl Rows {
+    pub(super) fn get_coverage(&self, campaign: CampaignId) -> Result<Coverage, StoreError> {
+        let key = key::encode_data(campaign, CampaignData::Coverage);
+        self.get_required(&key).map(|Embedded(coverage)| coverage)
+    }
+
+    pub(super) fn put_coverage(&mut self, campaign: CampaignId, coverage: Coverage) {
+        let key = key::encode_data(campaign, CampaignData::Coverage);
+        self.put(key, &Embedded(coverage));
+    }
+
     pub(super) fn add_coverage(
         &mut self,
         campaign: CampaignId,
@@ -39,13 +50,12 @@ impl Rows {
         if coverage == Coverage::default() {
             return Ok(());
         }
-        let key = key::encode_data(campaign, CampaignData::Coverage);
-        let mut totals: Coverage = self.get_required(&key)?;
-        bound_new_names(&totals.fault_counts, &mut coverage.fault_counts);
-        bound_new_names(&totals.sometimes_counts, &mut coverage.sometimes_counts);
-        bound_new_names(&totals.timer_counts, &mut coverage.timer_counts);
+        let mut totals = self.get_coverage(campaign)?;
+        for (totals, counts) in totals.list_maps_mut().zip(coverage.list_maps_mut()) {
+            bound_new_names(totals, counts);
+        }
         totals.merge(&coverage);
-        self.put(key, &totals);
+        self.put_coverage(campaign, totals);
         Ok(())
     }
 }

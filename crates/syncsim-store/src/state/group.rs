@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::HarnessErrorReason;
+use syncsim_farm_protocol::encoding::{core_value, encode_canonically};
 use syncsim_farm_protocol::id::{CampaignId, Digest};
 use syncsim_farm_protocol::message::{FailureGroup, HarnessErrorGroup, ShrinkState};
 use syncsim_farm_protocol::record::ShrinkResult;
@@ -21,13 +22,13 @@ const MAX_EXAMPLE_MESSAGE_BYTES: usize = 4096;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum GroupKey {
-    Failure(FailureGroupKey),
-    HarnessError(HarnessErrorReason),
+    Failure(#[serde(with = "core_value")] FailureGroupKey),
+    HarnessError(#[serde(with = "core_value")] HarnessErrorReason),
 }
 
 impl GroupKey {
     fn compute_digest(&self) -> Digest {
-        Digest::from_content(&postcard::to_stdvec(self).expect("group keys are serializable"))
+        Digest::from_content(&encode_canonically(self))
     }
 }
 

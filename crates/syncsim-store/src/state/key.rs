@@ -18,6 +18,7 @@ const IDEMPOTENCY_KEYS: &[u8] = &[8];
 pub const GARBAGE: &[u8] = &[9];
 const CAMPAIGN_DATA: &[u8] = &[10];
 const BLOCKS: &[u8] = &[11];
+pub const ENABLED_VERSION: &[u8] = &[12];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]

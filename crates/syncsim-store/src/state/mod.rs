@@ -24,6 +24,7 @@ use std::sync::{Arc, Mutex, RwLock, Weak};
 use openraft::{EntryPayload, StoredMembership};
 use prometheus_client::metrics::counter::Counter;
 use syncsim_core::runner::BuildDigest;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::Digest;
 use syncsim_farm_protocol::message::BuildManifest;
 
@@ -58,6 +59,7 @@ struct Shared {
 
 struct Summary {
     applied: SnapshotMeta,
+    enabled_version: ProtocolVersion,
     checkpoint: Checkpoint,
     dirty_bytes: u64,
 }
@@ -66,6 +68,7 @@ impl From<&Rows> for Summary {
     fn from(rows: &Rows) -> Self {
         Self {
             applied: rows.applied.clone(),
+            enabled_version: rows.enabled_version,
             checkpoint: rows.checkpoint.clone(),
             dirty_bytes: rows.dirty_bytes,
         }
@@ -138,6 +141,11 @@ impl State {
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
         self.shared.summary.lock().unwrap().applied.last_log_id
+    }
+
+    /// Returns the highest version that all store nodes have reported, as of the applied entries.
+    pub fn get_enabled_version(&self) -> ProtocolVersion {
+        self.shared.summary.lock().unwrap().enabled_version
     }
 
     pub fn get_checkpoint(&self) -> Checkpoint {

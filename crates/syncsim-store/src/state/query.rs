@@ -54,7 +54,7 @@ impl Rows {
             execution_cpu_seconds: campaign.cpu_micros as f64 / 1e6,
             failure_groups,
             harness_error_groups,
-            coverage: self.get_required(&key::encode_data(id, CampaignData::Coverage))?,
+            coverage: self.get_coverage(id)?,
             scheduling: None,
         })
     }

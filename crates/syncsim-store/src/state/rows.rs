@@ -11,9 +11,11 @@ use bytes::Bytes;
 use redb::ReadableTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 
 use super::checkpoint::Checkpoint;
-use crate::disk::database::{decode_value, encode_value};
+use super::key;
+use crate::disk::database::{decode_value, encode_versioned_value};
 use crate::error::StoreError;
 use crate::raft::SnapshotMeta;
 
@@ -26,6 +28,8 @@ const ROW_OVERHEAD_BYTES: u64 = 96;
 pub(crate) struct Rows {
     /// The last applied entry and membership.
     pub(super) applied: SnapshotMeta,
+    /// The version that all store nodes know. Rows and new log entries are encoded in it.
+    pub(super) enabled_version: ProtocolVersion,
     pub(super) dirty: Changes,
     pub(super) dirty_bytes: u64,
     /// The changes that a checkpoint in progress is writing.
@@ -51,6 +55,7 @@ impl Rows {
     pub(super) fn new(checkpoint: Checkpoint) -> Self {
         Self {
             applied: checkpoint.meta.clone(),
+            enabled_version: checkpoint.enabled_version,
             dirty: Changes::new(),
             dirty_bytes: 0,
             flushing: Arc::default(),
@@ -106,8 +111,14 @@ impl Rows {
     }
 
     pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
-        let value = encode_value(&key, value).into_boxed_slice();
+        let value = encode_versioned_value(&key, value, self.enabled_version).into_boxed_slice();
         self.record_change(key, Some(value.into()));
+    }
+
+    pub(super) fn enable_version(&mut self, version: ProtocolVersion) {
+        self.enabled_version = self.enabled_version.max(version);
+        let enabled_version = self.enabled_version;
+        self.put(key::ENABLED_VERSION.to_vec(), &enabled_version);
     }
 
     pub fn remove(&mut self, key: Vec<u8>) {
@@ -194,7 +205,6 @@ mod tests {
     use redb::backends::InMemoryBackend;
 
     use super::*;
-    use crate::state::key;
 
     /// Each layer puts or removes some keys: the checkpoint, the flushing and the dirty changes.
     type Layer = Vec<([u8; 2], Option<u8>)>;

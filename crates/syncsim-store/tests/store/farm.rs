@@ -12,6 +12,7 @@ use syncsim_farm_protocol::config::{
     ClientConfig, ConfigFile, FarmAccess, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
 };
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::http::{HttpTransport, TlsContext};
 use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange, StoreId};
 use syncsim_farm_protocol::message::{
@@ -199,6 +200,7 @@ pub fn create_spec(build: BuildDigest, first_seed: u64, seed_count: u64) -> Camp
             containment_level: ContainmentLevel::Full,
         },
         limits: Default::default(),
+        protocol_version: ProtocolVersion::CURRENT,
     }
 }
 

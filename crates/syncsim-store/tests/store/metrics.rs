@@ -84,7 +84,8 @@ async fn a_leader_serves_exactly_the_documented_metrics() {
         ("is_recovering", 0.0),
         ("leaderships_total", 1.0),
         ("results_total", 6.0),
-        ("commit_seconds_count", 3.0),
+        // The protocol version, the build, the campaign and the records.
+        ("commit_seconds_count", 4.0),
         ("workers", 1.0),
         (r#"campaigns{team="first"}"#, 1.0),
         (r#"pending_seeds{team="first"}"#, 7.0),

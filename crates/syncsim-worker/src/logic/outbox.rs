@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::{Coverage, Outcome};
+use syncsim_core::result::Outcome;
 use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm_protocol::limits::MAX_MESSAGE_BYTES;
@@ -123,14 +123,8 @@ fn seal_batch(
         size_bytes,
     }: SizedBatch,
 ) -> SizedBatch {
-    let Coverage {
-        fault_counts,
-        sometimes_counts,
-        timer_counts,
-        ..
-    } = &mut batch.coverage;
     let mut coverage_bytes = 0;
-    for counts in [fault_counts, sometimes_counts, timer_counts] {
+    for counts in batch.coverage.list_maps_mut() {
         counts.retain(|name, _| name.len() <= MAX_COUNTER_NAME_BYTES);
         while counts.len() > MAX_COUNTER_COUNT {
             counts.pop_last();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm_protocol::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease, Task,
@@ -136,6 +137,7 @@ impl WorkerLogic {
                 .saturating_sub(self.leases.len() as u32)
                 .min(job_count),
             wait_millis: wait.as_millis() as u32,
+            protocol_version: ProtocolVersion::CURRENT,
         };
         ExchangeRequest {
             batches: self.outbox.list_next_batches(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_farm_protocol::document::Document;
+use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange, WorkerId};
 use syncsim_farm_protocol::message::*;
 use syncsim_farm_protocol::record::AttemptRecord;
@@ -65,6 +66,7 @@ impl Fixture {
                 containment_level: ContainmentLevel::Full,
             },
             limits: ExecutionLimits::default(),
+            protocol_version: ProtocolVersion::CURRENT,
         };
         let campaign = CampaignId(self.definitions.len() as u64);
         let definition = CampaignDefinition {
