@@ -31,6 +31,10 @@ def misbehave(misbehavior: str, request_id: int) -> None:
         case "even_connection":
             effect = {"type": "connect", "connection": 2, "peer": "backend"}
             print(json.dumps({"id": request_id, "effects": [effect]}))
+        case "unsupported":
+            message = "`os.mkdir` at child.py:1 cannot be simulated"
+            error = {"kind": "mkdir", "message": message, "is_unsupported": True}
+            print(json.dumps({"id": request_id, "error": error}))
         case "endless_line":
             while True:
                 sys.stdout.write("x" * 65536)

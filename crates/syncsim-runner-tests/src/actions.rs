@@ -69,6 +69,7 @@ pub fn perform_action(action: &str) -> String {
         }
         "open_socket" => format!("{:?}", std::net::UdpSocket::bind("127.0.0.1:0")),
         "stat_file" => format!("{:?}", std::fs::metadata("/")),
+        "create_directory" => format!("{:?}", std::fs::create_dir("/")),
         "spawn_process" => format!("{:?}", std::process::Command::new("/bin/true").status()),
         _ => perform_platform_action(action),
     }

@@ -108,7 +108,7 @@ fn host_access_is_trapped_at_its_source_line() {
     ] {
         let mut executor = start_wasm_executor(&format!("action={action}"));
         let error = get_harness_error(execute_every_way(&mut executor, 1));
-        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        assert_eq!(error.reason, HarnessErrorReason::Unsupported);
         assert!(error.message.contains(&find_action_line(code)), "{error:?}");
     }
 }

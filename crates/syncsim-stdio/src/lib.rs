@@ -49,6 +49,7 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
             configuration.protocol_version
         )));
     }
+    session.answers_stack_requests = configuration.answers_stack_requests;
     let session = Rc::new(RefCell::new(session));
     match configuration.model {
         ModelName::Notebook => {

@@ -290,6 +290,9 @@ pub struct Configuration {
     pub contract: Map<String, Value>,
     #[serde(default)]
     pub checks: Vec<Check>,
+    /// Whether the child watches the pipe of `SYNCSIM_STACK_DESCRIPTOR`.
+    #[serde(default)]
+    pub answers_stack_requests: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

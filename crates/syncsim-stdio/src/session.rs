@@ -31,6 +31,8 @@ pub struct Session {
     pub edit_data: BTreeMap<EditId, Value>,
     /// Set once the child has exited by itself.
     pub exit_status: Option<i32>,
+    /// What the child declared in its configuration.
+    pub answers_stack_requests: bool,
 }
 
 impl Session {
@@ -42,6 +44,7 @@ impl Session {
             timer_names: BTreeSet::new(),
             edit_data: BTreeMap::new(),
             exit_status: None,
+            answers_stack_requests: false,
         }
     }
 

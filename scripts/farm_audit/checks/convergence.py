@@ -7,7 +7,6 @@ from collections.abc import Iterator
 
 from ..engine.process import CRASHING_BEHAVIORS
 from ..history import History, Trace
-from ..workloads import NONDETERMINISM
 
 ORACLES = (
     "engine_error",
@@ -26,7 +25,7 @@ DOCUMENTED_VERDICTS = {
     "contained": {"pass", *FAILURES},
     "mutated": {"pass", *FAILURES},
     "panicking": {"pass", "fail:engine_error"},
-    "trapped": {NONDETERMINISM},
+    "trapped": {"harness_error:unsupported"},
     "event_limit": {"harness_error:event_limit"},
     "memory_limit": {"harness_error:memory_limit"},
     "looping": {"pass", "harness_error:attempts_exhausted"},

@@ -76,6 +76,19 @@ fn check_that_crashes_is_a_harness_error() {
 }
 
 #[test]
+fn unsupported_call_is_a_harness_error_with_its_name() {
+    let mut executor = CHILD
+        .start_executor(&[("misbehavior", "unsupported")])
+        .unwrap();
+    let outcome = execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome;
+    let Outcome::HarnessError(error) = outcome else {
+        panic!("expected a harness error: {outcome:?}");
+    };
+    assert_eq!(error.reason, HarnessErrorReason::Unsupported);
+    assert_contains(&error.message, "`os.mkdir` at child.py:1");
+}
+
+#[test]
 fn external_kill_is_a_failed_attempt() {
     let attempt = expect_failed_attempt("killed", ExecutionLimits::default());
     assert_contains(&attempt.message, "died of signal 9");

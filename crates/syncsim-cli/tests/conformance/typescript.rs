@@ -123,7 +123,7 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         let Outcome::HarnessError(error) = execute_misuse(misuse) else {
             panic!("{misuse} was not a harness error");
         };
-        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        assert_eq!(error.reason, HarnessErrorReason::Unsupported);
         assert_contains(&error.message, expected);
         assert_contains(&error.message, &find_location(misuse));
     }

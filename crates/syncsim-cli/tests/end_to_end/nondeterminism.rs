@@ -57,7 +57,7 @@ fn containment_trap_names_its_source_line() {
     assert_contains(&stdout, "leak.rs:");
     assert_contains(
         &workspace.read_text("out/junit.xml"),
-        "type=\"nondeterminism\"",
+        "type=\"unsupported\"",
     );
     assert_contains(
         &workspace

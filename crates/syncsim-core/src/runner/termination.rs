@@ -167,13 +167,13 @@ impl Termination {
             TerminationCause::Trap(operation) => {
                 let mut message = format!("the engine {operation}{source_line} {handler}");
                 message.extend(frames.iter().map(|frame| format!("\n  {frame}")));
-                harness_error(HarnessErrorReason::Nondeterminism, message)
+                harness_error(HarnessErrorReason::Unsupported, message)
             }
             TerminationCause::UnsupportedCall(text) => {
                 let mut lines = text.lines();
                 let mut message = format!("{} ({handler})", lines.next().unwrap_or_default());
                 message.extend(lines.map(|line| format!("\n  {line}")));
-                harness_error(HarnessErrorReason::Nondeterminism, message)
+                harness_error(HarnessErrorReason::Unsupported, message)
             }
             TerminationCause::HarnessCrash(description) => {
                 let mut message = format!("the simulator or the model crashed: {description}");

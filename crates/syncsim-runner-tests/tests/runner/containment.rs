@@ -92,8 +92,13 @@ fn entropy_depends_on_the_seed() {
 #[test]
 fn host_access_is_trapped_at_its_source_line() {
     for (action, level, operation, code) in [
-        ("sleep", Reduced, "slept", "thread::sleep"),
-        ("open_socket", Reduced, "opened a socket", "UdpSocket"),
+        ("sleep", Reduced, "nanosleep`)", "thread::sleep"),
+        (
+            "open_socket",
+            Reduced,
+            "opened a socket (`socket`)",
+            "UdpSocket",
+        ),
         (
             "stat_file",
             Full,
@@ -101,12 +106,13 @@ fn host_access_is_trapped_at_its_source_line() {
             "fs::metadata",
         ),
         ("spawn_process", Full, "spawned a process", "Command::new"),
-        ("fork", Reduced, "spawned a process", "libc::fork"),
+        ("fork", Reduced, "spawned a process (`fork`)", "libc::fork"),
         ("block", Full, "called the operating system", "libc::pause"),
+        ("create_directory", Full, "(`mkdir", "fs::create_dir"),
     ] {
         let mut executor = start_executor(&format!("action={action}"), level);
         let error = get_harness_error(execute_every_way(&mut executor, 1));
-        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        assert_eq!(error.reason, HarnessErrorReason::Unsupported);
         let first_line = error.message.lines().next().unwrap();
         assert!(first_line.contains(operation), "{}", error.message);
         assert!(

@@ -117,7 +117,7 @@ fn other_leaks_are_trapped_at_their_source_line() {
     ] {
         let mut executor = start_executor(&format!("leak={leak}"), level);
         let error = get_harness_error(execute_every_way(&mut executor, 3));
-        assert_eq!(error.reason, HarnessErrorReason::Nondeterminism);
+        assert_eq!(error.reason, HarnessErrorReason::Unsupported);
         let first_line = error.message.lines().next().unwrap();
         let location = format!("leak.rs:{} ", find_line(LEAK_SOURCE, code));
         assert!(first_line.contains(operation), "{}", error.message);

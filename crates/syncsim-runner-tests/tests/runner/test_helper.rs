@@ -32,7 +32,7 @@ fn seeds_pass_only_on_the_correct_engine() {
     });
     for (option, text) in [
         (("action", "panic"), "syncsim replay --seed 3 --scenario"),
-        (("leak", "thread"), "harness error nondeterminism"),
+        (("leak", "thread"), "harness error unsupported"),
         (("action", "kill_self"), "no verdict"),
         #[cfg(target_arch = "x86_64")]
         (("action", "read_hardware_entropy"), "two executions differ"),

@@ -53,7 +53,7 @@ macro_rules! define_trap {
     ($name:ident($($parameter:ident),*), $symbol:literal, $operation:literal) => {
         pub unsafe fn $name($($parameter: usize),*) -> c_int {
             if $crate::native::interception::is_contained() {
-                $crate::native::interception::trap_operation($operation);
+                $crate::native::interception::trap_operation(concat!($operation, " (`", stringify!($name), "`)"));
             }
             // SAFETY: libc's function has this calling convention and this function's contract.
             unsafe {

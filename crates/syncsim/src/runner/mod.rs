@@ -146,7 +146,7 @@ pub fn abandon_execution(message: &str) -> ! {
     terminate_task(|| TerminationCause::Killed(format!("{message:.4000}")))
 }
 
-/// Ends the execution with the harness error `nondeterminism`, for a call in a child process that
+/// Ends the execution with the harness error `unsupported`, for a call in a child process that
 /// cannot be simulated. The lines of `text` after the first are that process's stack.
 pub fn report_unsupported_call(text: &str) -> ! {
     terminate_task(|| TerminationCause::UnsupportedCall(format!("{text:.4000}")))

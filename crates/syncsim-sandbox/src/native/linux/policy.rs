@@ -62,8 +62,7 @@ pub unsafe fn answer_filtered_call(number: c_long, arguments: Arguments) -> c_lo
             terminate_task(|| describe_signal(arguments[1] as c_int))
         }
         // SAFETY: guaranteed by the caller.
-        _ => unsafe { answer_call(number, arguments) }
-            .unwrap_or_else(|| terminate_task(|| TerminationCause::Trap(describe_call(number)))),
+        _ => unsafe { answer_call(number, arguments) }.unwrap_or_else(|| trap_call(number)),
     }
 }
 
@@ -90,8 +89,10 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             #[cfg(target_arch = "x86_64")]
             libc::SYS_open => open_file(first),
             libc::SYS_futex => answer_futex(second as c_int, fourth != 0),
-            libc::SYS_nanosleep | libc::SYS_clock_nanosleep => trap_operation("slept"),
-            libc::SYS_socket | libc::SYS_socketpair => trap_operation("opened a socket"),
+            libc::SYS_nanosleep
+            | libc::SYS_clock_nanosleep
+            | libc::SYS_socket
+            | libc::SYS_socketpair => trap_call(number),
             _ => return None,
         })
     }
@@ -157,7 +158,7 @@ unsafe fn open_file(path_address: usize) -> c_long {
     }
     terminate_task(|| {
         TerminationCause::Trap(format!(
-            "opened the file \"{:.1000}\"",
+            "opened the file \"{:.1000}\" (`open`)",
             path.to_string_lossy()
         ))
     })
@@ -166,7 +167,7 @@ unsafe fn open_file(path_address: usize) -> c_long {
 /// A task has one thread, so nothing can end a wait but its timeout.
 fn answer_futex(operation: c_int, has_timeout: bool) -> c_long {
     match operation & FUTEX_OPERATION_MASK {
-        libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET if has_timeout => trap_operation("slept"),
+        libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET if has_timeout => trap_call(libc::SYS_futex),
         libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET => {
             terminate_task(|| TerminationCause::Crash("deadlock".into()))
         }
@@ -174,8 +175,14 @@ fn answer_futex(operation: c_int, has_timeout: bool) -> c_long {
     }
 }
 
+fn trap_call(number: c_long) -> ! {
+    terminate_task(|| TerminationCause::Trap(describe_call(number)))
+}
+
 fn describe_call(number: c_long) -> String {
     let operation = match number {
+        libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_futex => "slept",
+        libc::SYS_socket | libc::SYS_socketpair => "opened a socket",
         libc::SYS_clone | libc::SYS_clone3 | libc::SYS_execve => "spawned a thread or process",
         libc::SYS_epoll_create1 | libc::SYS_eventfd2 | libc::SYS_io_uring_setup => {
             "started an I/O event loop"
@@ -186,5 +193,8 @@ fn describe_call(number: c_long) -> String {
         libc::SYS_sysinfo | libc::SYS_uname => "read a property of the host",
         _ => "called the operating system",
     };
-    format!("{operation} (system call {number})")
+    match syscalls::Sysno::new(number as usize) {
+        Some(call) => format!("{operation} (`{}`)", call.name()),
+        None => format!("{operation} (the unknown system call {number})"),
+    }
 }
