@@ -172,10 +172,9 @@ impl Executor {
         // The runner finds the build's files beside its input.
         let files_directory = directory.join("files");
         let task_path = files_directory.join(".syncsim-task");
+        let request = self.session.encode_request(source, settings)?;
         write_build(&self.build, &runner_path, &files_directory)
-            .and_then(|()| {
-                std::fs::write(&task_path, self.session.encode_request(source, settings))
-            })
+            .and_then(|()| std::fs::write(&task_path, request))
             .map_err(|error| {
                 ExecutorError::InvalidInput(format!(
                     "cannot write to {}: {error}",

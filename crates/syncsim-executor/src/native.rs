@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::layout::Codec;
 use syncsim_core::runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
 use syncsim_core::runner::session::{TaskRunner, TaskStream};
 use syncsim_core::runner::termination::{SourceFrame, Termination};
@@ -15,6 +16,7 @@ use crate::{AbortHandle, Build, ExecutorError};
 pub struct NativeRunner {
     build: Build,
     level: ContainmentLevel,
+    codec: Codec,
     abort_handle: AbortHandle,
     /// `None` after a fault of the host.
     process: Option<(RunnerProcess, Arc<Extraction>)>,
@@ -32,6 +34,7 @@ fn start_process(
     let (process, report) = RunnerProcess::start(
         &extraction.get_runner_path(),
         &extraction.get_files_directory(),
+        build.get_runner_file().protocol_version,
         level,
     )?;
     abort_handle.set_process(process.create_abort_handle()?);
@@ -48,6 +51,7 @@ impl NativeRunner {
         let runner = Self {
             build: build.clone(),
             level: report.level,
+            codec: process.0.get_codec().clone(),
             abort_handle: abort_handle.clone(),
             process: Some(process),
             symbolizer: Symbolizer::new(build),
@@ -73,6 +77,10 @@ impl NativeRunner {
 }
 
 impl TaskRunner for NativeRunner {
+    fn get_codec(&self) -> &Codec {
+        &self.codec
+    }
+
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
         self.call_process(|process| process.generate_plan(request))
     }

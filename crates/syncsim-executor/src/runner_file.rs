@@ -9,7 +9,7 @@ const WASM_PLATFORM: &str = "wasm32";
 
 pub struct RunnerFile {
     pub platform: String,
-    protocol_version: u32,
+    pub protocol_version: u32,
 }
 
 impl RunnerFile {
@@ -46,7 +46,7 @@ impl RunnerFile {
 
     /// Checks that this host and this version of syncsim can start the runner.
     pub fn check_compatibility(&self) -> Result<(), ExecutorError> {
-        if self.protocol_version != PROTOCOL_VERSION {
+        if !(1..=PROTOCOL_VERSION).contains(&self.protocol_version) {
             return Err(IncompatibleHost(format!(
                 "the runner has protocol version {}, but this syncsim has version \
                  {PROTOCOL_VERSION}; rebuild the engine, or use the syncsim that built it",

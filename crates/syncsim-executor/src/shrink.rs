@@ -134,6 +134,9 @@ impl CandidateExecutor for Candidates<'_> {
         plan: &Plan,
         mut fired_faults: Option<&mut Vec<FiredFault>>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
+        if !self.session.is_plan_supported(plan) {
+            return Ok(None);
+        }
         let mut settings = self.settings;
         settings.streams_fired_faults = fired_faults.is_some();
         let limit_millis = &mut settings.limits.cpu_timeout_millis;

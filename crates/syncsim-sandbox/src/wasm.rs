@@ -7,9 +7,10 @@ use std::ptr::null_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use syncsim_core::runner::layout::Layout;
 use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::protocol::{
-    Request, TaskMessage, append_message, decode_value, encode_value,
+    LAYOUT_REQUEST, Request, TaskMessage, append_message, decode_value, encode_value,
 };
 use syncsim_core::runner::termination::TerminationCause;
 
@@ -167,6 +168,9 @@ pub fn run_main(definition: RunnerDefinition) {
         })
     }));
     let request = read_input(REQUEST_INPUT);
+    if request == LAYOUT_REQUEST {
+        return write_output(&encode_value(&Layout::trace_protocol()));
+    }
     let request = decode_value(&request).expect("the executor checked the protocol version");
     IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
     match request {

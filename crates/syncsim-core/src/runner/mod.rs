@@ -2,6 +2,7 @@
 
 mod digest;
 mod divergence;
+pub mod layout;
 pub mod progress;
 pub mod protocol;
 pub mod session;

@@ -2,7 +2,8 @@
 //!
 //! Every message is a 4-byte little-endian length followed by its postcard encoding. The executor
 //! sends [`Request`]s and receives [`Response`]s. Each forked child or wasm instance writes a
-//! stream of [`TaskMessage`]s, which the runner forwards without decoding it.
+//! stream of [`TaskMessage`]s, which the runner forwards without decoding it. All of them are
+//! in the runner's [layout](super::layout), which the executor requests first.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -19,9 +20,12 @@ use crate::result::ExecutionResult;
 use crate::scenario::Scenario;
 use crate::trace::{FiredFault, HandlerFrame, TraceRecord};
 
-/// Incremented whenever the encoding of a message, or of a type inside one, changes.
-/// Appending a variant to an enum that only a runner sends needs no new version.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// Incremented when the framing, the encoding of a layout or the progress image changes. New fields
+/// and variants need no new version. An executor starts the runners of every earlier version.
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The message to which a runner of version 2 or later replies with its encoded
+/// [`Layout`](super::layout::Layout). No [`Request`] is empty.
+pub const LAYOUT_REQUEST: &[u8] = &[];
 /// The section that marks a file as a runner. It holds [`PROTOCOL_VERSION`], little-endian.
 pub const MARKER_SECTION_NAME: &str = ".syncsim";
 pub const LENGTH_PREFIX_BYTES: usize = 4;

@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
+use super::layout::{Codec, ConversionError, Converted};
 use super::protocol::{
     EngineConfiguration, MessageBuffer, PlanRequest, RunnerError, TaskInput, TaskMessage,
-    TaskOutput, TaskRequest, TaskSettings, decode_value, encode_value,
+    TaskOutput, TaskRequest, TaskSettings,
 };
 use super::termination::{SourceFrame, Termination};
 use super::{Attempt, ContainmentLevel, EngineDescription};
@@ -24,6 +25,9 @@ pub enum PlanSource<'a> {
 
 /// A started native or wasm runner.
 pub trait TaskRunner: Send {
+    /// Returns the codec for the runner's layout.
+    fn get_codec(&self) -> &Codec;
+
     /// Returns an encoded plan.
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, RunnerError>;
 
@@ -44,6 +48,7 @@ pub type MessageVisitor<'a> = &'a mut dyn FnMut(TaskMessage<'_>) -> ControlFlow<
 
 /// Decodes the output of one task.
 pub struct TaskStream<'a> {
+    codec: Codec,
     buffer: MessageBuffer,
     visit_message: MessageVisitor<'a>,
     output: Option<Result<TaskOutput, RunnerError>>,
@@ -54,21 +59,46 @@ impl TaskStream<'_> {
     pub fn push_chunk(&mut self, chunk: &[u8]) -> ControlFlow<()> {
         self.buffer.push_chunk(chunk);
         while let Some(bytes) = self.buffer.pop_message() {
-            match decode_value(bytes) {
-                Ok(TaskMessage::Finished(output)) => self.output = Some(output),
-                Ok(message) => {
+            match decode_task_message(&self.codec, bytes, &mut Vec::new()) {
+                Ok(None) => {}
+                Ok(Some(TaskMessage::Finished(output))) => self.output = Some(output),
+                Ok(Some(message)) => {
                     self.is_canceled = (self.visit_message)(message).is_break();
                     if self.is_canceled {
                         return ControlFlow::Break(());
                     }
                 }
                 Err(error) => {
-                    self.output = Some(Err(error));
+                    self.output = Some(Err(error.into()));
                     return ControlFlow::Break(());
                 }
             }
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// Returns `None` for an observation of a kind that only a newer release knows.
+fn decode_task_message<'a>(
+    codec: &Codec,
+    bytes: &'a [u8],
+    buffer: &'a mut Vec<u8>,
+) -> Result<Option<TaskMessage<'a>>, ConversionError> {
+    match codec.decode_message(bytes, buffer) {
+        // Plans are generated from the contract, so a part of it must not be skipped.
+        Ok(
+            description @ Converted {
+                value: TaskMessage::Finished(Ok(TaskOutput::Description { .. })),
+                ..
+            },
+        ) if (description.omissions.iter())
+            .any(|omission| omission.path.contains(".contract.")) =>
+        {
+            description.require_complete().map(Some)
+        }
+        Ok(message) => Ok(Some(message.value)),
+        Err(ConversionError::UnknownMember(path)) if !path.starts_with("Finished.") => Ok(None),
+        Err(error) => Err(error),
     }
 }
 
@@ -88,7 +118,7 @@ impl Session {
         platform: String,
         containment_level: ContainmentLevel,
     ) -> Result<Self, RunnerError> {
-        let configuration = encode_value(configuration);
+        let configuration = runner.get_codec().encode_message(configuration)?.value;
         let request = TaskRequest {
             configuration: &configuration,
             input: TaskInput::Describe,
@@ -133,7 +163,43 @@ impl Session {
 
     pub fn generate_plan(&mut self, scenario: &Scenario, seed: Seed) -> Result<Plan, RunnerError> {
         let request = build_plan_request(&self.description, scenario, seed);
-        decode_value(&self.runner.generate_plan(request)?)
+        let bytes = self.runner.generate_plan(request)?;
+        let mut buffer = Vec::new();
+        let plan = self
+            .runner
+            .get_codec()
+            .decode_message(&bytes, &mut buffer)?;
+        Ok(plan.require_complete()?)
+    }
+
+    /// Returns true if the runner knows every step kind and field that `plan` uses.
+    pub fn is_plan_supported(&self, plan: &Plan) -> bool {
+        self.runner.get_codec().is_identity() || self.encode_plan(plan).is_ok()
+    }
+
+    fn encode_plan(&self, plan: &Plan) -> Result<Vec<u8>, RunnerError> {
+        let bytes = self.runner.get_codec().encode_message(plan);
+        bytes
+            .and_then(Converted::require_complete)
+            .map_err(|error| {
+                RunnerError::InvalidInput(format!(
+                    "the build's version of syncsim cannot execute this plan: {error}; rebuild the \
+                 engine with this version of syncsim"
+                ))
+            })
+    }
+
+    fn build_input<'a>(
+        &self,
+        description: &'a EngineDescription,
+        source: PlanSource<'a>,
+    ) -> Result<TaskInput<'a>, RunnerError> {
+        Ok(match source {
+            PlanSource::Seed(scenario, seed) => {
+                TaskInput::Seed(build_plan_request(description, scenario, seed))
+            }
+            PlanSource::Plan(plan) => TaskInput::Plan(self.encode_plan(plan)?.into()),
+        })
     }
 
     /// Returns `None` if `visit_message` ended the execution early.
@@ -145,7 +211,7 @@ impl Session {
     ) -> Result<Option<Attempt>, RunnerError> {
         let request = TaskRequest {
             configuration: &self.configuration,
-            input: build_input(&self.description, source),
+            input: self.build_input(&self.description, source)?,
             settings,
         };
         let ended_task = run_task(&mut *self.runner, request, visit_message)?;
@@ -169,12 +235,17 @@ impl Session {
     }
 
     /// Returns the encoded `TaskRequest` that `execute` would send.
-    pub fn encode_request(&self, source: PlanSource<'_>, settings: TaskSettings) -> Vec<u8> {
-        encode_value(&TaskRequest {
+    pub fn encode_request(
+        &self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+    ) -> Result<Vec<u8>, RunnerError> {
+        let request = TaskRequest {
             configuration: &self.configuration,
-            input: build_input(&self.description, source),
+            input: self.build_input(&self.description, source)?,
             settings,
-        })
+        };
+        Ok(self.runner.get_codec().encode_message(&request)?.value)
     }
 }
 
@@ -190,15 +261,6 @@ fn build_plan_request<'a>(
     }
 }
 
-fn build_input<'a>(description: &'a EngineDescription, source: PlanSource<'a>) -> TaskInput<'a> {
-    match source {
-        PlanSource::Seed(scenario, seed) => {
-            TaskInput::Seed(build_plan_request(description, scenario, seed))
-        }
-        PlanSource::Plan(plan) => TaskInput::Plan(encode_value(plan).into()),
-    }
-}
-
 struct EndedTask {
     termination: Termination,
     output: Option<TaskOutput>,
@@ -211,6 +273,7 @@ fn run_task(
     visit_message: MessageVisitor<'_>,
 ) -> Result<EndedTask, RunnerError> {
     let mut stream = TaskStream {
+        codec: runner.get_codec().clone(),
         buffer: MessageBuffer::default(),
         visit_message,
         output: None,

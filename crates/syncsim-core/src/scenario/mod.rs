@@ -15,6 +15,8 @@ pub use self::sections::{
     Clocks, Connectivity, Crashes, Devices, FaultPoints, Network, NetworkOverride, NotebookTier,
     Phase, Scenario, Sessions, Settlement, Storage, Workload,
 };
+use crate::runner::layout::Codec;
+use crate::runner::protocol::encode_value;
 
 pub const SCENARIO_VERSION: u32 = 1;
 pub const MAX_SCENARIO_BYTES: usize = 1 << 20;
@@ -125,9 +127,19 @@ impl Scenario {
         toml::to_string(self).expect("a valid scenario has a TOML encoding")
     }
 
-    /// Returns the BLAKE3 digest of the parsed values.
+    /// Returns the BLAKE3 digest of the parsed values. A key that was added after protocol
+    /// version 1 counts only if it differs from its default, so that adding one changes no digest.
     pub fn compute_digest(&self) -> [u8; 32] {
-        let bytes = postcard::to_stdvec(self).expect("a scenario has a postcard encoding");
+        let encoding = (Codec::for_version_1().encode_message(self))
+            .expect("a key of version 1 has only the values of version 1");
+        let mut bytes = encoding.value;
+        for omission in encoding.omissions {
+            bytes.extend(encode_value(&(
+                omission.path,
+                omission.indexes,
+                omission.value,
+            )));
+        }
         blake3::hash(&bytes).into()
     }
 }

@@ -1,165 +1,122 @@
-//! A saved build contains its runner, so a protocol version's encoding must never change.
+//! A saved build contains its runner, so every release must convert to the layouts of earlier ones.
 
-mod tracer;
+mod evolution;
 
-use std::path::Path;
-
-use serde::{Deserialize, Serialize};
-use syncsim_core::plan::Plan;
+use proptest::prelude::*;
+use syncsim_core::contract::Contract;
+use syncsim_core::id::Seed;
+use syncsim_core::plan::{Plan, generate_plan};
+use syncsim_core::runner::layout::{Codec, Definition, Layout, Shape};
 use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::protocol::{
-    EngineConfiguration, MARKER_SECTION_NAME, PROTOCOL_VERSION, Request, Response, TaskMessage,
-    encode_value,
-};
+use syncsim_core::runner::protocol::{MARKER_SECTION_NAME, TaskMessage, encode_value};
+use syncsim_core::scenario::Scenario;
 
-use self::tracer::Layout;
-
-/// What was appended to enums since the fixture of this version was released.
-///
-/// Only an enum that no executor sends may grow, as a saved runner cannot decode a new variant.
-const APPENDED_LINES: &[&str] = &[
-    "HarnessErrorReason::06_internal_error: ()",
-    "HarnessErrorReason::07_unsupported: ()",
-    "HarnessErrorReason::08_handler_timeout: ()",
-    "Oracle::07_view: ()",
-    "TerminationCause::11_HarnessCrash: string",
-];
-
-fn trace_protocol(mut layout: Layout) -> Layout {
-    layout.add_message::<Request>();
-    layout.add_message::<Response>();
-    layout.add_message::<TaskMessage>();
-    // Messages carry these two as encoded bytes.
-    layout.add_message::<EngineConfiguration>();
-    layout.add_message::<Plan>();
-    layout
+fn list_members(definition: &Definition) -> Vec<(&str, &Shape)> {
+    match definition {
+        Definition::Struct(fields) => (fields.iter())
+            .map(|field| (&*field.name, &field.shape))
+            .collect(),
+        Definition::Enum(variants) => (variants.iter())
+            .map(|variant| (&*variant.name, &variant.content))
+            .collect(),
+    }
 }
 
-fn describe_released_protocol() -> String {
-    let layout = trace_protocol(Layout::omit_variants(APPENDED_LINES));
+#[test]
+fn released_fields_and_variants_keep_their_names_and_types() {
+    let current_definitions = &Layout::get_current().definitions;
+    for (type_name, released_definition) in &Layout::get_version_1().definitions {
+        let released = list_members(released_definition);
+        let current = list_members(&current_definitions[type_name]);
+        match released_definition {
+            // Trace hashes and the progress image contain the indexes of variants.
+            Definition::Enum(_) => assert!(
+                current.starts_with(&released),
+                "{type_name} must begin with the variants {released:?}"
+            ),
+            Definition::Struct(_) => assert!(
+                released.iter().all(|field| current.contains(field)),
+                "{type_name} must have the fields {released:?}"
+            ),
+        }
+    }
+}
+
+#[test]
+fn marker_and_progress_image_are_unchanged() {
+    assert_eq!(MARKER_SECTION_NAME, ".syncsim");
     // The executor reads this image from the memory of a wasm build. Word `i` has the value `i + 1`.
-    let image = std::array::from_fn(|index| {
-        if index % 8 == 0 {
-            (index / 8 + 1) as u8
-        } else {
-            0
-        }
+    let image: [u8; 224] = std::array::from_fn(|index| match index % 8 {
+        0 => (index / 8 + 1) as u8,
+        _ => 0,
     });
-    let snapshot = Progress::from_image(&image).take_snapshot();
-    format!(
-        "marker section: {MARKER_SECTION_NAME}\nprogress image: {} bytes, {:?}\n{layout}",
-        image.len(),
-        encode_value(&snapshot)
-    )
-}
-
-#[test]
-fn encoding_matches_the_fixture_of_the_protocol_version() {
-    let file_name = format!("runner_protocol_v{PROTOCOL_VERSION}.txt");
-    let fixture_path = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("tests/fixtures")
-        .join(&file_name);
-    let actual = describe_released_protocol();
-    if std::fs::read_to_string(&fixture_path).is_ok_and(|expected| expected == actual) {
-        return;
-    }
-    let actual_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(file_name);
-    std::fs::write(&actual_path, actual).unwrap();
-    panic!(
-        "the layout in {actual_path:?} differs from {fixture_path:?}. If the encoding changed, \
-         increment PROTOCOL_VERSION and add the new version's fixture. Edit an existing fixture \
-         only for a renamed type, field or variant. List an appended variant in APPENDED_LINES."
-    );
-}
-
-#[test]
-fn appended_variants_keep_their_layout_and_reach_no_runner() {
-    let mut expected = trace_protocol(Layout::omit_variants(APPENDED_LINES)).get_lines();
-    expected.extend(APPENDED_LINES.iter().map(|&line| line.to_owned()));
-    assert_eq!(trace_protocol(Layout::default()).get_lines(), expected);
-
-    let mut runner_input = Layout::default();
-    runner_input.add_message::<Request>();
-    runner_input.add_message::<EngineConfiguration>();
-    runner_input.add_message::<Plan>();
-    for line in runner_input.get_lines() {
-        assert!(
-            !APPENDED_LINES.contains(&line.as_str()),
-            "a saved runner cannot decode {line}; increment PROTOCOL_VERSION"
-        );
-    }
-}
-
-/// Evaluates to the layout of an enum with the given variants.
-macro_rules! describe_enum {
-    ($($variants:tt)+) => {{
-        #[derive(Serialize, Deserialize)]
-        enum Message { $($variants)+ }
-        let mut layout = Layout::default();
-        layout.add_message::<Message>();
-        layout.to_string()
-    }};
-}
-
-#[test]
-fn layout_differs_after_each_kind_of_encoding_change() {
-    let original = describe_enum!(
-        Cancel,
-        Run {
-            first: u32,
-            last: u32
-        }
-    );
     assert_eq!(
-        describe_enum!(
-            Cancel,
-            Run {
-                first: u32,
-                last: u32
-            }
-        ),
-        original
+        encode_value(&Progress::from_image(&image).take_snapshot()),
+        [
+            1, 0, 2, 0, 3, 4, 5, 134, 128, 128, 128, 128, 128, 128, 128, 128, 14, 8, 10, 11, 12,
+            13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28
+        ]
     );
-    for changed in [
-        describe_enum!(
-            Run {
-                first: u32,
-                last: u32
-            },
-            Cancel
-        ),
-        describe_enum!(
-            Cancel,
-            Run {
-                last: u32,
-                first: u32
-            }
-        ),
-        describe_enum!(
-            Cancel,
-            Run {
-                first: u32,
-                last: u64
-            }
-        ),
-        describe_enum!(Cancel, Run { first: u32, last: Option<u32> }),
-        describe_enum!(
-            Cancel,
-            Run {
-                first: u32,
-                last: u32,
-                step: u32
-            }
-        ),
-        describe_enum!(
-            Cancel,
-            Run {
-                first: u32,
-                last: u32
-            },
-            Pause
-        ),
-    ] {
-        assert_ne!(changed, original);
+}
+
+#[test]
+fn runner_of_this_release_needs_no_conversion() {
+    let reply = encode_value(&Layout::trace_protocol());
+    let codec = Codec::negotiate_layout(2, || Ok(reply)).unwrap();
+    assert!(codec.is_identity());
+}
+
+/// Returns a codec that converts every message, to a layout with reversed fields and variants.
+fn create_reversing_codec() -> Codec {
+    let mut layout = Layout::get_current().clone();
+    for definition in layout.definitions.values_mut() {
+        match definition {
+            Definition::Struct(fields) => fields.reverse(),
+            Definition::Enum(variants) => variants.reverse(),
+        }
+    }
+    Codec::new(layout)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 64,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn plans_survive_a_conversion_to_another_layout_and_back(seed: u64) {
+        let scenario = Scenario::get_preset("quick").unwrap();
+        let plan = generate_plan(&scenario, &Contract::default(), Seed(seed)).unwrap();
+        let codec = create_reversing_codec();
+        let bytes = codec.encode_message(&plan).unwrap().require_complete().unwrap();
+        prop_assert_ne!(&bytes, &encode_value(&plan));
+        let decoded = codec.decode_message::<Plan>(&bytes, &mut Vec::new()).unwrap();
+        prop_assert_eq!(decoded.require_complete().unwrap(), plan);
+    }
+
+    #[test]
+    fn truncated_message_is_an_error(fraction in 0.0..1.0_f64) {
+        let codec = create_reversing_codec();
+        let bytes = codec.encode_message(&Scenario::default()).unwrap().value;
+        let prefix = &bytes[..(bytes.len() as f64 * fraction) as usize];
+        prop_assert!(codec.decode_message::<Scenario>(prefix, &mut Vec::new()).is_err());
+    }
+}
+
+#[test]
+fn recursive_or_unbounded_layout_is_an_error() {
+    let endless_units = Shape::Sequence(Shape::Fixed(0).into());
+    for shape in [Shape::Named("Loop".into()), endless_units] {
+        let mut layout = Layout::get_current().clone();
+        let field = evolution::create_field("extra", shape);
+        let definition = Definition::Struct(vec![field.clone()]);
+        layout.definitions.insert("Loop".into(), definition);
+        evolution::get_fields(&mut layout, "HandlerFrame").insert(0, field);
+        let bytes = encode_value(&(0_u8, u64::MAX));
+        let mut buffer = Vec::new();
+        let result = Codec::new(layout).decode_message::<TaskMessage>(&bytes, &mut buffer);
+        assert!(result.is_err());
     }
 }

@@ -4,8 +4,8 @@ use std::sync::mpsc::SyncSender;
 
 use rustix::time::{ClockId, clock_gettime};
 use syncsim_core::runner::ExecutionLimits;
+use syncsim_core::runner::layout::Codec;
 use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::protocol::decode_value;
 use syncsim_core::runner::termination::{Termination, TerminationCause};
 use wasmtime::{
     ExternType, Linker, Memory, Module, Store, StoreLimits, StoreLimitsBuilder, Trap,
@@ -26,6 +26,7 @@ const IMPORT_MODULE: &str = "syncsim";
 pub struct InstanceInput {
     /// The encoded request and the encoded plan.
     pub inputs: [Vec<u8>; 2],
+    pub codec: Codec,
     pub limits: ExecutionLimits,
     pub sender: SyncSender<Vec<u8>>,
     pub abort_handle: AbortHandle,
@@ -99,7 +100,10 @@ fn write_output(mut caller: Caller<'_>, address: u32, length: u32) -> wasmtime::
 
 fn terminate(mut caller: Caller<'_>, address: u32, length: u32) -> wasmtime::Result<()> {
     let (bytes, state) = borrow_memory(&mut caller, address, length)?;
-    state.terminate(decode_value(bytes)?)
+    let cause = (state.input.codec)
+        .decode_message(bytes, &mut Vec::new())?
+        .value;
+    state.terminate(cause)
 }
 
 fn set_progress_address(mut caller: Caller<'_>, address: u32) {

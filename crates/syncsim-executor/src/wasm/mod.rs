@@ -8,8 +8,9 @@ use std::ops::ControlFlow;
 use std::sync::mpsc::sync_channel;
 
 use syncsim_core::runner::ExecutionLimits;
+use syncsim_core::runner::layout::Codec;
 use syncsim_core::runner::protocol::{
-    PlanRequest, Request, TaskInput, TaskRequest, decode_value, encode_value,
+    LAYOUT_REQUEST, PlanRequest, Request, TaskInput, TaskRequest, decode_value,
 };
 use syncsim_core::runner::session::{TaskRunner, TaskStream};
 use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
@@ -24,30 +25,39 @@ const CHANNEL_CAPACITY: usize = 4;
 
 pub struct WasmRunner {
     module: LinkedModule,
+    codec: Codec,
     abort_handle: AbortHandle,
     symbolizer: Symbolizer,
 }
 
 impl WasmRunner {
     pub fn start(build: &Build, abort_handle: &AbortHandle) -> Result<Self, ExecutorError> {
-        Ok(Self {
+        let mut runner = Self {
+            codec: Codec::default(),
             module: load_module(build.get_runner())?,
             abort_handle: abort_handle.clone(),
             symbolizer: Symbolizer::new(build),
-        })
+        };
+        runner.codec = Codec::negotiate_layout(build.get_runner_file().protocol_version, || {
+            Ok(runner
+                .collect_output(LAYOUT_REQUEST.into(), "describe its layout")?
+                .0)
+        })?;
+        Ok(runner)
     }
 
     /// Runs an instance on a thread of its own, whose stack does not depend on the caller's.
     fn run_request(
         &self,
-        request: &Request<'_>,
+        request: Vec<u8>,
         plan: Vec<u8>,
         limits: ExecutionLimits,
         mut receive_chunk: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) -> Result<Termination, ExecutorError> {
         let (sender, receiver) = sync_channel(CHANNEL_CAPACITY);
         let input = InstanceInput {
-            inputs: [encode_value(request), plan],
+            inputs: [request, plan],
+            codec: self.codec.clone(),
             limits,
             sender,
             abort_handle: self.abort_handle.clone(),
@@ -68,26 +78,41 @@ impl WasmRunner {
         termination
     }
 
-    /// Returns the encoded plan and the CPU time that it took, in microseconds.
-    fn run_generator(&self, request: PlanRequest<'_>) -> Result<(Vec<u8>, u64), ExecutorError> {
-        let (seed, mut output) = (request.seed, Vec::new());
-        let request = Request::GeneratePlan(request);
-        let termination = self.run_request(&request, Vec::new(), Default::default(), |chunk| {
+    /// Returns the reply to a request that runs no engine code, and its CPU time in microseconds.
+    fn collect_output(
+        &self,
+        request: Vec<u8>,
+        purpose: &str,
+    ) -> Result<(Vec<u8>, u64), ExecutorError> {
+        let mut output = Vec::new();
+        let termination = self.run_request(request, Vec::new(), Default::default(), |chunk| {
             output.extend_from_slice(chunk);
             ControlFlow::Continue(())
         })?;
         if termination.cause != TerminationCause::Finished {
             return Err(ExecutorError::InvalidInput(format!(
-                "the wasm runner cannot generate the plan of seed {seed}: {:?}",
+                "the wasm runner cannot {purpose}: {:?}",
                 termination.cause
             )));
         }
+        Ok((output, termination.cpu_micros))
+    }
+
+    /// Returns the encoded plan and the CPU time that it took, in microseconds.
+    fn run_generator(&self, request: PlanRequest<'_>) -> Result<(Vec<u8>, u64), ExecutorError> {
+        let purpose = format!("generate the plan of seed {}", request.seed);
+        let request = self.codec.encode_message(&Request::GeneratePlan(request))?;
+        let (output, cpu_micros) = self.collect_output(request.value, &purpose)?;
         let plan: Result<Vec<u8>, ExecutorError> = decode_value(&output)?;
-        Ok((plan?, termination.cpu_micros))
+        Ok((plan?, cpu_micros))
     }
 }
 
 impl TaskRunner for WasmRunner {
+    fn get_codec(&self) -> &Codec {
+        &self.codec
+    }
+
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
         Ok(self.run_generator(request)?.0)
     }
@@ -108,8 +133,9 @@ impl TaskRunner for WasmRunner {
             input: TaskInput::Plan(Cow::default()),
             ..request
         });
+        let request = self.codec.encode_message(&request)?.value;
         let mut termination =
-            self.run_request(&request, plan, limits, |chunk| stream.push_chunk(chunk))?;
+            self.run_request(request, plan, limits, |chunk| stream.push_chunk(chunk))?;
         termination.cpu_micros += generator_micros;
         Ok(termination)
     }

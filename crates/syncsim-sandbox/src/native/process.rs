@@ -11,9 +11,10 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::layout::Codec;
 use syncsim_core::runner::protocol::{
-    ContainmentReport, PlanRequest, Request, Response, RunnerError, TaskRequest, append_message,
-    decode_value,
+    ContainmentReport, LENGTH_PREFIX_BYTES, PlanRequest, Request, Response, RunnerError,
+    TaskRequest,
 };
 use syncsim_core::runner::session::{TaskRunner, TaskStream};
 use syncsim_core::runner::termination::Termination;
@@ -32,7 +33,9 @@ pub struct RunnerProcess {
     child: Child,
     stderr_thread: Option<JoinHandle<()>>,
     socket: BufReader<UnixStream>,
+    codec: Codec,
     buffer: Vec<u8>,
+    conversion_buffer: Vec<u8>,
 }
 
 /// Ends a [`RunnerProcess`] from another thread.
@@ -50,6 +53,7 @@ impl RunnerProcess {
     pub fn start(
         executable: &Path,
         directory: &Path,
+        protocol_version: u32,
         level: Option<ContainmentLevel>,
     ) -> Result<(Self, ContainmentReport), RunnerError> {
         let mut process = Self::spawn(executable, directory, level).map_err(|error| {
@@ -62,6 +66,7 @@ impl RunnerProcess {
             }
         })?;
         process.set_read_timeout(Some(START_TIMEOUT))?;
+        process.codec = Codec::negotiate_layout(protocol_version, || process.request_layout())?;
         process.send_request(&Request::Start(level))?;
         let Response::Started(report) = process.receive_response()? else {
             return Err(report_unexpected_response());
@@ -114,7 +119,9 @@ impl RunnerProcess {
             child,
             stderr_thread: Some(stderr_thread),
             socket: BufReader::with_capacity(128 << 10, socket),
+            codec: Codec::default(),
             buffer: Vec::new(),
+            conversion_buffer: Vec::new(),
         })
     }
 
@@ -123,9 +130,18 @@ impl RunnerProcess {
         result.map_err(report_socket_error)
     }
 
+    fn request_layout(&mut self) -> Result<Vec<u8>, RunnerError> {
+        let mut layout = Vec::new();
+        // `LAYOUT_REQUEST` is empty, so its length prefix is all there is to send.
+        (self.socket.get_mut().write_all(&[0; LENGTH_PREFIX_BYTES]))
+            .and_then(|()| read_message(&mut self.socket, &mut layout))
+            .map_err(|error| self.report_lost_runner(&error))?;
+        Ok(layout)
+    }
+
     fn send_request(&mut self, request: &Request<'_>) -> Result<(), RunnerError> {
         self.buffer.clear();
-        append_message(&mut self.buffer, request);
+        self.codec.append_message(&mut self.buffer, request)?;
         let result = self.socket.get_mut().write_all(&self.buffer);
         result.map_err(|error| self.report_lost_runner(&error))
     }
@@ -134,7 +150,8 @@ impl RunnerProcess {
         if let Err(error) = read_message(&mut self.socket, &mut self.buffer) {
             return Err(self.report_lost_runner(&error));
         }
-        match decode_value(&self.buffer)? {
+        let response = (self.codec).decode_message(&self.buffer, &mut self.conversion_buffer)?;
+        match response.value {
             Response::Error(error) => Err(error),
             response => Ok(response),
         }
@@ -167,6 +184,10 @@ impl RunnerProcess {
 }
 
 impl TaskRunner for RunnerProcess {
+    fn get_codec(&self) -> &Codec {
+        &self.codec
+    }
+
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, RunnerError> {
         self.send_request(&Request::GeneratePlan(request))?;
         match self.receive_response()? {

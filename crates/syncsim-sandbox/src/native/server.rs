@@ -5,9 +5,10 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 
 use syncsim_core::runner::ContainmentLevel;
+use syncsim_core::runner::layout::Layout;
 use syncsim_core::runner::protocol::{
-    ContainmentReport, LENGTH_PREFIX_BYTES, Request, Response, RunnerError, TaskRequest,
-    append_message, decode_value,
+    ContainmentReport, LAYOUT_REQUEST, LENGTH_PREFIX_BYTES, Request, Response, RunnerError,
+    TaskRequest, append_message, decode_value,
 };
 
 use super::supervisor::Supervisor;
@@ -105,6 +106,11 @@ pub fn fix_environment(level: ContainmentLevel) -> io::Result<()> {
 
 impl Server {
     fn answer_request(&mut self, request: &[u8]) -> io::Result<()> {
+        if request == LAYOUT_REQUEST {
+            let mut response = Vec::new();
+            append_message(&mut response, &Layout::trace_protocol());
+            return self.socket.write_all(&response);
+        }
         let plan_bytes;
         let response = match decode_value(request) {
             Ok(Request::Start(level)) => self.start(level)?.map(Response::Started),
