@@ -31,7 +31,7 @@ fn start_process(
     abort_handle: &AbortHandle,
 ) -> Result<StartedProcess, ExecutorError> {
     let extraction = Extraction::get_or_create(build)?;
-    let (process, report) = RunnerProcess::start(
+    let (process, report) = RunnerProcess::start_with_version(
         &extraction.get_runner_path(),
         &extraction.get_files_directory(),
         build.get_runner_file().protocol_version,

@@ -22,7 +22,7 @@ use syncsim_core::runner::Attempt;
 use syncsim_core::runner::protocol::{EngineConfiguration, TaskSettings};
 use syncsim_core::runner::session::{PlanSource, Session};
 use syncsim_core::scenario::Scenario;
-use syncsim_sandbox::{PROTOCOL_VERSION, RunnerProcess};
+use syncsim_sandbox::RunnerProcess;
 
 /// A started runner. Its methods panic when their assertion does not hold or an input is invalid.
 ///
@@ -45,8 +45,8 @@ impl TestRunner {
             .collect(),
             ..EngineConfiguration::default()
         };
-        let session = RunnerProcess::start(runner_path, ".".as_ref(), PROTOCOL_VERSION, None)
-            .and_then(|(process, report)| {
+        let session =
+            RunnerProcess::start(runner_path, ".".as_ref(), None).and_then(|(process, report)| {
                 let platform = format!("{}-{}", std::env::consts::ARCH, std::env::consts::OS);
                 Session::start(Box::new(process), &configuration, platform, report.level)
             });

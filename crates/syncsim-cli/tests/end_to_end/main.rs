@@ -7,6 +7,8 @@ mod init;
 mod nondeterminism;
 mod output_directory;
 mod overload;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod released_data;
 mod replay;
 mod run;
 mod trace;

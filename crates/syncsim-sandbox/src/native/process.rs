@@ -50,7 +50,17 @@ impl AbortHandle {
 
 impl RunnerProcess {
     /// Starts `executable` in `directory`, at `level` or at the best one that the host has.
+    /// It must be a runner of this release.
     pub fn start(
+        executable: &Path,
+        directory: &Path,
+        level: Option<ContainmentLevel>,
+    ) -> Result<(Self, ContainmentReport), RunnerError> {
+        Self::start_with_version(executable, directory, crate::PROTOCOL_VERSION, level)
+    }
+
+    /// Like [`RunnerProcess::start`], for a runner whose marker states `protocol_version`.
+    pub fn start_with_version(
         executable: &Path,
         directory: &Path,
         protocol_version: u32,

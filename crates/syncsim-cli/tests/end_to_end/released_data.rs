@@ -1,0 +1,128 @@
+//! The output directory that the first release wrote, with its saved build, works in this release.
+//!
+//! The build is the stripped reference engine with two injected bugs, for `x86_64-linux`.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use serde_json::Value;
+use syncsim_core::scenario::Scenario;
+
+use crate::workspace::{Workspace, parse_json_lines};
+
+const BUILD: &str = "out/builds/87166aa263000389e6cc5cab205de0b4691c587d6685e8d27f5aeb2d7ab68c87";
+const SEED_COUNT: usize = 8;
+
+/// Returns a workspace with the released output directory in `out`, and its first trace.
+fn create_released_workspace() -> Workspace {
+    let workspace = Workspace::new();
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/released");
+    for entry in walkdir::WalkDir::new(&fixtures) {
+        let path = entry.unwrap().into_path();
+        let relative_path = path.strip_prefix(&fixtures).unwrap().to_str().unwrap();
+        let target = relative_path.replacen("output", "out", 1);
+        if let Some(target) = target.strip_suffix(".zst") {
+            let content = zstd::decode_all(File::open(&path).unwrap()).unwrap();
+            workspace.write_file(target, content);
+        } else if path.is_file() {
+            workspace.write_file(&target, fs::read(&path).unwrap());
+        }
+    }
+    workspace
+}
+
+fn list_outcomes(verdicts: &[Value]) -> Vec<[&Value; 4]> {
+    (verdicts.iter())
+        .map(|verdict| ["seed", "verdict", "oracle", "trace_hash"].map(|key| &verdict[key]))
+        .collect()
+}
+
+#[test]
+fn released_failures_replay_with_their_hashes() {
+    let workspace = create_released_workspace();
+    for seed in 0..SEED_COUNT {
+        let path = format!("out/failures/{seed}.json");
+        let failure = workspace.read_json(&path);
+        let replay = workspace.run_json_command(&format!("replay {path}"), 1);
+        assert_eq!(replay["is_saved_build"], true);
+        assert_eq!(
+            replay["trace_hash"],
+            failure["shrunk_failure"]["trace_hash"]
+        );
+    }
+    workspace.run_command("replay out", 1);
+}
+
+#[test]
+fn released_build_traces_the_same_events() {
+    let workspace = create_released_workspace();
+    let output = workspace.run_command("trace out/failures/0.json --json", 0);
+    let expected = parse_json_lines(&workspace.read_text("trace.jsonl"));
+    let actual = parse_json_lines(&output.stdout);
+    assert_eq!(actual.len(), expected.len());
+    for (actual, expected) in actual.iter().zip(&expected) {
+        for (key, value) in expected.as_object().unwrap() {
+            assert_eq!(&actual[key], value, "{key} of {expected}");
+        }
+    }
+}
+
+#[test]
+fn released_build_runs_a_new_campaign_with_the_same_verdicts() {
+    let workspace = create_released_workspace();
+    let summary = workspace.run_json_command(
+        &format!(
+            "run --engine {BUILD} --scenario out/scenario.toml --seed-count {SEED_COUNT} \
+             --jobs 2 --output-directory new"
+        ),
+        1,
+    );
+    assert_eq!(
+        list_outcomes(&workspace.read_verdicts("new")),
+        list_outcomes(&workspace.read_verdicts("out"))
+    );
+    let failure_file = summary["failure_groups"][0]["failure_file"]
+        .as_str()
+        .unwrap();
+    let failure = workspace.read_json(&format!("new/{failure_file}"));
+    assert_eq!(failure["shrunk_failure"]["status"], "complete");
+}
+
+#[test]
+fn released_build_runs_the_current_quick_preset() {
+    let workspace = create_released_workspace();
+    workspace.run_command(
+        &format!(
+            "run --engine {BUILD} --scenario quick --seed-count 8 --max-shrink-count 1 --jobs 2 \
+             --output-directory new"
+        ),
+        1,
+    );
+    assert_eq!(workspace.read_verdicts("new").len(), 8);
+    assert_eq!(workspace.read_text("new/harness_errors.jsonl"), "");
+}
+
+#[test]
+fn released_build_shrinks_to_a_failure_that_replays() {
+    let workspace = create_released_workspace();
+    workspace.run_command(
+        "shrink out/failures/0.json --output out/failures/new.json",
+        0,
+    );
+    let shrunk = &workspace.read_json("out/failures/new.json")["shrunk_failure"];
+    assert_eq!(shrunk["oracle"], "durability");
+    assert!(shrunk["steps"].as_array().unwrap().len() < 10, "{shrunk}");
+    let replay = workspace.run_json_command("replay out/failures/new.json", 1);
+    assert_eq!(replay["trace_hash"], shrunk["trace_hash"]);
+}
+
+#[test]
+fn released_scenario_keeps_its_digest() {
+    let workspace = create_released_workspace();
+    let scenario = Scenario::parse(&workspace.read_text("out/scenario.toml")).unwrap();
+    let digest = scenario.compute_digest().map(|byte| format!("{byte:02x}"));
+    assert_eq!(
+        workspace.read_json("out/campaign.json")["scenario"],
+        digest.concat()
+    );
+}
