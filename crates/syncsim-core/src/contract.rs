@@ -12,7 +12,8 @@ use crate::time::VirtualDuration;
 #[serde(default, deny_unknown_fields)]
 pub struct Contract {
     pub transport_mode: TransportMode,
-    /// The time after which the transport reports a silently broken connection as closed.
+    /// The time after which the transport's keepalive reports a silently broken connection as
+    /// closed. An end that sends learns of it within 60 s. Both count towards `max_convergence_time`.
     pub transport_timeout: VirtualDuration,
     /// The edit kinds that the engine implements.
     pub edit_kinds: BTreeSet<EditKind>,

@@ -29,6 +29,7 @@ impl LogFile {
     /// Opens or creates the file of `notebook`, and makes its intact records durable.
     pub fn open(context: &mut Context<'_>, notebook: NotebookId) -> Self {
         let name = format!("notebook-{}.v1.log", notebook.0);
+        let is_recovered = context.find_file(&name).is_some();
         let file = context.open_file(&name);
         let content = context.read_file(file);
         let mut record_lengths = split_records(content)
@@ -43,7 +44,8 @@ impl LogFile {
             context.assert_sometimes(sometimes::LOG_TAIL_TORN, true);
             context.set_file_length(file, length as u64);
         }
-        if stored_length > 0 {
+        // After a process crash, the records or a truncation may be only in the page cache.
+        if is_recovered {
             context.sync_blocking(SyncScope::File(file));
         }
         Self {

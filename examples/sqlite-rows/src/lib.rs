@@ -22,6 +22,12 @@ use syncsim::{
     BackendConfig, ClientConfig, Contract, EditKind, EngineError, EngineOptions, EngineResult,
 };
 
+/// After a process crash, SQLite recovers commits from the page cache without syncing them, and a
+/// power loss would undo them. The commit of this write syncs them before anything is read.
+const COUNT_START: &str = "
+    CREATE TABLE IF NOT EXISTS starts (id INTEGER PRIMARY KEY, count);
+    INSERT INTO starts VALUES (0, 1) ON CONFLICT DO UPDATE SET count = count + 1;";
+
 pub struct SqliteRows {
     synchronous: String,
     journal_mode: String,
@@ -34,7 +40,7 @@ impl SqliteRows {
         let database = Connection::open("rows.db")?;
         database.pragma_update(None, "synchronous", &self.synchronous)?;
         database.pragma_update(None, "journal_mode", &self.journal_mode)?;
-        database.execute_batch(&format!("BEGIN; {schema} COMMIT;"))?;
+        database.execute_batch(&format!("BEGIN; {schema} {COUNT_START} COMMIT;"))?;
         Ok(database)
     }
 }

@@ -195,7 +195,7 @@ fn describe_trigger(trigger: CrashTrigger) -> String {
 fn describe_unsynced_writes(unsynced_writes: UnsyncedWrites) -> &'static str {
     match unsynced_writes {
         UnsyncedWrites::Lose => "loses its unsynced writes",
-        UnsyncedWrites::Keep => "keeps its unsynced writes",
+        UnsyncedWrites::Keep => "keeps its unsynced writes in the page cache",
         UnsyncedWrites::KeepPrefix => "keeps a prefix of its unsynced writes",
         UnsyncedWrites::Tear => "tears its unsynced writes",
     }

@@ -20,7 +20,9 @@ pub use self::validation::*;
 use crate::id::{ClientId, NotebookId, Seed, StepId};
 use crate::time::{VirtualDuration, VirtualTime};
 
-pub const PLAN_VERSION: u32 = 1;
+/// The version of generated plans. A plan of version 1 has one more member in every notebook than
+/// it lists, which first starts as the `recovery` oracle's new client.
+pub const PLAN_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,6 +70,12 @@ impl Plan {
 
     pub fn find_step(&self, id: StepId) -> Option<&Step> {
         self.steps.iter().find(|step| step.id == id)
+    }
+
+    /// Returns the unlisted member of a plan of version 1.
+    pub(crate) fn find_implicit_member(&self) -> Option<ClientId> {
+        let last_client = self.clients.last().filter(|_| self.version == 1)?;
+        Some(ClientId(last_client.id.0 + 1))
     }
 
     pub fn is_member(&self, client: ClientId, notebook: NotebookId) -> bool {

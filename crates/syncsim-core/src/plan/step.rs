@@ -37,7 +37,8 @@ pub enum Action {
         client: ClientId,
         notified: Option<NodeId>,
     },
-    /// The client handles no event and has no network.
+    /// The client handles no event and has no network. While every client is suspended, the backend
+    /// pauses after 1,000 timers.
     Suspend {
         client: ClientId,
         duration: VirtualDuration,
@@ -140,12 +141,13 @@ pub enum EffectKind {
     Acknowledgement,
 }
 
-/// What a crash does to writes that no completed sync covers.
+/// What a crash does to writes that no completed sync covers. `Keep` is a process crash, and the
+/// others are power losses, after which whatever remains is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UnsyncedWrites {
     Lose,
-    /// As when only the process dies.
+    /// They stay in the page cache: readable, and unsynced until a later sync covers them.
     Keep,
     /// A random prefix of them survives, each one whole.
     KeepPrefix,

@@ -42,8 +42,8 @@ impl Plan {
     fn check_header(&self) -> Result<(), String> {
         let (version, event_limit) = (self.version, self.event_limit);
         require!(
-            version == PLAN_VERSION,
-            "version {version} is not supported; this syncsim reads version {PLAN_VERSION}"
+            (1..=PLAN_VERSION).contains(&version),
+            "version {version} is not supported; this syncsim reads versions 1 to {PLAN_VERSION}"
         );
         require!(
             (1..=MAX_EVENT_LIMIT).contains(&event_limit),

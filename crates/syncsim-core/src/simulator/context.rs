@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::effect::{Effect, StorageEffect, StorageOperation};
 use super::network::EndState;
 use super::node::NodeState;
-use super::pending::{Input, Pending, PendingKind};
+use super::pending::Input;
 use super::storage::{Disk, FileId, KEY_VALUE_FILE, SyncScope};
 use super::timers::Timer;
 use super::world::{Choice, World};
@@ -90,15 +90,7 @@ impl Context<'_> {
             name: Cow::Borrowed(name),
             delay,
         });
-        let pending = Pending {
-            node,
-            cause,
-            kind: PendingKind::Input(Input::Timer(timer)),
-        };
-        match &mut world.stopped_timers {
-            Some(stopped_timers) => stopped_timers.push((world.now + delay, pending)),
-            None => world.queue.push(world.now + delay, pending),
-        }
+        world.schedule_timeout(delay, node, cause, Input::Timer(timer));
         timer
     }
 

@@ -146,8 +146,8 @@ impl World {
     }
 
     /// Forgets the effects of a stopped node that never happened.
-    pub(super) fn discard_deferred_effects(&mut self, node: u32, cause: Cause) {
-        for (effect, _) in std::mem::take(&mut self.nodes[node as usize].deferred_effects) {
+    pub(super) fn discard_deferred_effects(&mut self, node: u32) {
+        for (effect, cause) in std::mem::take(&mut self.nodes[node as usize].deferred_effects) {
             match effect {
                 Effect::Send(_, payload) => self.payloads.discard(payload),
                 // The engine has forgotten this connection, but its peer must still learn of the stop.

@@ -1,22 +1,16 @@
 //! Evaluating the oracles in their fixed order, so that the oracle that fails does not depend on
 //! the number of clients.
 
-use super::node::Crash;
-use super::pending::{Cause, Internal};
 use super::simulation::{Abort, Simulation};
-use crate::contract::FaultKind;
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId};
 use crate::model::Model;
 use crate::oracle::digest::Observation;
-use crate::oracle::{acknowledgement, convergence, recovery};
-use crate::plan::UnsyncedWrites;
+use crate::oracle::{acknowledgement, convergence};
 use crate::result::HarnessErrorReason;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
-
-const RECOVERY_DOWNTIME: VirtualDuration = VirtualDuration::from_secs(1);
 
 impl<E: Engine> Simulation<'_, E> {
     /// Executes the plan. `Ok` is a pass.
@@ -68,70 +62,6 @@ impl<E: Engine> Simulation<'_, E> {
             }
         }
         Ok(observation)
-    }
-
-    /// Crashes the backend, restarts the sampled clients and adds a new one, as far as the contract
-    /// allows each, and settles again.
-    fn check_recovery(&mut self, settled: &Observation<E::Model>) -> Result<(), Abort> {
-        let [crashes_backend, restarts_clients, adds_client] = [
-            FaultKind::BackendCrash,
-            FaultKind::ClientCrash,
-            FaultKind::LateJoin,
-        ]
-        .map(|fault| self.contract.survived_faults.contains(&fault));
-        self.begin_phase("recovery");
-        self.resume_timers();
-        if crashes_backend {
-            self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
-        }
-        let mut clients = self.sample_clients();
-        // The clients keep their unsynced writes: no engine survives losing every copy at once.
-        for &client in clients.iter().filter(|_| restarts_clients) {
-            self.restart_for_recovery(client.into(), UnsyncedWrites::Keep)?;
-        }
-        if adds_client {
-            let node = NodeId::Client(self.new_client).to_number();
-            self.world.schedule_internal(
-                RECOVERY_DOWNTIME,
-                node,
-                Cause::default(),
-                Internal::EndDowntime,
-            );
-            clients.push(self.new_client);
-        }
-        self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
-        self.drain_events()?;
-        let recovered = self.observe_clients(&clients)?;
-        Ok(recovery::check_clients(
-            &self.model,
-            &self.world.ledger,
-            settled,
-            &recovered,
-            self.new_client,
-        )?)
-    }
-
-    fn restart_for_recovery(
-        &mut self,
-        node: NodeId,
-        unsynced_writes: UnsyncedWrites,
-    ) -> Result<(), Abort> {
-        let node = node.to_number();
-        let cause = Cause::from_key(
-            self.world
-                .seed_key
-                .derive_named("recovery")
-                .derive(node.into()),
-        );
-        self.world.restart_node(
-            node,
-            Crash {
-                unsynced_writes,
-                downtime: RECOVERY_DOWNTIME,
-                cause,
-            },
-        );
-        self.advance_node(node)
     }
 
     fn check_not_vacuous(&self) -> Result<(), Abort> {

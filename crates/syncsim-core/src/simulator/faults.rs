@@ -97,6 +97,7 @@ impl World {
                 self.end_fault(&plan.steps[index as usize], index, node, cause)
             }
             Internal::EndDowntime => self.nodes[node as usize].downtime_count -= 1,
+            Internal::ResumeBackend => self.resume_backend(),
             Internal::Accept(connection) => self.accept_connection(node, connection, cause),
             Internal::CompleteSync { start_count } => {
                 if self.nodes[node as usize].is_running_since(start_count) {
@@ -150,13 +151,14 @@ impl World {
                 };
                 match trigger {
                     Some(trigger) => state.armed_crashes.push((trigger, crash)),
-                    None => state.triggered_crash = state.is_running.then_some(crash),
+                    None if state.is_running => state.triggered_crash = Some(crash),
+                    // A power loss also empties the page cache of a process that has crashed.
+                    None => _ = state.disk.crash(unsynced_writes, cause.key),
                 }
             }
             Action::Wipe { downtime, .. } => {
-                self.replace_disk(node, Disk::new(), downtime, cause);
+                self.wipe_device(node, downtime, cause);
                 self.counters.count_fault(FaultKind::Wipe, 1);
-                self.record_trace(node, || TraceEvent::Wiped);
             }
             Action::Restore { backup_age, .. } => {
                 let mut backup = state.disk.clone();
@@ -219,6 +221,7 @@ impl World {
                 state.suspension_count -= 1;
                 if state.suspension_count == 0 {
                     self.record_trace(node, || TraceEvent::Resumed);
+                    self.record_client_resumption();
                 }
             }
             Action::Restore { downtime, .. } => {
@@ -250,6 +253,9 @@ impl World {
     fn suspend_device(&mut self, node: u32, cause: Cause) {
         self.counters.count_fault(FaultKind::Suspension, 1);
         self.nodes[node as usize].suspension_count += 1;
+        if self.nodes[node as usize].suspension_count == 1 {
+            self.record_client_suspension();
+        }
         self.record_trace(node, || TraceEvent::Suspended);
         let is_silent = self.allows_half_open_connections;
         self.break_connections(node, cause, |end| end == node || !is_silent);
@@ -267,6 +273,11 @@ impl World {
                 is_online,
             },
         );
+    }
+
+    pub(super) fn wipe_device(&mut self, node: u32, downtime: VirtualDuration, cause: Cause) {
+        self.replace_disk(node, Disk::new(), downtime, cause);
+        self.record_trace(node, || TraceEvent::Wiped);
     }
 
     fn replace_disk(&mut self, node: u32, disk: Disk, downtime: VirtualDuration, cause: Cause) {
@@ -303,7 +314,7 @@ impl World {
 
     fn stop_node(&mut self, node: u32, downtime: VirtualDuration, cause: Cause) {
         self.hasher.update(Tag::Crash, node.into(), self.now.0);
-        self.discard_deferred_effects(node, cause);
+        self.discard_deferred_effects(node);
         self.close_connections(node, cause);
         let state = &mut self.nodes[node as usize];
         (state.is_running, state.is_blocked) = (false, false);
@@ -312,7 +323,7 @@ impl World {
         self.schedule_internal(downtime, node, cause, Internal::EndDowntime);
     }
 
-    /// Ends every fault now. Returns the time at which the last delayed event arrives.
+    /// Ends every fault now. Returns the time at which the last delayed message or sync arrives.
     pub(super) fn stop_faults(&mut self, plan: &Plan) -> VirtualTime {
         self.conditions = Conditions::default();
         self.sync_latency = None;
@@ -333,7 +344,7 @@ impl World {
         for (mut time, pending) in self.queue.take_all(self.now) {
             match pending.kind {
                 PendingKind::Internal(Internal::EndDowntime) => time = self.now,
-                PendingKind::Input(Input::Timer(_)) => {}
+                kind if kind.is_timeout() => {}
                 _ => last_arrival = last_arrival.max(time),
             }
             self.queue.push(time, pending);

@@ -3,6 +3,7 @@
 //! `world` is the environment and knows no engine; `simulation` is the event loop that runs engine
 //! code against it; `settlement` and `evaluation` are what follows the barrier.
 
+mod backend_pause;
 mod clock;
 mod context;
 mod counters;
@@ -14,6 +15,7 @@ mod network;
 mod node;
 mod pending;
 mod queue;
+mod recovery;
 mod settlement;
 mod simulation;
 mod storage;

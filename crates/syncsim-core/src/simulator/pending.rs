@@ -43,6 +43,16 @@ pub(super) enum PendingKind {
     Deadline,
 }
 
+impl PendingKind {
+    /// Whether this is a timer or a transport timeout. Settlement waits for neither.
+    pub(super) fn is_timeout(self) -> bool {
+        matches!(
+            self,
+            Self::Input(Input::Timer(_) | Input::Closed(_, CloseReason::TimedOut))
+        )
+    }
+}
+
 /// An event for an engine's handler. It waits in the node's inbox while the node cannot run.
 #[derive(Clone, Copy)]
 pub(super) enum Input {
@@ -74,6 +84,7 @@ pub(super) enum Internal {
     /// The index of a step whose duration ends.
     EndFault(u32),
     EndDowntime,
+    ResumeBackend,
     Accept(ConnectionId),
     /// The node's oldest running sync completes.
     CompleteSync {

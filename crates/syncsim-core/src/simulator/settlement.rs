@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::fmt::Write;
 
-use super::pending::{Input, Pending, PendingKind};
 use super::simulation::{Abort, Simulation};
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId};
@@ -88,18 +87,15 @@ impl<E: Engine> Simulation<'_, E> {
         clients
     }
 
-    /// Stops firing timers and runs until all messages and syncs are done.
+    /// Stops firing timers and transport timeouts, and runs until all messages and syncs are done.
     pub(super) fn drain_events(&mut self) -> Result<(), Abort> {
         self.begin_phase("drain");
-        let is_timer = |(_, pending): &(_, Pending)| {
-            matches!(pending.kind, PendingKind::Input(Input::Timer(_)))
-        };
         let (timers, others): (Vec<_>, Vec<_>) = self
             .world
             .queue
             .take_all(self.world.now)
             .into_iter()
-            .partition(is_timer);
+            .partition(|(_, pending)| pending.kind.is_timeout());
         others
             .into_iter()
             .for_each(|(time, pending)| self.world.queue.push(time, pending));

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use super::context::Context;
 use super::network::{EndState, PayloadId};
 use super::pending::{Cause, Input, Pending, PendingKind};
+use super::timers::Timer;
 use super::world::World;
 use crate::contract::Contract;
 use crate::engine::{
-    BackendConfig, ClientConfig, ConnectionId, Engine, EngineResult, Event, Node, SyncId,
+    BackendConfig, ClientConfig, ConnectionId, Engine, EngineResult, Event, Node, SyncId, TimerId,
 };
 use crate::id::{ClientId, MessageKey, NodeId, NotebookId};
 use crate::oracle::settlement;
@@ -51,8 +52,8 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) clients: Vec<Option<E::Client>>,
     /// The plan's clients in each notebook.
     pub(super) groups: BTreeMap<NotebookId, Vec<ClientId>>,
-    /// The client that joins every notebook for the `recovery` oracle.
-    pub(super) new_client: ClientId,
+    /// A member of every notebook that a plan of version 1 does not list.
+    pub(super) implicit_member: Option<ClientId>,
     pub(super) planned_edit_count: u32,
     pub(super) executed_edit_count: u32,
     /// Whether any client has shown any item.
@@ -65,7 +66,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
     pub(super) fn new(engine: &'a E, plan: &'a Plan, mut observer: Box<dyn Observer>) -> Self {
         let contract = engine.get_contract();
         observer.enter_model();
-        let new_client = ClientId(plan.clients.last().map_or(0, |client| client.id.0 + 1));
+        let implicit_member = plan.find_implicit_member();
+        let last_client = implicit_member.or(plan.clients.last().map(|client| client.id));
+        let client_id_count = last_client.map_or(0, |client| client.0 + 1);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for client in &plan.clients {
             for &notebook in &client.notebooks {
@@ -80,13 +83,13 @@ impl<'a, E: Engine> Simulation<'a, E> {
         Self {
             engine,
             plan,
-            world: World::new(plan, &contract, new_client.0 + 2, observer),
+            world: World::new(plan, &contract, client_id_count + 1, observer),
             model: engine.create_model(plan, &contract),
             contract,
             backend: None,
-            clients: (0..=new_client.0).map(|_| None).collect(),
+            clients: (0..client_id_count).map(|_| None).collect(),
             groups,
-            new_client,
+            implicit_member,
             planned_edit_count,
             executed_edit_count: 0,
             has_visible_edit: false,
@@ -161,8 +164,10 @@ impl<'a, E: Engine> Simulation<'a, E> {
             NodeId::Client(client) => (None, self.clients[client.0 as usize].take()),
         };
         if instance.0.is_some() || instance.1.is_some() {
-            self.world
-                .enter_handler(node, Handler::Stop, Cause::default(), 0);
+            let start_count = self.world.nodes[node as usize].start_count;
+            let key = self.world.seed_key.derive_named("stop");
+            let cause = Cause::from_key(key.derive(node.into()).derive(start_count.into()));
+            self.world.enter_handler(node, Handler::Stop, cause, 0);
         }
     }
 
@@ -185,7 +190,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 let mut members = self.groups.clone();
                 members
                     .values_mut()
-                    .for_each(|clients| clients.push(self.new_client));
+                    .for_each(|clients| clients.extend(self.implicit_member));
                 let backend = self.engine.start_backend(
                     &mut Context {
                         world: &mut self.world,
@@ -236,24 +241,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 is_copy,
             } => return self.handle_message(node, connection, payload, is_copy, cause),
             Input::Edit(step_index) => return self.apply_edit(step_index, cause),
-            Input::Timer(timer) => {
-                let removed = world.timers.remove(timer, node);
-                let Some(fired) = removed
-                    .filter(|fired| world.nodes[node as usize].start_count == fired.start_count)
-                else {
-                    return Ok(());
-                };
-                world.counters.count_timer(fired.name);
-                world.enter_handler(node, Handler::Timer, cause, cause.key.0);
-                world.record_trace(node, || TraceEvent::TimerFired {
-                    name: Cow::Borrowed(fired.name),
-                });
-                Event::Timer {
-                    timer,
-                    name: fired.name,
-                    token: fired.token,
-                }
-            }
+            Input::Timer(timer) => return self.handle_timer(node, timer, cause),
             Input::Opened(connection) => {
                 let (end, peer_end) = world.get_ends(connection, node);
                 if end.state != EndState::Opening {
@@ -300,6 +288,33 @@ impl<'a, E: Engine> Simulation<'a, E> {
             }
         };
         self.call_handler(node, event)
+    }
+
+    #[inline(always)]
+    fn handle_timer(&mut self, node: u32, timer: TimerId, mut cause: Cause) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let start_count = world.nodes[node as usize].start_count;
+        let removed = world.timers.remove(timer, node);
+        let Some(Timer { name, token, .. }) =
+            removed.filter(|fired| fired.start_count == start_count)
+        else {
+            return Ok(());
+        };
+        let is_backend = NodeId::from_number(node) == NodeId::Backend;
+        let had_delay = cause.depth == 0;
+        if is_backend && !had_delay && world.backend_pause.consume_skipped_timer(name) {
+            cause.depth = 0;
+        }
+        world.counters.count_timer(name);
+        world.enter_handler(node, Handler::Timer, cause, cause.key.0);
+        world.record_trace(node, || TraceEvent::TimerFired {
+            name: Cow::Borrowed(name),
+        });
+        self.call_handler(node, Event::Timer { timer, name, token })?;
+        if is_backend && had_delay {
+            self.world.pause_backend_if_idle(name);
+        }
+        Ok(())
     }
 
     #[inline(always)]

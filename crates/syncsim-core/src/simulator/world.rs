@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::backend_pause::BackendPause;
 use super::counters::Counters;
 use super::network::{Conditions, Connection, Payloads};
 use super::node::NodeState;
@@ -51,8 +52,9 @@ pub(super) struct World {
     /// Indexed by node number. Numbers that the plan does not use belong to nodes that never join.
     pub(super) nodes: Vec<NodeState>,
     pub(super) timers: Timers,
-    /// While timers are stopped, those that are pending.
+    /// While timers are stopped, the pending timers and transport timeouts.
     pub(super) stopped_timers: Option<Vec<(VirtualTime, Pending)>>,
+    pub(super) backend_pause: BackendPause,
     pub(super) connections: Vec<Connection>,
     pub(super) payloads: Payloads,
     pub(super) conditions: Conditions,
@@ -91,6 +93,7 @@ impl World {
             nodes: (0..node_count).map(|_| NodeState::new()).collect(),
             timers: Timers::default(),
             stopped_timers: None,
+            backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Vec::new(),
             payloads: Payloads::default(),
             conditions: Conditions::new(plan, contract),
@@ -130,6 +133,26 @@ impl World {
                 kind: PendingKind::Input(input),
             },
         );
+    }
+
+    /// Schedules a timer or a transport timeout. Neither fires while timers are stopped.
+    #[inline(always)]
+    pub(super) fn schedule_timeout(
+        &mut self,
+        delay: VirtualDuration,
+        node: u32,
+        cause: Cause,
+        input: Input,
+    ) {
+        let pending = Pending {
+            node,
+            cause,
+            kind: PendingKind::Input(input),
+        };
+        match &mut self.stopped_timers {
+            Some(stopped_timers) => stopped_timers.push((self.now + delay, pending)),
+            None => self.queue.push(self.now + delay, pending),
+        }
     }
 
     #[inline]

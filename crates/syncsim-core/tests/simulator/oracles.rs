@@ -128,7 +128,7 @@ fn recovery_checks_new_and_restarted_clients() {
     ] {
         let execution = execute_with_bug(move |_, context, _| {
             let is_affected = if is_new_client {
-                context.get_node_id().to_number() == 3
+                context.get_value(b"items").is_none()
             } else {
                 context.get_node_id() == READER_NODE
             };

@@ -1,11 +1,12 @@
 //! Crashes, storage latency and the engine's own fault points.
 
+use super::fault_pairs::FaultKeys;
 use super::{Generator, choose_value};
 use crate::contract::FaultKind;
 use crate::id::NodeId;
 use crate::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites};
 use crate::random::{Probability, RandomKey};
-use crate::time::VirtualTime;
+use crate::time::{VirtualDuration, VirtualTime};
 
 impl Generator<'_> {
     pub(super) fn add_storage_conditions(&mut self) {
@@ -30,32 +31,35 @@ impl Generator<'_> {
         }
     }
 
-    pub(super) fn add_crashes(&mut self) {
-        let crashes = &self.scenario.crashes;
-        let torn_probability = if self
-            .features
-            .is_fault_enabled("torn_writes", FaultKind::TornWrite)
-        {
-            crashes
-                .torn_write_probability
-                .sample(self.key.derive_named("torn_writes"))
-        } else {
-            Probability::ZERO
-        };
-        for (name, kind, count) in [
-            (
-                "backend_crashes",
-                FaultKind::BackendCrash,
-                &crashes.backend_crash_count,
-            ),
-            (
-                "client_crashes",
-                FaultKind::ClientCrash,
-                &crashes.client_crash_count,
-            ),
+    pub(super) fn draw_downtime(&self, key: RandomKey) -> VirtualDuration {
+        let downtimes = &self.scenario.crashes.downtime;
+        downtimes.sample(key.derive_named("downtime"))
+    }
+
+    /// Returns what the power loss with this `key` does to unsynced writes.
+    pub(super) fn draw_power_loss(&self, key: RandomKey) -> UnsyncedWrites {
+        match draw_unsynced_writes(self.draw_torn_probability(), key.derive_named("writes")) {
+            UnsyncedWrites::Keep => UnsyncedWrites::Lose,
+            power_loss => power_loss,
+        }
+    }
+
+    fn draw_torn_probability(&self) -> Probability {
+        if !(self.features).is_fault_enabled("torn_writes", FaultKind::TornWrite) {
+            return Probability::ZERO;
+        }
+        let probabilities = &self.scenario.crashes.torn_write_probability;
+        probabilities.sample(self.key.derive_named("torn_writes"))
+    }
+
+    pub(super) fn add_crashes(&mut self, keys: &FaultKeys) {
+        let torn_probability = self.draw_torn_probability();
+        for (kind, keys) in [
+            (FaultKind::BackendCrash, &keys.backend_crashes),
+            (FaultKind::ClientCrash, &keys.client_crashes),
         ] {
-            for key in self.draw_fault_keys(name, kind, count) {
-                let downtime = crashes.downtime.sample(key.derive_named("downtime"));
+            for &key in keys {
+                let downtime = self.draw_downtime(key);
                 let moment = self.moments.draw_period(downtime, key);
                 let node = if kind == FaultKind::BackendCrash {
                     NodeId::Backend

@@ -1,8 +1,11 @@
 //! Late joins, suspensions, wipes and restores.
 
+use super::fault_pairs::FaultKeys;
 use super::{Generator, shuffle_clients};
 use crate::contract::FaultKind;
 use crate::plan::Action;
+use crate::random::RandomKey;
+use crate::time::VirtualDuration;
 
 impl Generator<'_> {
     /// At least one client runs from the start, so that the others have something to catch up on.
@@ -14,7 +17,14 @@ impl Generator<'_> {
         );
         let clients = shuffle_clients(self.key.derive_named("late_clients"), self.client_count);
         for (key, client) in keys.zip(clients.into_iter().skip(1)) {
-            let at = self.draw_time(key);
+            // The `recovery` oracle's new clients are wiped ones. Without wipes, a member that joins
+            // at the barrier downloads the final state instead.
+            let joins_at_barrier = !self.features.is_fault_allowed(FaultKind::Wipe)
+                && key.derive_named("barrier").draw_below(2) == 0;
+            let at = match joins_at_barrier {
+                true => self.end,
+                false => self.draw_time(key),
+            };
             self.add_step(at, Action::JoinLate { client });
             self.moments.record_return(at, client);
         }
@@ -43,10 +53,14 @@ impl Generator<'_> {
         }
     }
 
-    pub(super) fn add_disk_replacements(&mut self) {
-        let (devices, downtimes) = (&self.scenario.devices, &self.scenario.crashes.downtime);
-        for key in self.draw_fault_keys("wipes", FaultKind::Wipe, &devices.wipe_count) {
-            let downtime = downtimes.sample(key.derive_named("downtime"));
+    pub(super) fn draw_backup_age(&self, key: RandomKey) -> VirtualDuration {
+        let backup_ages = &self.scenario.devices.backup_age;
+        backup_ages.sample(key.derive_named("backup_age"))
+    }
+
+    pub(super) fn add_disk_replacements(&mut self, keys: &FaultKeys) {
+        for &key in &keys.wipes {
+            let downtime = self.draw_downtime(key);
             let moment = self.moments.draw_period(downtime, key);
             self.add_step(
                 moment.time,
@@ -58,9 +72,9 @@ impl Generator<'_> {
             self.moments
                 .record_return(moment.time + downtime, moment.client);
         }
-        for key in self.draw_fault_keys("restores", FaultKind::Restore, &devices.restore_count) {
-            let backup_age = devices.backup_age.sample(key.derive_named("backup_age"));
-            let downtime = downtimes.sample(key.derive_named("downtime"));
+        for &key in &keys.restores {
+            let backup_age = self.draw_backup_age(key);
+            let downtime = self.draw_downtime(key);
             let moment = self.moments.draw_period(backup_age + downtime, key);
             self.add_step(
                 moment.time,

@@ -95,9 +95,27 @@ impl<'a> Moments<'a> {
         }
     }
 
+    pub fn draw_is_aimed(&self, key: RandomKey) -> bool {
+        key.draw_bool(self.aimed_probability)
+    }
+
+    /// Returns the time and the author of an edit. Half of them are last edits.
+    pub fn draw_edit(&mut self, key: RandomKey) -> Moment {
+        let key = key.derive_named("edit");
+        let edits = choose_value(key.derive(0), &[&self.edits, &self.last_edits]);
+        let EditMoment { time, client, .. } = choose_value(key, edits);
+        self.faults.push((time, client));
+        Moment {
+            start: time,
+            time,
+            client,
+            is_aimed: true,
+        }
+    }
+
     pub fn draw_moment(&mut self, key: RandomKey) -> Moment {
         let key = key.derive_named("moment");
-        if !key.draw_bool(self.aimed_probability) {
+        if !self.draw_is_aimed(key) {
             let time = VirtualTime(key.derive_named("time").draw_below(self.end.0));
             let client = ClientId(
                 key.derive_named("client")

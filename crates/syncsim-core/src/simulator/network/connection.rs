@@ -1,5 +1,7 @@
 //! Opening, closing and breaking connections.
 
+use std::collections::BTreeMap;
+
 use super::PROMPT_LATENCY;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
@@ -8,6 +10,9 @@ use crate::simulator::world::World;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
+
+/// The time after which the transport gives up on a message that it sent on a broken connection.
+const SEND_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(60);
 
 /// The state of a connection as one node's engine knows it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +180,7 @@ impl World {
 
     /// Closes the connections of a node that has stopped.
     pub(in crate::simulator) fn close_connections(&mut self, node: u32, cause: Cause) {
-        for connection in std::mem::take(&mut self.nodes[node as usize].connections) {
+        for (connection, cause) in self.list_connection_causes(node, cause) {
             let (end, peer_end) = self.get_ends(connection, node);
             end.state = EndState::Closed;
             let peer = peer_end.node;
@@ -186,10 +191,29 @@ impl World {
                 cause.derive(peer.into()),
             );
         }
+        self.nodes[node as usize].connections.clear();
+    }
+
+    /// Returns the connections of `node`, each with a cause that differs from those of the other
+    /// connections to the same peer. Connections to other peers do not change it.
+    fn list_connection_causes(&mut self, node: u32, cause: Cause) -> Vec<(ConnectionId, Cause)> {
+        let mut next_keys = BTreeMap::new();
+        let derive_cause = |&connection: &ConnectionId| {
+            let peer = self.connections[connection.0 as usize]
+                .get_ends(node)
+                .1
+                .node;
+            let next_key = next_keys.entry(peer).or_insert(cause.key);
+            let key = std::mem::replace(next_key, next_key.derive_named("next connection"));
+            (connection, Cause { key, ..cause })
+        };
+        let connections = self.nodes[node as usize].connections.iter();
+        connections.map(derive_cause).collect()
     }
 
     /// Breaks every connection of `node`. An end for whose node `is_notified` is false learns of it
-    /// only after the transport timeout. Returns the number of connections that had been intact.
+    /// only after the transport timeout, or after it has sent.
+    /// Returns the number of connections that had been intact.
     pub(in crate::simulator) fn break_connections(
         &mut self,
         node: u32,
@@ -197,21 +221,30 @@ impl World {
         is_notified: impl Fn(u32) -> bool,
     ) -> u64 {
         let mut broken_count = 0;
-        for connection in self.nodes[node as usize].connections.clone() {
+        for (connection, cause) in self.list_connection_causes(node, cause) {
             let state = &mut self.connections[connection.0 as usize];
             broken_count += u64::from(!std::mem::replace(&mut state.is_broken, true));
             let [first, second] = state.ends.each_ref().map(|end| end.node);
             for (end_node, peer) in [(first, second), (second, first)] {
-                let (delay, reason) = if is_notified(end_node) {
-                    (VirtualDuration::ZERO, CloseReason::Reset)
-                } else {
-                    (self.transport_timeout, CloseReason::TimedOut)
-                };
                 let cause = cause.derive(u64::from(end_node) << 32 | u64::from(peer));
-                self.notify_closed(connection, end_node, delay, reason, cause);
+                if is_notified(end_node) {
+                    let delay = VirtualDuration::ZERO;
+                    self.notify_closed(connection, end_node, delay, CloseReason::Reset, cause);
+                } else {
+                    let timed_out = Input::Closed(connection, CloseReason::TimedOut);
+                    self.schedule_timeout(self.transport_timeout, end_node, cause, timed_out);
+                }
             }
         }
         broken_count
+    }
+
+    /// Tells `node`, which has sent on the broken `connection`, even if it has no keepalive.
+    pub(super) fn time_out_send(&mut self, node: u32, connection: ConnectionId, cause: Cause) {
+        if SEND_TIMEOUT < self.transport_timeout {
+            let timed_out = Input::Closed(connection, CloseReason::TimedOut);
+            self.schedule_timeout(SEND_TIMEOUT, node, cause, timed_out);
+        }
     }
 
     /// Closes the end of `node` after the messages that are ahead in an ordered connection.

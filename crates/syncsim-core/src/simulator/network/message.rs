@@ -70,6 +70,7 @@ impl World {
             self.observer.record_trace(&record);
         }
         if is_broken {
+            self.time_out_send(node, connection, cause.derive(3));
             return self.drop_message((node, peer), message, payload, DropCause::Disconnected);
         }
         let delivery = self

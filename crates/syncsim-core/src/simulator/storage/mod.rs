@@ -1,8 +1,9 @@
 //! A node's disk: named files and a key-value store. Only synced changes are sure to survive.
 //!
-//! Every change has a sequence number and applies at once, so that reads see it. A crash undoes
-//! changes. Creations, renames and deletions are journaled: a crash keeps a prefix of them, and any
-//! sync makes the earlier ones durable.
+//! Every change has a sequence number and applies at once, so that reads see it. A power loss
+//! undoes unsynced changes, and a process crash leaves them as they are. Creations, renames and
+//! deletions are journaled: a power loss keeps a prefix of them, and any sync makes the earlier ones
+//! durable.
 
 mod file;
 mod key_value;
@@ -193,7 +194,7 @@ impl Disk {
         }
     }
 
-    /// Applies a crash. What remains is durable. Returns whether an issued change was unsynced.
+    /// Applies a process crash or a power loss. Returns whether an issued change was unsynced.
     pub(super) fn crash(&mut self, unsynced_writes: UnsyncedWrites, key: RandomKey) -> bool {
         let dirty_files = self
             .dirty_files
@@ -223,8 +224,12 @@ impl Disk {
         }
         self.key_value_index =
             KeyValueIndex::recover(&mut self.inodes[KEY_VALUE_FILE.0 as usize].file.content);
-        self.issued_count = self.change_count;
-        self.commit(SyncScope::All, self.change_count);
+        if unsynced_writes == UnsyncedWrites::Keep {
+            self.change_count = self.issued_count;
+        } else {
+            self.issued_count = self.change_count;
+            self.commit(SyncScope::All, self.change_count);
+        }
         unsynced_count > 0
     }
 

@@ -119,3 +119,28 @@ fn torn_write_changes_only_its_own_range() {
         [b"aaaa", b"abaa", b"aaba", b"abba"].map(Vec::from).into()
     );
 }
+
+#[test]
+fn process_crash_leaves_writes_unsynced_and_power_loss_does_not() {
+    for seed in 0..300 {
+        let (mut disk, images) = create_unsynced_disk(seed);
+        disk.issued_count -= 5;
+        disk.crash(UnsyncedWrites::Keep, RandomKey(seed));
+        assert_eq!(read_image(&disk), images[7]);
+        assert_eq!(crash_copy(&disk, UnsyncedWrites::Lose, seed), images[0]);
+        assert!(images[..8].contains(&crash_copy(&disk, UnsyncedWrites::KeepPrefix, seed)));
+
+        let mut synced_disk = disk.clone();
+        synced_disk.commit(SyncScope::All, synced_disk.issued_count);
+        assert_eq!(
+            crash_copy(&synced_disk, UnsyncedWrites::Lose, seed),
+            images[7]
+        );
+
+        disk.crash(UnsyncedWrites::Tear, RandomKey(seed));
+        assert_eq!(
+            crash_copy(&disk, UnsyncedWrites::Lose, seed),
+            read_image(&disk)
+        );
+    }
+}

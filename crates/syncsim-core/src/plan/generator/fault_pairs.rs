@@ -1,0 +1,203 @@
+//! Pairs of faults in which the second destroys the copy that would have repaired the first.
+//!
+//! Two independent faults almost never hit the same edit in the right order. A pair takes both of
+//! its faults from the scenario's counts, so a plan has no more faults than the scenario states.
+
+use super::moments::Moment;
+use super::{Generator, choose_value};
+use crate::contract::FaultKind;
+use crate::distribution::Distribution;
+use crate::id::NodeId;
+use crate::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites};
+use crate::random::RandomKey;
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// One in this many of the possible aimed pairs of each kind is formed.
+const PAIR_DIVISOR: u64 = 3;
+/// From a restart until the recovered node has answered a retry.
+const RETRY_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
+    VirtualDuration::from_millis(100),
+    VirtualDuration::from_secs(120),
+);
+/// From an edit until its author has had the backend's answer.
+const ANSWER_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
+    VirtualDuration::from_millis(100),
+    VirtualDuration::from_secs(5),
+);
+
+/// One key for each counted fault that has no step yet.
+pub(super) struct FaultKeys {
+    pub backend_crashes: Vec<RandomKey>,
+    pub client_crashes: Vec<RandomKey>,
+    pub wipes: Vec<RandomKey>,
+    pub restores: Vec<RandomKey>,
+}
+
+/// How the author of an edit loses its own copy.
+#[derive(Clone, Copy)]
+enum AuthorFault {
+    Wipe,
+    Restore,
+    PowerLoss,
+}
+
+impl Generator<'_> {
+    /// Adds the pairs, and returns the faults that remain to be added one by one.
+    pub(super) fn add_fault_pairs(&mut self) -> FaultKeys {
+        let mut keys = self.draw_pairable_faults();
+        for (fault, author_keys) in [
+            (AuthorFault::Wipe, &mut keys.wipes),
+            (AuthorFault::Restore, &mut keys.restores),
+            (AuthorFault::PowerLoss, &mut keys.client_crashes),
+        ] {
+            let max_count = author_keys.len().min(keys.backend_crashes.len());
+            let pair_count = self.draw_pair_count(&author_keys[..max_count]);
+            let backend_keys = take_keys(&mut keys.backend_crashes, pair_count);
+            for (backend_key, author_key) in backend_keys.zip(take_keys(author_keys, pair_count)) {
+                self.add_loss_of_both_copies(fault, backend_key, author_key);
+            }
+        }
+        for (is_backend, crash_keys) in [
+            (true, &mut keys.backend_crashes),
+            (false, &mut keys.client_crashes),
+        ] {
+            let max_count = crash_keys.len() / 2;
+            let pair_count = self.draw_pair_count(&crash_keys[crash_keys.len() - max_count..]);
+            let first_keys = take_keys(crash_keys, pair_count);
+            for (first_key, second_key) in first_keys.zip(take_keys(crash_keys, pair_count)) {
+                self.add_power_loss_after_crash(is_backend, first_key, second_key);
+            }
+        }
+        keys
+    }
+
+    fn draw_pairable_faults(&self) -> FaultKeys {
+        let crashes = &self.scenario.crashes;
+        let devices = &self.scenario.devices;
+        let draw_keys = |name, kind, count| self.draw_fault_keys(name, kind, count).collect();
+        FaultKeys {
+            backend_crashes: draw_keys(
+                "backend_crashes",
+                FaultKind::BackendCrash,
+                &crashes.backend_crash_count,
+            ),
+            client_crashes: draw_keys(
+                "client_crashes",
+                FaultKind::ClientCrash,
+                &crashes.client_crash_count,
+            ),
+            wipes: draw_keys("wipes", FaultKind::Wipe, &devices.wipe_count),
+            restores: draw_keys("restores", FaultKind::Restore, &devices.restore_count),
+        }
+    }
+
+    /// `keys` has one key for each possible pair.
+    fn draw_pair_count(&self, keys: &[RandomKey]) -> usize {
+        let is_paired = |key: &&RandomKey| {
+            let key = key.derive_named("pair");
+            self.moments.draw_is_aimed(key) && key.derive(0).draw_below(PAIR_DIVISOR) == 0
+        };
+        keys.iter().filter(is_paired).count()
+    }
+
+    /// The backend loses power right after it has answered an edit. Before it is back, the author
+    /// loses the copy that it would have sent again.
+    fn add_loss_of_both_copies(
+        &mut self,
+        fault: AuthorFault,
+        backend_key: RandomKey,
+        author_key: RandomKey,
+    ) {
+        let Moment { start, client, .. } = self.moments.draw_edit(backend_key);
+        let answer_delay = ANSWER_DELAY.sample(author_key.derive_named("delay"));
+        let trigger = CrashTrigger {
+            after_effect: EffectKind::Send,
+            count: choose_value(backend_key.derive_named("trigger"), &[1, 1, 2, 3]),
+        };
+        let crash = Action::Crash {
+            node: NodeId::Backend,
+            trigger: Some(trigger),
+            unsynced_writes: UnsyncedWrites::Lose,
+            downtime: self.draw_downtime(backend_key),
+        };
+        self.add_step(start, crash);
+
+        let downtime = self.draw_downtime(author_key);
+        let fault_time = start + answer_delay;
+        match fault {
+            AuthorFault::Wipe => self.add_step(fault_time, Action::Wipe { client, downtime }),
+            AuthorFault::Restore => {
+                let backup_age = self.draw_backup_age(author_key).max(answer_delay);
+                let backup_time = VirtualTime(fault_time.0.saturating_sub(backup_age.0));
+                let restore = Action::Restore {
+                    client,
+                    backup_age: fault_time - backup_time,
+                    downtime,
+                };
+                self.add_step(backup_time, restore);
+            }
+            AuthorFault::PowerLoss => {
+                let power_loss = Action::Crash {
+                    node: client.into(),
+                    trigger: None,
+                    unsynced_writes: UnsyncedWrites::Lose,
+                    downtime,
+                };
+                self.add_step(fault_time, power_loss);
+            }
+        }
+        self.moments.record_return(fault_time + downtime, client);
+    }
+
+    /// A process crashes between a write and its sync. Its successor reads that write and may act
+    /// on it, and then the device loses power before its next sync completes.
+    fn add_power_loss_after_crash(
+        &mut self,
+        is_backend: bool,
+        crash_key: RandomKey,
+        power_loss_key: RandomKey,
+    ) {
+        let Moment { start, client, .. } = self.moments.draw_edit(crash_key);
+        let node = match is_backend {
+            true => NodeId::Backend,
+            false => client.into(),
+        };
+        let at_next_sync = Some(CrashTrigger {
+            after_effect: EffectKind::SyncStart,
+            count: 1,
+        });
+        let downtime = self.draw_downtime(crash_key);
+        let crash = Action::Crash {
+            node,
+            trigger: at_next_sync,
+            unsynced_writes: UnsyncedWrites::Keep,
+            downtime,
+        };
+        self.add_step(start, crash);
+
+        let retry_delay = RETRY_DELAY.sample(power_loss_key.derive_named("delay"));
+        let (delay, trigger) = choose_value(
+            power_loss_key.derive_named("trigger"),
+            &[
+                (VirtualDuration::ZERO, at_next_sync),
+                (retry_delay, at_next_sync),
+                (retry_delay, None),
+            ],
+        );
+        let power_loss_time = start + downtime + delay;
+        let downtime = self.draw_downtime(power_loss_key);
+        let power_loss = Action::Crash {
+            node,
+            trigger,
+            unsynced_writes: self.draw_power_loss(power_loss_key),
+            downtime,
+        };
+        self.add_step(power_loss_time, power_loss);
+        self.moments
+            .record_return(power_loss_time + downtime, client);
+    }
+}
+
+fn take_keys(keys: &mut Vec<RandomKey>, count: usize) -> impl Iterator<Item = RandomKey> + use<> {
+    keys.split_off(keys.len() - count).into_iter()
+}

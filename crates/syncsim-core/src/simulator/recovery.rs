@@ -1,0 +1,167 @@
+//! The two stages of the `recovery` oracle: restarts, then clients that start from an empty disk.
+//!
+//! Both use only faults of the contract and only members of the plan, so the backend never waits
+//! for a client that exists for the oracle alone.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::node::Crash;
+use super::pending::{Cause, Internal};
+use super::simulation::{Abort, Simulation};
+use crate::contract::{AcknowledgementLevel, FaultKind};
+use crate::engine::Engine;
+use crate::id::{ClientId, NodeId, NotebookId};
+use crate::oracle::digest::Observation;
+use crate::oracle::recovery::{self, StartKind};
+use crate::plan::UnsyncedWrites;
+use crate::time::VirtualDuration;
+
+const RECOVERY_DOWNTIME: VirtualDuration = VirtualDuration::from_secs(1);
+const MAX_WIPED_CLIENT_COUNT: usize = 8;
+/// No further client is wiped once the wiped ones must download this multiple of all edits.
+const MAX_DOWNLOAD_FACTOR: usize = 2;
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Checks that restarted and new clients reach the state `settled`.
+    pub(super) fn check_recovery(&mut self, settled: &Observation<E::Model>) -> Result<(), Abort> {
+        self.begin_recovery_stage();
+        if self.survives_fault(FaultKind::BackendCrash) {
+            self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
+        }
+        let restarted_clients = self.sample_clients();
+        if self.survives_fault(FaultKind::ClientCrash) {
+            // Only their processes crash: no engine survives losing every copy at once.
+            for &client in &restarted_clients {
+                self.restart_for_recovery(client.into(), UnsyncedWrites::Keep)?;
+            }
+        }
+        self.check_started_clients(settled, &restarted_clients, StartKind::Restarted)?;
+
+        let new_clients = self.select_new_clients();
+        if new_clients.is_empty() {
+            return Ok(());
+        }
+        self.begin_recovery_stage();
+        for &client in &new_clients {
+            self.start_with_empty_disk(client)?;
+        }
+        self.check_started_clients(settled, &new_clients, StartKind::New)
+    }
+
+    fn survives_fault(&self, fault: FaultKind) -> bool {
+        self.contract.survived_faults.contains(&fault)
+    }
+
+    fn begin_recovery_stage(&mut self) {
+        self.begin_phase("recovery");
+        self.resume_timers();
+    }
+
+    fn check_started_clients(
+        &mut self,
+        settled: &Observation<E::Model>,
+        clients: &[ClientId],
+        start_kind: StartKind,
+    ) -> Result<(), Abort> {
+        self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
+        self.drain_events()?;
+        let recovered = self.observe_clients(clients)?;
+        let ledger = &self.world.ledger;
+        recovery::check_clients(&self.model, ledger, settled, &recovered, start_kind).map_err(
+            |mut violation| {
+                let witness_clients = &mut violation.witness.clients;
+                witness_clients.retain(|&client| Some(client) != self.implicit_member);
+                violation.into()
+            },
+        )
+    }
+
+    fn derive_recovery_cause(&self, purpose: &str, node: u32) -> Cause {
+        let key = self.world.seed_key.derive_named(purpose);
+        Cause::from_key(key.derive(node.into()))
+    }
+
+    fn restart_for_recovery(
+        &mut self,
+        node: NodeId,
+        unsynced_writes: UnsyncedWrites,
+    ) -> Result<(), Abort> {
+        let node = node.to_number();
+        let crash = Crash {
+            unsynced_writes,
+            downtime: RECOVERY_DOWNTIME,
+            cause: self.derive_recovery_cause("recovery", node),
+        };
+        self.world.restart_node(node, crash);
+        self.advance_node(node)
+    }
+
+    fn start_with_empty_disk(&mut self, client: ClientId) -> Result<(), Abort> {
+        let node = NodeId::Client(client).to_number();
+        let cause = self.derive_recovery_cause("recovery wipe", node);
+        if Some(client) == self.implicit_member {
+            self.world
+                .schedule_internal(RECOVERY_DOWNTIME, node, cause, Internal::EndDowntime);
+        } else {
+            self.world.wipe_device(node, RECOVERY_DOWNTIME, cause);
+        }
+        self.advance_node(node)
+    }
+
+    /// Returns the clients of the second stage, ascending.
+    fn select_new_clients(&self) -> Vec<ClientId> {
+        match self.implicit_member {
+            Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
+            None if self.survives_fault(FaultKind::Wipe) => self.select_wiped_clients(),
+            Some(_) | None => Vec::new(),
+        }
+    }
+
+    /// Selects a member of each notebook, the notebook with the most edits first, within a bound on
+    /// the cost. A selected client stays so when other notebooks' members leave the plan.
+    fn select_wiped_clients(&self) -> Vec<ClientId> {
+        let records = self.world.ledger.get_records();
+        let mut edit_counts = BTreeMap::<NotebookId, usize>::new();
+        for record in records {
+            *edit_counts.entry(record.notebook).or_default() += 1;
+        }
+        let mut notebooks: Vec<_> = edit_counts.keys().copied().collect();
+        notebooks.sort_by_key(|notebook| Reverse(edit_counts[notebook]));
+
+        let key = self.world.seed_key.derive_named("wiped clients");
+        let mut wiped_clients = BTreeSet::new();
+        let mut download_count = 0;
+        for notebook in notebooks {
+            let members = &self.groups[&notebook];
+            if members.iter().any(|member| wiped_clients.contains(member)) {
+                continue;
+            }
+            let Some(&client) = (members.iter())
+                .filter(|&&member| !self.holds_last_copy(member, &wiped_clients))
+                .min_by_key(|member| key.derive(member.0.into()))
+            else {
+                continue;
+            };
+            wiped_clients.insert(client);
+            download_count += (self.list_notebooks(client).iter())
+                .filter_map(|notebook| edit_counts.get(notebook))
+                .sum::<usize>();
+            if wiped_clients.len() == MAX_WIPED_CLIENT_COUNT
+                || download_count >= MAX_DOWNLOAD_FACTOR * records.len()
+            {
+                break;
+            }
+        }
+        wiped_clients.into_iter().collect()
+    }
+
+    /// Without `backend` acknowledgements, the clients may hold the only copies of a notebook.
+    fn holds_last_copy(&self, client: ClientId, wiped_clients: &BTreeSet<ClientId>) -> bool {
+        let levels = &self.contract.acknowledgement_levels;
+        let loses_copy = |member: &ClientId| *member == client || wiped_clients.contains(member);
+        !levels.contains(&AcknowledgementLevel::Backend)
+            && (self.list_notebooks(client).iter())
+                .any(|notebook| self.groups[notebook].iter().all(loses_copy))
+    }
+}
