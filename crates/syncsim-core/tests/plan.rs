@@ -239,7 +239,7 @@ fn scenario_without_an_implemented_edit_kind_is_an_error() {
 fn validation_refuses_each_kind_of_malformed_plan() {
     type Corruption = fn(&mut Plan);
     let cases: [(Corruption, &str); 10] = [
-        (|plan| plan.version = 3, "version 2"),
+        (|plan| plan.version = 3, "version 3"),
         (|plan| plan.event_limit = 0, "event_limit 0"),
         (
             |plan| plan.barrier = VirtualTime(u64::MAX),
