@@ -6,6 +6,7 @@ pub mod layout;
 pub mod progress;
 pub mod protocol;
 pub mod session;
+mod source_path;
 pub mod termination;
 
 use std::fmt;

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::progress::{Progress, ProgressSnapshot};
 use super::protocol::encode_value;
+use super::source_path::remove_machine_paths;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
 use crate::id::{NodeId, TraceHash};
 use crate::result::{
@@ -115,11 +116,12 @@ impl fmt::Display for SourceFrame {
 impl Termination {
     /// Returns the attempt of a task that wrote `result` before it ended, or did not.
     pub fn into_attempt(self, result: Option<ExecutionResult>, frames: &[SourceFrame]) -> Attempt {
-        let result = match (result, self.classify(frames)) {
+        let mut result = match (result, self.classify(frames)) {
             (Some(result), _) => result,
             (None, Ok(outcome)) => self.build_result(outcome),
             (None, Err(attempt)) => return Attempt::Failed(attempt),
         };
+        remove_machine_paths(&mut result.outcome);
         let coverage = Coverage {
             clock_call_count: result.coverage.clock_call_count + self.progress.clock_call_count,
             entropy_call_count: result.coverage.entropy_call_count
