@@ -9,7 +9,7 @@ use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 use crate::summary::{CONVERGENCE_ONLY_LABEL, FailureGroup, HarnessErrorGroup, Summary};
 use crate::text::{escape_control_characters, escape_lines, format_quantity, join_items};
 
-pub fn write_junit_report(summary: &Summary, writer: impl Write) -> io::Result<()> {
+pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Result<()> {
     let mut suite_name = escape_control_characters(&summary.engine.engine_name).into_owned();
     if summary.engine.checks_convergence_only {
         suite_name += &format!(" ({CONVERGENCE_ONLY_LABEL})");
@@ -36,9 +36,12 @@ pub fn write_junit_report(summary: &Summary, writer: impl Write) -> io::Result<(
         case.set_classname(format!("syncsim.{suite_name}"));
         suite.add_test_case(case);
     }
+    let skipped_attribute = format!(" skipped=\"{}\"", suite.skipped);
     let mut report = Report::new("syncsim");
     report.set_time(duration).add_test_suite(suite);
-    report.serialize(writer).map_err(io::Error::other)
+    let text = report.to_string().map_err(io::Error::other)?;
+    // The schema of Jenkins' xUnit plugin allows `skipped` on `testsuite`, but not on the root.
+    writer.write_all(text.replacen(&skipped_attribute, "", 1).as_bytes())
 }
 
 fn create_completeness_case(summary: &Summary) -> TestCase {

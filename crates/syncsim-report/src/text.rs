@@ -11,15 +11,29 @@ fn needs_escape(character: char) -> bool {
         )
 }
 
-/// Replaces control characters, line breaks included, with visible escapes such as `\u{1b}`.
+/// Returns true if a CI system would take `text[index..]` for a command in its log: GitHub Actions'
+/// `::error::` at the start of a line, or `##[error]`, `##vso[` and `##teamcity[` anywhere.
+fn starts_log_command(text: &str, index: usize) -> bool {
+    let (head, tail) = text.split_at(index);
+    if let Some(command) = tail.strip_prefix("##") {
+        return (command.trim_start_matches(|character: char| character.is_ascii_alphabetic()))
+            .starts_with('[');
+    }
+    tail.starts_with("::") && head.trim_start().is_empty()
+}
+
+/// Replaces control characters, line breaks included, and the first character of a CI system's log
+/// command with visible escapes such as `\u{1b}`.
 pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
-    if !text.contains(needs_escape) {
+    if !text.contains(needs_escape) && !text.contains("##") && !text.contains("::") {
         return Cow::Borrowed(text);
     }
     let mut escaped = String::with_capacity(text.len() + 8);
-    for character in text.chars() {
+    for (index, character) in text.char_indices() {
         if needs_escape(character) {
             escaped.extend(character.escape_default());
+        } else if starts_log_command(text, index) {
+            escaped.extend(character.escape_unicode());
         } else {
             escaped.push(character);
         }
@@ -114,6 +128,14 @@ mod tests {
         let escaped = escape_control_characters("\x1b[2Jné 😀\u{202e}\r\n");
         assert_eq!(escaped, r"\u{1b}[2Jné 😀\u{202e}\r\n");
         assert_eq!(escape_lines("a\x07\nb", "  "), "  a\\u{7}\n  b");
+    }
+
+    #[test]
+    fn escapes_log_commands_of_ci_systems() {
+        assert_eq!(
+            escape_lines("a::b\n ::error::c\nd ###vso[e] ##[f] ## g", ""),
+            "a::b\n \\u{3a}:error::c\nd #\\u{23}#vso[e] \\u{23}#[f] ## g"
+        );
     }
 
     #[test]

@@ -82,9 +82,25 @@ proptest! {
         let document = roxmltree::Document::parse(&xml).unwrap();
         let root = document.root_element();
         prop_assert_eq!(["tests", "failures", "errors"].map(|name| root.attribute(name)), [Some("5"), Some("2"), Some("1")]);
+        prop_assert_eq!(root.attribute("skipped"), None);
         let failure = document.descendants().find(|node| node.has_tag_name("failure")).unwrap();
         prop_assert_eq!(failure.attribute("message").unwrap(), escape_control_characters(&text));
     }
+}
+
+#[test]
+fn diagram_stops_collecting_an_endless_log() {
+    let mut timeline = Timeline::new(
+        &create_plan(EditKind::CreateNote),
+        &Violation::new(Oracle::Model, "kind", "message"),
+    );
+    let mut record = create_heartbeat(0).remove(0);
+    record.event = TraceEvent::Log {
+        message: "x".repeat(5_000).into(),
+    };
+    (0..20_000).for_each(|_| timeline.add_record(&record));
+    assert!(timeline.is_truncated());
+    assert!(Diagram::from_timeline(&timeline).to_string().len() < 2 << 20);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
-use crate::text::format_quantity;
+use crate::text::{format_quantity, truncate_text};
 use crate::trace_text::{
     EventText, decode_text_payload, describe_close_reason, describe_drop, get_level_name,
 };
@@ -23,6 +23,9 @@ const MAX_CLIENT_LANE_COUNT: usize = 7;
 /// Bounds memory for an engine that never stops sending.
 const MAX_ENTRY_COUNT: usize = 200_000;
 const MAX_PAYLOAD_TEXT_BYTES: usize = 400;
+const MAX_NOTE_CHARACTER_COUNT: usize = 1_000;
+/// Bounds memory for an engine that logs much.
+const MAX_TOTAL_TEXT_BYTES: usize = 16 << 20;
 
 /// A period in which a device is not working normally.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,6 +89,7 @@ pub struct Timeline {
     pub(super) chains: Vec<Chain>,
     /// The last line of the diagram.
     pub(super) finding: String,
+    text_bytes: usize,
     numbered_steps: NumberedSteps,
     latest_digests: BTreeMap<(NodeId, NotebookId), TraceHash>,
     witness_edit: Option<EditId>,
@@ -108,6 +112,7 @@ impl Timeline {
             omitted_client_count: plan.clients.len() - clients.len(),
             entries: Vec::new(),
             chains: vec![Chain::default()],
+            text_bytes: 0,
             numbered_steps: NumberedSteps::new(plan),
             finding: format!("FAIL {}: {}", violation.oracle, violation.kind),
             latest_digests: BTreeMap::new(),
@@ -140,10 +145,11 @@ impl Timeline {
         let outage_changes = list_outage_changes(&record.event).iter();
         let outage_changes = outage_changes
             .map(|&(outage, is_active)| EntryKind::OutageChange { outage, is_active });
-        let kinds = self
-            .convert_event(node, record)
-            .into_iter()
-            .chain(outage_changes);
+        let kind = self.convert_event(node, record);
+        if let Some(EntryKind::Note { text, tooltip, .. }) = &kind {
+            self.text_bytes += text.len() + tooltip.len();
+        }
+        let kinds = kind.into_iter().chain(outage_changes);
         self.entries.extend(kinds.map(|kind| Entry {
             time,
             node,
@@ -152,12 +158,14 @@ impl Timeline {
         }));
     }
 
-    pub(super) fn is_truncated(&self) -> bool {
+    /// Returns true once further records are ignored, which bounds memory.
+    pub fn is_truncated(&self) -> bool {
         self.entries
             .len()
             .max(self.chains.len())
             .max(self.message_chains.len())
             >= MAX_ENTRY_COUNT
+            || self.text_bytes >= MAX_TOTAL_TEXT_BYTES
     }
 
     /// Returns the chain of `event`, and ends its idleness if the event changes something.
@@ -220,8 +228,8 @@ impl Timeline {
             let tooltip = EventText(&record.event).to_string();
             Some(EntryKind::Note {
                 class,
-                text,
-                tooltip,
+                text: truncate_text(&text, MAX_NOTE_CHARACTER_COUNT).into_owned(),
+                tooltip: truncate_text(&tooltip, MAX_NOTE_CHARACTER_COUNT).into_owned(),
             })
         };
         let is_client = node != NodeId::Backend;

@@ -12,6 +12,9 @@ use syncsim_sandbox::{
     enter_handler, get_progress, run_on_observer_heap, stop_in_debugger, write_message,
 };
 
+/// A longer message is cut, so that no reader of the trace has to hold it.
+const MAX_LOG_MESSAGE_BYTES: usize = 1 << 20;
+
 pub struct TaskObserver {
     progress: &'static Progress,
     settings: TaskSettings,
@@ -98,10 +101,9 @@ impl Observer for TaskObserver {
     ) {
         run_on_observer_heap(&mut || {
             // Formatting runs engine code, which must not draw entropy that a plain run would not.
-            let message = self
-                .progress
-                .preserve_counters(|| message.to_string())
-                .into();
+            let mut message = self.progress.preserve_counters(|| message.to_string());
+            message.truncate(message.floor_char_boundary(MAX_LOG_MESSAGE_BYTES));
+            let message = message.into();
             write_message(&TaskMessage::Trace(TraceRecord {
                 event_index,
                 time,
