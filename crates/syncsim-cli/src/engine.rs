@@ -46,10 +46,12 @@ impl EngineArguments {
             None => get_default_engine()?,
         };
         let build = if path.as_os_str() == REFERENCE_ENGINE_NAME {
+            self.cargo.check_unused()?;
             Build::open_reference()?
         } else if path.is_dir() {
-            build_project(path, BuildTarget::Native, self.debug)?
+            build_project(path, BuildTarget::Native, &self.cargo.to_options())?
         } else if path.exists() {
+            self.cargo.check_unused()?;
             Build::open(path)?
         } else {
             return Err(CliError::InvalidInput(format!(

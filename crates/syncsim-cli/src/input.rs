@@ -5,8 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use syncsim_core::failure::Failure;
-use syncsim_core::scenario::Scenario;
-use syncsim_farm_protocol::limits::MAX_DOCUMENT_BYTES;
+use syncsim_core::scenario::{MAX_SCENARIO_BYTES, Scenario};
 
 use crate::error::{CliError, CliResult};
 use crate::terminal::print_warning;
@@ -25,7 +24,7 @@ pub fn load_scenario(name: &Path) -> CliResult<Scenario> {
             Scenario::PRESET_NAMES.join(", ")
         )));
     }
-    let text = read_text(name, MAX_DOCUMENT_BYTES)?;
+    let text = read_text(name, MAX_SCENARIO_BYTES)?;
     for warning in Scenario::list_warnings(&text) {
         print_warning(format_args!("scenario {}: {warning}", name.display()));
     }

@@ -18,4 +18,4 @@ pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner}
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
 pub use self::extraction::delete_abandoned_extractions;
-pub use self::project::{BuildTarget, build_project, write_typescript_sdk};
+pub use self::project::{BuildTarget, CargoOptions, build_project, write_typescript_sdk};

@@ -20,7 +20,7 @@ fn start_wasm_executor(options: &str) -> Executor {
         build_project(
             env!("CARGO_MANIFEST_DIR").as_ref(),
             BuildTarget::Wasm,
-            false,
+            &Default::default(),
         )
         .unwrap()
     });

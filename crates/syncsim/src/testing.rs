@@ -15,6 +15,7 @@
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
+use syncsim_core::engine::EngineOptions;
 use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
@@ -29,6 +30,9 @@ use syncsim_sandbox::RunnerProcess;
 /// Each plan is executed twice, under the same containment as in a campaign.
 pub struct TestRunner {
     session: Session,
+    runner_path: PathBuf,
+    options: EngineOptions,
+    ignores_saved_options: bool,
     /// The arguments that select this engine on the command line.
     engine_arguments: String,
 }
@@ -37,12 +41,24 @@ impl TestRunner {
     /// Starts the binary that calls [`define_main!`](crate::define_main), with engine options.
     #[track_caller]
     pub fn start(runner_path: impl AsRef<Path>, options: &[(&str, &str)]) -> Self {
-        let runner_path = runner_path.as_ref();
+        let options = options
+            .iter()
+            .map(|&(key, value)| (key.into(), value.into()));
+        Self::start_with_options(runner_path.as_ref(), options.collect())
+    }
+
+    /// Executes failure files without the engine options that they record. By default those apply,
+    /// unless [`Self::start`] was given their key.
+    #[must_use]
+    pub fn ignore_saved_options(mut self) -> Self {
+        self.ignores_saved_options = true;
+        self
+    }
+
+    #[track_caller]
+    fn start_with_options(runner_path: &Path, options: EngineOptions) -> Self {
         let configuration = EngineConfiguration {
-            options: (options
-                .iter()
-                .map(|&(key, value)| (key.into(), value.into())))
-            .collect(),
+            options: options.clone(),
             ..EngineConfiguration::default()
         };
         let session =
@@ -58,6 +74,9 @@ impl TestRunner {
         );
         Self {
             session: require_value(session, runner_path),
+            runner_path: runner_path.to_owned(),
+            options,
+            ignores_saved_options: false,
             engine_arguments,
         }
     }
@@ -109,12 +128,22 @@ impl TestRunner {
         );
         for path in paths {
             let failure = require_value(Failure::from_json(&read_file(&path)), &path);
-            let outcome = self.execute_twice(match &failure.shrunk_failure {
+            let options = failure.merge_engine_options(&self.options);
+            let mut replay_arguments = path.display().to_string();
+            let runner = if self.ignores_saved_options {
+                replay_arguments += " --ignore-saved-options";
+                &mut *self
+            } else if options == self.options {
+                &mut *self
+            } else {
+                &mut Self::start_with_options(&self.runner_path, options)
+            };
+            let outcome = runner.execute_twice(match &failure.shrunk_failure {
                 Some(shrunk) => PlanSource::Plan(&shrunk.plan),
                 None => PlanSource::Seed(&failure.scenario, failure.seed),
             });
             let expected_failure = expects_failure.then_some(&failure);
-            self.assert_outcome(outcome, expected_failure, &path.display().to_string());
+            runner.assert_outcome(outcome, expected_failure, &replay_arguments);
         }
     }
 

@@ -6,10 +6,13 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
+use syncsim_executor::CargoOptions;
+use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
 
 use super::value::{parse_duration, parse_engine_option};
-use crate::error::CliResult;
+use crate::error::{CliError, CliResult};
 use crate::input::load_scenario;
+use crate::local_farm::count_cores;
 
 #[derive(Args)]
 #[command(next_help_heading = "Engine")]
@@ -21,9 +24,8 @@ pub struct EngineArguments {
     /// An option for the engine; the reference engine takes bug=NAME[,NAME] and leak=NAME
     #[arg(long = "engine-option", value_name = "KEY=VALUE", value_parser = parse_engine_option)]
     pub engine_options: Vec<(String, String)>,
-    /// Compile a project directory without optimization
-    #[arg(long, requires = "engine")]
-    pub debug: bool,
+    #[command(flatten)]
+    pub cargo: CargoArguments,
     /// The containment level of a native build [default: the best that this host has]
     #[arg(long, value_enum, value_name = "LEVEL")]
     pub containment: Option<Containment>,
@@ -45,6 +47,43 @@ impl EngineArguments {
                 .memory_limit
                 .map_or(limits.memory_limit_bytes, |mebibytes| mebibytes << 20),
         }
+    }
+}
+
+#[derive(Args, Default, PartialEq)]
+pub struct CargoArguments {
+    /// Compile a project directory without optimization
+    #[arg(long)]
+    debug: bool,
+    /// The features of a Cargo project to enable, separated by commas
+    #[arg(long, value_name = "FEATURES")]
+    features: Vec<String>,
+    /// Enable all features of a Cargo project
+    #[arg(long)]
+    all_features: bool,
+    /// Do not enable the default features of a Cargo project
+    #[arg(long)]
+    no_default_features: bool,
+}
+
+impl CargoArguments {
+    pub fn to_options(&self) -> CargoOptions {
+        CargoOptions {
+            is_debug: self.debug,
+            features: self.features.clone(),
+            all_features: self.all_features,
+            no_default_features: self.no_default_features,
+        }
+    }
+
+    /// Refuses these arguments where nothing is compiled, because another build would be tested.
+    pub fn check_unused(&self) -> CliResult<()> {
+        if *self == Self::default() {
+            return Ok(());
+        }
+        Err(CliError::InvalidInput(
+            "--debug and the feature options apply only if --engine is a project directory".into(),
+        ))
     }
 }
 
@@ -86,6 +125,26 @@ impl ScenarioArgument {
 }
 
 #[derive(Args)]
+pub struct JobArgument {
+    /// The number of concurrent executions [default: the number of cores]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_JOB_COUNT)))]
+    jobs: Option<u32>,
+}
+
+impl JobArgument {
+    /// Sizes the pool of this process's parallel iterators.
+    pub fn start_thread_pool(&self) -> CliResult<()> {
+        let job_count = self.jobs.unwrap_or_else(count_cores);
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(job_count as usize)
+            .build_global()
+            .map_err(|error| {
+                CliError::Incomplete(format!("cannot start {job_count} threads: {error}"))
+            })
+    }
+}
+
+#[derive(Args)]
 pub struct BuildArguments {
     /// A Cargo or npm project
     pub project_directory: PathBuf,
@@ -98,9 +157,8 @@ pub struct BuildArguments {
     /// An engine option to store in the build
     #[arg(long = "engine-option", value_name = "KEY=VALUE", value_parser = parse_engine_option)]
     pub engine_options: Vec<(String, String)>,
-    /// Compile without optimization
-    #[arg(long)]
-    pub debug: bool,
+    #[command(flatten)]
+    pub cargo: CargoArguments,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -116,6 +174,8 @@ pub struct CheckArguments {
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub jobs: JobArgument,
     #[command(flatten)]
     pub engine: EngineArguments,
 }

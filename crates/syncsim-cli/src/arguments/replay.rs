@@ -8,11 +8,11 @@ use syncsim_core::id::{NodeId, Seed};
 use syncsim_report::trace_text::DEFAULT_MAX_PAYLOAD_BYTES;
 
 use super::value::{parse_event_range, parse_node, parse_seed};
-use super::{EngineArguments, ScenarioArgument};
+use super::{EngineArguments, JobArgument, ScenarioArgument};
 
 pub const REPLAY_EXAMPLES: &str = "\
 A failure runs on its saved build, and its trace hash is compared. With --engine it runs on that build
-instead, with only the options given.
+instead, with its saved engine options, which --engine-option overrides.
 
 Examples:
   syncsim replay nightly/failures/17.json              The shrunk plan, on the saved build
@@ -43,6 +43,9 @@ pub struct PlanArguments {
     /// Use this seed's plan instead of a failure file
     #[arg(long, value_parser = parse_seed)]
     pub seed: Option<Seed>,
+    /// Do not apply the engine options that the failure file records
+    #[arg(long, conflicts_with = "seed")]
+    pub ignore_saved_options: bool,
     #[command(flatten)]
     pub scenario: ScenarioArgument,
     #[command(flatten)]
@@ -60,6 +63,8 @@ pub struct ReplayArguments {
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub jobs: JobArgument,
     #[command(flatten)]
     pub plan: PlanArguments,
 }

@@ -11,12 +11,16 @@ use crate::terminal::print_line;
 
 pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     // Creating the file first reports an unwritable path before a long compilation.
-    let mut file = AtomicFile::create(&arguments.output)?;
+    let mut file = AtomicFile::create_with_parents(&arguments.output)?;
     let target = match arguments.target {
         Target::Native => BuildTarget::Native,
         Target::Wasm => BuildTarget::Wasm,
     };
-    let build = build_project(&arguments.project_directory, target, arguments.debug)?;
+    let build = build_project(
+        &arguments.project_directory,
+        target,
+        &arguments.cargo.to_options(),
+    )?;
     let Engine {
         build, description, ..
     } = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;

@@ -64,6 +64,7 @@ struct SampleReport {
 }
 
 pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
+    arguments.jobs.start_thread_pool()?;
     let scenario = arguments.scenario.load_scenario()?;
     let engine = arguments.engine.start_engine()?;
     let default_limits = ExecutionLimits {

@@ -10,7 +10,7 @@ use crate::arguments::ReplayArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::load_failure;
 use crate::output::{
-    CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, load_summary,
+    CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, SavedResults,
 };
 use crate::replay::{
     Replay, ReplayJson, ReplaySubject, SubjectLoader, format_replay, format_replay_line,
@@ -79,6 +79,7 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
 }
 
 fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<ExitStatus> {
+    arguments.jobs.start_thread_pool()?;
     let paths = list_failure_files(directory)?;
     let loader = SubjectLoader::new(&arguments.plan, arguments.original)?;
     let replay_file = |path: &PathBuf| {
@@ -122,7 +123,7 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
             worst_status = worst_status.max(status);
         }
     }
-    worst_status = worst_status.max(report_unreplayed_seeds(directory, paths.len() as u64));
+    worst_status = worst_status.max(report_unreplayed_seeds(directory)?);
     report.outcome = worst_status.get_outcome_name();
     print_result(arguments.json, &report, || {
         let (passed, failed) = (
@@ -140,34 +141,29 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
 
 /// Warns of the seeds of an output directory that neither passed nor have a failure file, and
 /// returns the exit status that they call for.
-fn report_unreplayed_seeds(directory: &Path, failure_file_count: u64) -> ExitStatus {
-    if !matches!(CampaignRecord::load(directory), Ok(Some(_))) {
-        return ExitStatus::Success;
-    }
-    let summary = load_summary(directory);
-    let mut status = ExitStatus::Success;
-    if let Some(count @ 1..) = summary.as_ref().map(|summary| summary.harness_error_count) {
-        status = ExitStatus::HarnessError;
-        print_warning(format_args!(
-            "the campaign has {}, which no failure file replays; see {}",
-            format_quantity(count, "harness error"),
-            directory.join(HARNESS_ERRORS_FILE_NAME).display()
-        ));
-    }
-    let problem = match summary {
-        Some(summary) if summary.fail_count > failure_file_count => format!(
-            "has {} but only {}",
-            format_quantity(summary.fail_count, "failure"),
-            format_quantity(failure_file_count, "failure file")
-        ),
-        Some(summary) if summary.complete => return status,
-        _ => "is incomplete".to_owned(),
+fn report_unreplayed_seeds(directory: &Path) -> CliResult<ExitStatus> {
+    let Some(record) = CampaignRecord::load(directory)? else {
+        return Ok(ExitStatus::Success);
     };
+    let summary = match SavedResults::load(directory, &record) {
+        Ok(results) => results.summary,
+        Err(error) => {
+            print_warning(format_args!(
+                "{error}; to judge only the failure files, replay {}",
+                quote_path(&directory.join(FAILURES_DIRECTORY_NAME))
+            ));
+            return Ok(error.get_exit_status());
+        }
+    };
+    if summary.harness_error_count == 0 {
+        return Ok(ExitStatus::Success);
+    }
     print_warning(format_args!(
-        "the campaign {problem}; to judge only its files, replay {}",
-        quote_path(&directory.join(FAILURES_DIRECTORY_NAME))
+        "the campaign has {}, which no failure file replays; see {}",
+        format_quantity(summary.harness_error_count, "harness error"),
+        directory.join(HARNESS_ERRORS_FILE_NAME).display()
     ));
-    ExitStatus::Incomplete
+    Ok(ExitStatus::HarnessError)
 }
 
 /// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.

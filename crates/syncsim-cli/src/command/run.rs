@@ -13,15 +13,17 @@ use crate::campaign::{
     describe_group,
 };
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::local_farm::LocalFarm;
+use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
-    CampaignRecord, FARM_DIRECTORY_NAME, OutputDirectory, export_campaign, export_single_failure,
-    print_summary, remove_path,
+    CampaignRecord, FARM_DIRECTORY_NAME, IntegrityError, OutputDirectory, SavedResults,
+    export_campaign, export_single_failure, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
 /// How long the export after an interruption retries the farm.
 const INTERRUPTED_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a local farm may take to confirm a campaign, if `--timeout` leaves it less.
+const LOCAL_SUBMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct CampaignRun<'a> {
     arguments: &'a RunArguments,
@@ -94,7 +96,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     };
     if summary.complete {
         // The results are durable, and the directory is often published: it must not keep private keys.
-        remove_path(&farm_path)?;
+        delete_local_farm(&farm_path)?;
     }
     print_summary(&summary, &output_path, arguments.json)
 }
@@ -104,8 +106,15 @@ async fn load_current_summary(
     directory: &OutputDirectory,
     remote_client: Option<&FarmClient>,
 ) -> CliResult<Option<Summary>> {
-    let Some(summary) = directory.load_complete_summary() else {
-        return Ok(None);
+    let results = SavedResults::load(&directory.path, &directory.record)
+        .and_then(|results| results.check_other_files().map(|()| results));
+    let summary = match results {
+        Ok(results) => results.summary,
+        Err(IntegrityError::Incomplete) => return Ok(None),
+        Err(error) => {
+            print_warning(format_args!("{error}; writing the results again"));
+            return Ok(None);
+        }
     };
     let status = match remote_client {
         Some(client) => find_saved_campaign(client, directory).await?,
@@ -139,7 +148,10 @@ impl CampaignRun<'_> {
         let mut signals = SignalListener::install()?;
         let (start, timeout) = (self.start, self.arguments.timeout);
         // A local farm confirms within moments, and after that even a timeout leaves a summary.
-        let submission_timeout = timeout.filter(|_| local_farm.is_none());
+        let submission_timeout = timeout.map(|timeout| match local_farm {
+            Some(_) => timeout.max(start.elapsed() + LOCAL_SUBMISSION_TIMEOUT),
+            None => timeout,
+        });
         let status = tokio::select! {
             status = self.submit_or_resume() => status?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),

@@ -30,7 +30,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
             ));
         }
     };
-    let mut file = AtomicFile::create(&path)?;
+    let mut file = AtomicFile::create_with_parents(&path)?;
     let replay = Replay::execute(&subject, false)?;
     let (violation, trace_hash, shrunk) = match (replay.outcome, replay.result) {
         (Outcome::Fail(violation), Some(result)) => {
@@ -66,6 +66,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let failure = Failure {
         seed: subject.seed,
         build: subject.engine.build.get_digest(),
+        engine_options: Some(subject.engine.build.get_options().clone()),
         scenario: subject.scenario.clone(),
         violation,
         trace_hash,

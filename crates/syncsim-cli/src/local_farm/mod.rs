@@ -15,7 +15,7 @@ pub use self::process::{
     NodeProcess, ProcessIdFile, count_cores, exit_with_parent, list_node_processes,
     raise_open_file_limit,
 };
-pub use self::supervisor::LocalFarm;
+pub use self::supervisor::{LocalFarm, delete_local_farm};
 use crate::error::CliResult;
 use crate::output::sync_tree;
 

@@ -3,23 +3,27 @@
 //! `campaign.json` is written before any result and says which campaign the directory holds. Results
 //! of another campaign are deleted only on request, and files that syncsim did not write never are.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{BuildDigest, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
 use syncsim_executor::Build;
-use syncsim_farm_protocol::id::{CampaignId, ClusterId, Digest, generate_random_u64};
+use syncsim_farm_protocol::id::{CampaignId, ClusterId, Digest, SeedRange, generate_random_u64};
 use syncsim_farm_protocol::message::{CampaignSpec, Environment};
-use syncsim_report::summary::{SUMMARY_VERSION, Summary};
+use syncsim_report::summary::Summary;
 
+use super::deletion::delete_results;
 use super::file::{
     TEMPORARY_FILE_PREFIX, remove_path, sync_path, try_lock_exclusively, write_file_atomically,
     write_json_file,
 };
+use super::integrity::compute_file_digests;
 use crate::error::{CliError, CliResult};
 
 const RECORD_VERSION: u32 = 1;
@@ -34,14 +38,16 @@ pub const JUNIT_REPORT_FILE_NAME: &str = "junit.xml";
 pub const FAILURES_DIRECTORY_NAME: &str = "failures";
 pub const BUILDS_DIRECTORY_NAME: &str = "builds";
 pub const FARM_DIRECTORY_NAME: &str = "farm";
-/// Everything that a campaign writes after its record. The summary is deleted first.
-const RESULT_NAMES: [&str; 9] = [
+/// The files that a campaign writes beside its record. The summary is deleted first.
+pub const RESULT_FILE_NAMES: [&str; 6] = [
     SUMMARY_FILE_NAME,
     VERDICTS_FILE_NAME,
     HARNESS_ERRORS_FILE_NAME,
     SCENARIO_FILE_NAME,
     HTML_REPORT_FILE_NAME,
     JUNIT_REPORT_FILE_NAME,
+];
+const RESULT_DIRECTORY_NAMES: [&str; 3] = [
     FAILURES_DIRECTORY_NAME,
     BUILDS_DIRECTORY_NAME,
     FARM_DIRECTORY_NAME,
@@ -67,6 +73,9 @@ pub struct CampaignRecord {
     max_shrink_count: Option<u64>,
     pub environment: Environment,
     pub limits: ExecutionLimits,
+    /// The digests of the result files by name, as of the last export.
+    #[serde(default)]
+    pub file_digests: BTreeMap<String, Digest>,
 }
 
 impl CampaignRecord {
@@ -94,6 +103,7 @@ impl CampaignRecord {
             max_shrink_count: spec.max_shrink_count,
             environment: spec.environment.clone(),
             limits: spec.limits,
+            file_digests: BTreeMap::new(),
         }
     }
 
@@ -117,6 +127,26 @@ impl CampaignRecord {
     pub fn matches_failure(&self, failure: &Failure) -> bool {
         self.build == failure.build.to_string()
             && self.scenario == Digest(failure.scenario.compute_digest())
+    }
+
+    /// Returns true if `summary` has this campaign's build, seeds and execution count.
+    pub fn matches_summary(&self, summary: &Summary) -> bool {
+        self.build == summary.build
+            && self.first_seed == summary.first_seed
+            && self.seed_count == summary.seed_count
+            && self.execution_count == summary.execution_count
+    }
+
+    pub fn get_seeds(&self) -> SeedRange {
+        SeedRange {
+            first: self.first_seed,
+            count: self.seed_count,
+        }
+    }
+
+    /// Returns the file name of the build in `builds/`.
+    pub fn get_build_name(&self) -> &std::ffi::OsStr {
+        Path::new(&self.build).file_name().unwrap_or_default()
     }
 
     /// Returns the name and value of everything that makes it a different campaign.
@@ -199,10 +229,8 @@ impl OutputDirectory {
         );
         let locked_directory = lock_directory(&path)?;
         let record = match CampaignRecord::load(&path)? {
-            Some(_) if should_overwrite => {
-                RESULT_NAMES
-                    .iter()
-                    .try_for_each(|name| remove_path(&path.join(name)))?;
+            Some(saved) if should_overwrite => {
+                delete_results(&path, &saved, &record)?;
                 record
             }
             Some(saved) => match saved.describe_difference(&record) {
@@ -269,25 +297,21 @@ impl OutputDirectory {
         )
     }
 
-    /// Returns the summary if the campaign is complete and none of its results has been deleted.
-    pub fn load_complete_summary(&self) -> Option<Summary> {
-        let summary = load_summary(&self.path)?;
-        let failure_file_count = self
-            .path
-            .join(FAILURES_DIRECTORY_NAME)
-            .read_dir()
-            .ok()?
-            .count();
-        let build_name = format!("{BUILDS_DIRECTORY_NAME}/{}", summary.build);
-        let names = [
-            VERDICTS_FILE_NAME,
-            HTML_REPORT_FILE_NAME,
-            JUNIT_REPORT_FILE_NAME,
-            &build_name,
-        ];
-        let is_intact = names.iter().all(|name| self.path.join(name).exists())
-            && failure_file_count as u64 >= summary.fail_count;
-        (summary.complete && is_intact).then_some(summary)
+    /// Records the digests of the other files and then writes `summary`, which vouches for them.
+    pub fn save_summary(&self, summary: &Summary) -> CliResult<()> {
+        let mut bytes = serde_json::to_vec_pretty(summary).expect("a summary has a JSON encoding");
+        bytes.push(b'\n');
+        let record = CampaignRecord {
+            file_digests: compute_file_digests(&self.path, &bytes)
+                .map_err(CliError::from_io("read the results in", &self.path))?,
+            ..self.record.clone()
+        };
+        write_json_file(&self.path.join(RECORD_FILE_NAME), &record)?;
+        [FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME, ""]
+            .into_par_iter()
+            .try_for_each(|name| sync_path(&self.path.join(name)))?;
+        write_file_atomically(&self.path.join(SUMMARY_FILE_NAME), &bytes)?;
+        sync_path(&self.path)
     }
 
     pub fn get_build_path(&self, digest: BuildDigest) -> PathBuf {
@@ -299,13 +323,6 @@ impl OutputDirectory {
     pub fn get_failure_path(&self, seed: Seed) -> PathBuf {
         self.path.join(get_relative_failure_path(seed))
     }
-}
-
-/// Returns `None` unless `directory` has a readable summary of the current version.
-pub fn load_summary(directory: &Path) -> Option<Summary> {
-    let bytes = std::fs::read(directory.join(SUMMARY_FILE_NAME)).ok()?;
-    let summary: Summary = serde_json::from_slice(&bytes).ok()?;
-    (summary.version == SUMMARY_VERSION).then_some(summary)
 }
 
 pub fn get_relative_failure_path(seed: Seed) -> String {
@@ -326,8 +343,9 @@ fn lock_directory(path: &Path) -> CliResult<File> {
 }
 
 fn check_no_foreign_results(path: &Path) -> CliResult<()> {
-    match RESULT_NAMES
+    match RESULT_FILE_NAMES
         .iter()
+        .chain(&RESULT_DIRECTORY_NAMES)
         .find(|name| path.join(name).symlink_metadata().is_ok())
     {
         None => Ok(()),

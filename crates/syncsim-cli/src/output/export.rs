@@ -18,9 +18,7 @@ use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 
 use super::directory::*;
-use super::file::{
-    AtomicFile, StagedFile, commit_staged_files, remove_path, sync_path, write_json_file,
-};
+use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
 use super::groups::GroupAnalyzer;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::verdicts::{VerdictTally, write_verdicts};
@@ -123,14 +121,9 @@ fn commit_files(
     files: [AtomicFile; 4],
     summary: &Summary,
 ) -> CliResult<()> {
-    let summary_path = directory.path.join(SUMMARY_FILE_NAME);
-    remove_path(&summary_path)?;
+    remove_path(&directory.path.join(SUMMARY_FILE_NAME))?;
     files.into_par_iter().try_for_each(AtomicFile::commit)?;
-    [FAILURES_DIRECTORY_NAME, BUILDS_DIRECTORY_NAME, ""]
-        .into_par_iter()
-        .try_for_each(|name| sync_path(&directory.path.join(name)))?;
-    write_json_file(&summary_path, summary)?;
-    sync_path(&directory.path)
+    directory.save_summary(summary)
 }
 
 async fn write_failures(
@@ -231,6 +224,7 @@ fn stage_failure_file(
     let failure = Failure {
         seed: entry.seed,
         build: input.spec.build,
+        engine_options: Some(input.build.get_options().clone()),
         scenario: input.scenario.clone(),
         violation: (**violation).clone(),
         trace_hash,

@@ -63,6 +63,15 @@ impl AtomicFile {
         })
     }
 
+    /// Like [`Self::create`], and creates the missing directories of `path`.
+    pub fn create_with_parents(path: &Path) -> CliResult<Self> {
+        if let Some(directory) = path.parent() {
+            std::fs::create_dir_all(directory)
+                .map_err(CliError::from_io("create the directory", directory))?;
+        }
+        Self::create(path)
+    }
+
     pub fn write_with(
         &mut self,
         write: impl FnOnce(&mut BufWriter<NamedTempFile>) -> io::Result<()>,
@@ -160,26 +169,16 @@ pub fn sync_tree(path: &Path) -> CliResult<()> {
 pub fn remove_path(path: &Path) -> CliResult<()> {
     match path.symlink_metadata() {
         Err(_) => Ok(()),
-        Ok(metadata) if metadata.is_dir() => remove_directory(path),
+        Ok(metadata) if metadata.is_dir() => std::fs::remove_dir_all(path),
         Ok(_) => std::fs::remove_file(path),
     }
     .map_err(CliError::from_io("delete", path))
 }
 
-/// Deleting a file waits for the disk too, so the files directly in `path` are deleted concurrently.
-fn remove_directory(path: &Path) -> io::Result<()> {
-    let paths: Vec<PathBuf> = path
-        .read_dir()?
-        .flatten()
-        .map(|entry| entry.path())
-        .collect();
-    // Subdirectories and errors are left to the sequential pass.
-    run_on_sync_threads(|| {
-        paths
-            .par_iter()
-            .for_each(|path| _ = std::fs::remove_file(path))
-    });
-    std::fs::remove_dir_all(path)
+/// Removes those of `paths` that are not directories. Each waits for the disk, so they run concurrently.
+pub fn remove_files(paths: &[PathBuf]) -> CliResult<()> {
+    let files = paths.par_iter().filter(|path| !path.is_dir());
+    run_on_sync_threads(|| files.try_for_each(|path| remove_path(path)))
 }
 
 /// Returns false if another process keeps its lock on `file`. It retries briefly, because the holder

@@ -1,21 +1,25 @@
 //! The output directory of a campaign.
 
+mod deletion;
 mod directory;
 mod export;
 mod file;
 mod groups;
 mod harness_error;
+mod integrity;
 mod saved_verdict;
 mod summary_text;
 mod verdicts;
 
 pub use self::directory::{
     BUILDS_DIRECTORY_NAME, CampaignRecord, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
-    HARNESS_ERRORS_FILE_NAME, OutputDirectory, VERDICTS_FILE_NAME, load_summary,
+    HARNESS_ERRORS_FILE_NAME, OutputDirectory, VERDICTS_FILE_NAME,
 };
 pub use self::export::{export_campaign, export_single_failure};
 pub use self::file::{
-    AtomicFile, remove_path, sync_tree, try_lock_exclusively, write_file_atomically,
+    AtomicFile, TEMPORARY_FILE_PREFIX, remove_path, sync_tree, try_lock_exclusively,
+    write_file_atomically,
 };
+pub use self::integrity::{IntegrityError, SavedResults};
 pub use self::saved_verdict::{SavedVerdict, find_saved_verdict};
 pub use self::summary_text::print_summary;

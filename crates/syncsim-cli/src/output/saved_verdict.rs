@@ -16,7 +16,7 @@ const MAX_LINE_BYTES: u64 = 1 << 10;
 
 #[derive(Deserialize)]
 pub struct SavedVerdict {
-    seed: Seed,
+    pub seed: Seed,
     pub verdict: String,
     pub oracle: Option<Oracle>,
     pub trace_hash: Option<TraceHash>,

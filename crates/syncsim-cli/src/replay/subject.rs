@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use syncsim_core::engine::EngineOptions;
 use syncsim_core::failure::{Failure, ShrunkFailure};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Violation;
@@ -11,10 +12,11 @@ use syncsim_core::runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, PlanSource};
 use syncsim_farm_protocol::id::Digest;
+use syncsim_report::text::join_items;
 
 use crate::arguments::PlanArguments;
 use crate::engine::{Engine, collect_engine_options};
-use crate::error::{CliError, CliResult};
+use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::load_failure;
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, SavedVerdict, find_saved_verdict};
 
@@ -22,6 +24,8 @@ const HANG_KIND: &str = "hang";
 const HANG_CPU_TIMEOUT_MILLIS: u64 = 5_000;
 
 type EngineKey = (BuildDigest, Option<ContainmentLevel>);
+/// The digest of a build, and the options that are applied to it.
+type BuildKey = (BuildDigest, EngineOptions);
 
 pub struct ReplaySubject {
     pub engine: Arc<Engine>,
@@ -98,6 +102,7 @@ pub struct SubjectLoader<'a> {
     is_original: bool,
     /// The build of `--engine`.
     given_build: Option<Build>,
+    builds: Mutex<BTreeMap<BuildKey, Build>>,
     engines: Mutex<BTreeMap<EngineKey, Arc<Engine>>>,
 }
 
@@ -109,10 +114,14 @@ impl<'a> SubjectLoader<'a> {
             .is_some()
             .then(|| arguments.engine.load_build())
             .transpose()?;
+        if given_build.is_none() {
+            arguments.engine.cargo.check_unused()?;
+        }
         Ok(Self {
             arguments,
             is_original,
             given_build,
+            builds: Mutex::default(),
             engines: Mutex::default(),
         })
     }
@@ -138,10 +147,8 @@ impl<'a> SubjectLoader<'a> {
     }
 
     pub fn create_subject(&self, path: &Path, failure: Failure) -> CliResult<ReplaySubject> {
-        let digest = self
-            .given_build
-            .as_ref()
-            .map_or(failure.build, Build::get_digest);
+        let build = self.load_build(path, &failure)?;
+        let digest = build.get_digest();
         // The campaign's containment level and limits apply only to the campaign's build.
         let [_, output_directory] = list_parent_directories(path);
         let record = match digest == failure.build {
@@ -163,10 +170,10 @@ impl<'a> SubjectLoader<'a> {
         let mut engines = self.engines.lock().expect("no holder of the lock panics");
         let engine = match engines.get(&(digest, containment_level)) {
             Some(engine) => engine.clone(),
-            None => Arc::new(Engine::start(
-                self.load_build(path, digest)?,
-                containment_level,
-            )?),
+            None => Arc::new(
+                Engine::start(build, containment_level)
+                    .map_err(|error| self.add_option_advice(error, path, &failure))?,
+            ),
         };
         engines.insert((digest, containment_level), engine.clone());
         Ok(ReplaySubject {
@@ -184,15 +191,50 @@ impl<'a> SubjectLoader<'a> {
         .limit_hang())
     }
 
-    fn load_build(&self, failure_path: &Path, digest: BuildDigest) -> CliResult<Build> {
-        if let Some(build) = &self.given_build {
+    /// Returns the given or saved build with the saved options and then those of the command line.
+    fn load_build(&self, failure_path: &Path, failure: &Failure) -> CliResult<Build> {
+        let mut options = collect_engine_options(&self.arguments.engine.engine_options)?;
+        if !self.arguments.ignore_saved_options {
+            options = failure.merge_engine_options(&options);
+        }
+        let given_build = self.given_build.as_ref();
+        let key = (
+            given_build.map_or(failure.build, Build::get_digest),
+            options,
+        );
+        let mut builds = self.builds.lock().expect("no holder of the lock panics");
+        if let Some(build) = builds.get(&key) {
             return Ok(build.clone());
         }
-        let build = open_saved_build(failure_path, digest)?;
-        match &self.arguments.engine.engine_options[..] {
-            [] => Ok(build),
-            pairs => Ok(build.replace_options(&collect_engine_options(pairs)?)?),
+        let mut build = match given_build {
+            Some(build) => build.clone(),
+            None => open_saved_build(failure_path, failure.build)?,
+        };
+        let mut options = build.get_options().clone();
+        if given_build.is_none() && self.arguments.ignore_saved_options {
+            options.clear();
         }
+        options.extend(key.1.clone());
+        if options != *build.get_options() {
+            build = build.replace_options(&options)?;
+        }
+        builds.insert(key, build.clone());
+        Ok(build)
+    }
+
+    /// A fixed engine may no longer have the option that switched its defect on.
+    fn add_option_advice(&self, error: CliError, path: &Path, failure: &Failure) -> CliError {
+        let saved_keys = join_items(failure.engine_options.iter().flat_map(BTreeMap::keys));
+        if saved_keys.is_empty()
+            || self.arguments.ignore_saved_options
+            || error.get_exit_status() != ExitStatus::InvalidInput
+        {
+            return error;
+        }
+        CliError::InvalidInput(format!(
+            "{error}\n{} records the engine options {saved_keys}; --ignore-saved-options drops them",
+            path.display()
+        ))
     }
 }
 

@@ -210,5 +210,12 @@ fn describe_comparison(replay: &Replay<'_>) -> Option<String> {
     } else {
         format!("differs from the saved {saved_hash}")
     };
-    Some(format!("{conclusion}\nTrace hash {trace_hash} {hashes}."))
+    let (_, failure) = replay.subject.saved_failure.as_ref()?;
+    let note = match failure.engine_options {
+        Some(_) => "",
+        None => "\nThe file does not record its engine options, so only those given were applied.",
+    };
+    Some(format!(
+        "{conclusion}\nTrace hash {trace_hash} {hashes}.{note}"
+    ))
 }

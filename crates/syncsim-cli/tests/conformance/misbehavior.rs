@@ -152,7 +152,8 @@ fn host_that_cannot_run_the_command_is_incompatible() {
     ] {
         let manifest = format!("version = 1\ncommand = {command}");
         std::fs::write(directory.path().join("syncsim.toml"), manifest).unwrap();
-        let build = build_project(directory.path(), BuildTarget::Native, false).unwrap();
+        let build =
+            build_project(directory.path(), BuildTarget::Native, &Default::default()).unwrap();
         let Err(ExecutorError::IncompatibleHost(message)) = start_executor(&build, &[]) else {
             panic!("{command} was not refused as incompatible");
         };

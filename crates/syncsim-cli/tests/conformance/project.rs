@@ -27,7 +27,8 @@ impl Project {
 
     pub fn get_build(&self) -> &Build {
         let directory = resolve_path(self.directory);
-        (self.build).get_or_init(|| build_project(&directory, self.target, false).unwrap())
+        (self.build)
+            .get_or_init(|| build_project(&directory, self.target, &Default::default()).unwrap())
     }
 
     pub fn start_executor(&self, options: &[(&str, &str)]) -> Result<Executor, ExecutorError> {

@@ -53,7 +53,7 @@ fn check_and_build(directory: &Path) -> Build {
         "{}",
         String::from_utf8_lossy(&output.stdout)
     );
-    build_project(directory, BuildTarget::Native, false).unwrap()
+    build_project(directory, BuildTarget::Native, &Default::default()).unwrap()
 }
 
 /// The engine passes the template's scenario, and loses an edit with `defect_option`.
@@ -176,7 +176,8 @@ fn template_passes_and_its_build_is_reproducible() {
         format!("\u{feff}{}", manifest.replace('\n', "\r\n")),
     )
     .unwrap();
-    let other_build = build_project(&directories[1], BuildTarget::Native, false).unwrap();
+    let other_build =
+        build_project(&directories[1], BuildTarget::Native, &Default::default()).unwrap();
     assert_eq!(build.get_digest(), other_build.get_digest());
     assert_durability_depends_on(&build, ("bug", "ack_before_sync"));
 }
@@ -230,7 +231,7 @@ fn invalid_project_is_invalid_input() {
         ),
     ] {
         fs::write(directory.path().join("src/engine.ts"), source).unwrap();
-        let build = build_project(directory.path(), BuildTarget::Native, false);
+        let build = build_project(directory.path(), BuildTarget::Native, &Default::default());
         let Err(ExecutorError::InvalidInput(message)) =
             build.and_then(|build| start_executor(&build, &[]))
         else {

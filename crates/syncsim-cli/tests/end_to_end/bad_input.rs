@@ -66,8 +66,8 @@ fn invalid_arguments_name_their_value() {
             "nothing to shrink",
         ),
         (
-            "build empty --output missing/engine.build",
-            "missing/engine.build",
+            "build empty --output small.toml/engine.build",
+            "the directory small.toml",
         ),
         ("build empty --output engine.build", "empty"),
         ("init .", "not empty"),
@@ -149,4 +149,31 @@ fn project_of_a_child_process_has_no_default_engine() {
     );
     let output = workspace.run_command("replay --seed 1 --scenario small.toml", 2);
     assert_contains(&output.stderr, "pass --engine .");
+}
+
+#[test]
+fn scenario_may_have_one_mebibyte() {
+    let workspace = Workspace::new();
+    let mut text = workspace.read_text("small.toml") + "#";
+    text += &"x".repeat((1 << 20) - text.len());
+    workspace.write_file("large.toml", &text);
+    workspace.run_command("check --scenario large.toml --jobs 1", 0);
+    workspace.write_file("large.toml", text + "x");
+    let output = workspace.run_command("check --scenario large.toml", 2);
+    assert_contains(&output.stderr, "limit of 1048576 bytes");
+}
+
+#[test]
+fn cargo_features_reach_cargo_and_are_refused_elsewhere() {
+    let workspace = Workspace::new();
+    let manifest = "[package]\nname = 'a'\nedition = '2024'\n[features]\nb = []\n[workspace]";
+    workspace.write_file("a/Cargo.toml", manifest);
+    let source = "#[cfg(feature = \"b\")] compile_error!(\"b is enabled\"); fn main() {}";
+    workspace.write_file("a/src/main.rs", source);
+    for options in ["--features b", "--all-features"] {
+        let output = workspace.run_command(&format!("check --engine a {options}"), 2);
+        assert_contains(&output.stderr, "error: b is enabled");
+    }
+    let output = workspace.run_command("check --engine reference --features b", 2);
+    assert_contains(&output.stderr, "project directory");
 }

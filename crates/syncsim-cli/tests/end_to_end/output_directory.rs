@@ -107,3 +107,99 @@ fn each_campaign_gets_its_own_default_directory() {
     }
     assert_eq!(workspace.list_directory("syncsim-output").len(), 3);
 }
+
+#[test]
+fn edited_or_truncated_results_are_never_reported() {
+    let workspace = Workspace::new();
+    let failure_file = workspace.create_failure_file();
+    let verdicts = workspace.read_text("out/verdicts.jsonl");
+    let claim_pass = |text: &str| {
+        let mut summary: serde_json::Value = serde_json::from_str(text).unwrap();
+        summary["fail_count"] = 0.into();
+        summary["pass_count"] = summary["seed_count"].clone();
+        summary["failure_groups"] = serde_json::json!([]);
+        summary.to_string()
+    };
+    let drop_second_half = |text: &str| text.chars().take(text.len() / 2).collect();
+    let drop_last_line = |text: &str| text.trim_end().rsplit_once('\n').unwrap().0.to_owned();
+    let rename_outcome = |text: &str| text.replace("FAIL", "PASS");
+    type Edit<'a> = &'a dyn Fn(&str) -> String;
+    let edits: [(&str, Edit<'_>); 6] = [
+        ("out/summary.json", &claim_pass),
+        ("out/verdicts.jsonl", &drop_last_line),
+        ("out/junit.xml", &drop_second_half),
+        ("out/scenario.toml", &drop_second_half),
+        ("out/report.html", &rename_outcome),
+        (&failure_file, &drop_second_half),
+    ];
+    for (path, edit) in edits {
+        let edited_text = edit(&workspace.read_text(path));
+        workspace.write_file(path, &edited_text);
+        if path.contains("summary") || path.contains("verdicts") {
+            workspace.run_command("replay out --ignore-saved-options", 3);
+        }
+        let output = workspace.run_command(FAILING_RUN, 1);
+        assert_contains(&output.stderr, &format!("{path} was edited or truncated"));
+        assert_ne!(workspace.read_text(path), edited_text);
+        assert_eq!(workspace.read_text("out/verdicts.jsonl"), verdicts);
+    }
+
+    // The counts are checked also where the record has no digests.
+    let mut record = workspace.read_json("out/campaign.json");
+    record.as_object_mut().unwrap().remove("file_digests");
+    workspace.write_file("out/campaign.json", record.to_string());
+    assert_contains(
+        &workspace.run_command(FAILING_RUN, 1).stderr,
+        "already holds",
+    );
+    workspace.write_file(
+        "out/summary.json",
+        claim_pass(&workspace.read_text("out/summary.json")),
+    );
+    assert_contains(
+        &workspace.run_command(FAILING_RUN, 1).stderr,
+        "`pass` verdicts",
+    );
+}
+
+#[test]
+fn overwriting_deletes_only_the_results() {
+    let workspace = Workspace::new();
+    workspace.run_command(FAILING_RUN, 1);
+    let paths = [
+        "out/failures/notes.txt",
+        "out/failures/100.json",
+        "out/failures/triaged/1.json",
+        "out/builds/release.tar",
+        "out/farm/store-notes.txt",
+    ];
+    paths
+        .iter()
+        .for_each(|path| workspace.write_file(path, "mine"));
+    let overwrite = format!("{RUN} --output-directory out --overwrite --seed-count");
+    let output = workspace.run_command(&format!("{overwrite} 101"), 2);
+    assert_contains(&output.stderr, "100.json is no result");
+    assert_eq!(workspace.read_json("out/summary.json")["seed_count"], 6);
+
+    workspace.run_command(&format!("{overwrite} 5"), 0);
+    for path in paths {
+        assert_eq!(workspace.read_text(path), "mine");
+    }
+    assert_eq!(workspace.list_directory("out/failures").len(), 3);
+    assert_eq!(workspace.list_directory("out/builds").len(), 2);
+    assert_eq!(workspace.list_directory("out/farm").len(), 1);
+}
+
+#[test]
+fn campaign_starts_anew_if_the_local_farm_has_lost_its_data() {
+    let workspace = Workspace::new();
+    let command = format!("{RUN} --seed-count 1000000 --output-directory out --timeout 1s");
+    workspace.run_command(&command, 4);
+    std::fs::remove_dir_all(workspace.get_path("out/farm/store-1/data")).unwrap();
+    std::fs::remove_file(workspace.get_path("out/summary.json")).unwrap();
+    assert_contains(&workspace.run_command(&command, 4).stderr, "starts anew");
+    assert_eq!(
+        workspace.read_json("out/summary.json")["seed_count"],
+        1_000_000
+    );
+}

@@ -34,7 +34,10 @@ fn result_on_another_build_is_labeled() {
     let path = workspace.create_failure_file();
     assert_contains(
         &workspace
-            .run_command(&format!("replay {path} --engine reference"), 0)
+            .run_command(
+                &format!("replay {path} --engine reference --ignore-saved-options"),
+                0,
+            )
             .stdout,
         "Passed on a different build",
     );
@@ -53,14 +56,48 @@ fn result_on_another_build_is_labeled() {
     );
     assert_contains(
         &workspace
-            .run_command("replay regressions --engine reference", 0)
+            .run_command(
+                "replay regressions --engine reference --ignore-saved-options",
+                0,
+            )
             .stdout,
         "retry.json: PASS (different build)",
     );
-    workspace.run_command(
-        "replay regressions --engine reference --engine-option bug=duplicate_applied",
-        1,
+}
+
+#[test]
+fn saved_engine_options_apply_on_another_build_unless_they_are_overridden() {
+    let workspace = Workspace::new();
+    let mut failure = workspace.read_json(&workspace.create_failure_file());
+    assert_eq!(
+        failure["engine_options"],
+        json!({ "bug": "duplicate_applied" })
     );
+    workspace.write_file("regressions/retry.json", failure.to_string());
+    let replay = "replay regressions --engine reference --jobs 1";
+    workspace.run_command(replay, 1);
+    workspace.run_command(&format!("{replay} --engine-option leak=hash_order"), 1);
+    workspace.run_command(&format!("{replay} --engine-option bug=timestamp_cursor"), 0);
+
+    failure["engine_options"]["removed"] = json!("1");
+    workspace.write_file("regressions/retry.json", failure.to_string());
+    assert_contains(
+        &workspace.run_command(replay, 2).stderr,
+        "--ignore-saved-options",
+    );
+
+    failure.as_object_mut().unwrap().remove("engine_options");
+    workspace.write_file("old.json", failure.to_string());
+    let output = workspace.run_command("replay old.json --engine reference", 0);
+    assert_contains(&output.stdout, "does not record its engine options");
+}
+
+#[test]
+fn shrink_creates_the_directory_of_its_output() {
+    let workspace = Workspace::new();
+    let path = workspace.create_failure_file();
+    workspace.run_command(&format!("shrink {path} --output new/regressions/1.json"), 0);
+    workspace.run_command("replay new/regressions --engine reference", 1);
 }
 
 #[test]
@@ -152,12 +189,15 @@ fn output_directory_with_only_harness_errors_does_not_pass() {
 fn output_directory_without_all_its_results_is_incomplete() {
     let workspace = Workspace::new();
     let path = workspace.create_failure_file();
-    workspace.run_command("replay out --engine reference", 0);
-    for (deleted_path, expected) in [(&*path, "but only"), ("out/summary.json", "is incomplete")] {
+    workspace.run_command("replay out --ignore-saved-options", 0);
+    for (deleted_path, expected) in [
+        (&*path, "is missing"),
+        ("out/summary.json", "is incomplete"),
+    ] {
         std::fs::remove_file(workspace.get_path(deleted_path)).unwrap();
-        let output = workspace.run_command("replay out --engine reference", 4);
+        let output = workspace.run_command("replay out --ignore-saved-options", 4);
         assert_contains(&output.stderr, expected);
-        workspace.run_command("replay out/failures --engine reference", 0);
+        workspace.run_command("replay out/failures --ignore-saved-options", 0);
     }
 }
 

@@ -97,7 +97,8 @@ fn each_bug_is_found_shrunk_and_replayed_from_a_copy() {
                 "{bug}: {shrunk_failure}"
             );
         }
-        let on_correct_engine = laptop.run_json_command("replay copy --engine reference", 0);
+        let on_correct_engine =
+            laptop.run_json_command("replay copy --engine reference --ignore-saved-options", 0);
         assert_eq!(on_correct_engine["pass_count"], verdicts.len());
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Failure, ShrinkStatus, ShrunkFailure};
+use crate::engine::EngineOptions;
 use crate::id::{Seed, StepId, TraceHash};
 use crate::plan::{Action, ClientPlan, Plan, SettlementPlan, Step};
 use crate::result::Violation;
@@ -26,6 +27,7 @@ struct FailureRecord {
     version: u64,
     seed: Seed,
     build: BuildDigest,
+    engine_options: Option<EngineOptions>,
     #[serde(flatten)]
     violation: Violation,
     trace_hash: TraceHash,
@@ -67,6 +69,7 @@ impl Failure {
             version: FAILURE_FILE_VERSION,
             seed: self.seed,
             build: self.build,
+            engine_options: self.engine_options.clone(),
             violation: self.violation.clone(),
             trace_hash: self.trace_hash,
             shrunk_failure: self.shrunk_failure.clone().map(ShrunkRecord::from),
@@ -103,6 +106,7 @@ impl Failure {
         Ok(Self {
             seed: record.seed,
             build: record.build,
+            engine_options: record.engine_options,
             scenario: record.scenario,
             violation: record.violation,
             trace_hash: record.trace_hash,

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
+use crate::engine::EngineOptions;
 use crate::id::{Seed, TraceHash};
 use crate::plan::{Plan, Step};
 use crate::result::{Oracle, Violation};
@@ -18,6 +19,8 @@ use crate::scenario::Scenario;
 pub struct Failure {
     pub seed: Seed,
     pub build: BuildDigest,
+    /// The options of the build. `None` for a file that does not record them.
+    pub engine_options: Option<EngineOptions>,
     pub scenario: Scenario,
     pub violation: Violation,
     pub trace_hash: TraceHash,
@@ -69,6 +72,14 @@ impl ShrunkFailure {
 }
 
 impl Failure {
+    /// Returns the options for executing the plan on another build: the saved ones, unless
+    /// `overrides` has their key.
+    pub fn merge_engine_options(&self, overrides: &EngineOptions) -> EngineOptions {
+        let mut options = self.engine_options.clone().unwrap_or_default();
+        options.extend(overrides.clone());
+        options
+    }
+
     pub fn get_group_key(&self) -> FailureGroupKey {
         match &self.shrunk_failure {
             Some(shrunk_failure) => shrunk_failure.get_group_key(),

@@ -36,6 +36,35 @@ const LINUX_FLAGS: &[&str] = &[
 /// Makes the `getrandom` crate call the runner instead of JavaScript.
 const GETRANDOM_FLAG: &str = r#"--cfg=getrandom_backend="custom""#;
 
+/// How Cargo compiles a project. The feature fields mean what Cargo's options of those names do.
+#[derive(Clone, Debug, Default)]
+pub struct CargoOptions {
+    /// Whether the runner is unoptimized and has full debug information.
+    pub is_debug: bool,
+    pub features: Vec<String>,
+    pub all_features: bool,
+    pub no_default_features: bool,
+}
+
+impl CargoOptions {
+    pub(super) fn selects_features(&self) -> bool {
+        self.list_feature_arguments().next().is_some()
+    }
+
+    fn list_feature_arguments(&self) -> impl Iterator<Item = String> {
+        let features = self
+            .features
+            .iter()
+            .map(|list| format!("--features={list}"));
+        features
+            .chain(self.all_features.then(|| "--all-features".into()))
+            .chain(
+                self.no_default_features
+                    .then(|| "--no-default-features".into()),
+            )
+    }
+}
+
 #[derive(Deserialize)]
 struct Metadata {
     packages: Vec<Package>,
@@ -62,7 +91,7 @@ struct Artifact {
 pub fn build_cargo_project(
     directory: &Path,
     target: BuildTarget,
-    is_debug: bool,
+    options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
     let binary_name = select_binary(directory, target)?;
     let mut command = create_cargo_command(directory, target)?;
@@ -73,7 +102,8 @@ pub fn build_cargo_project(
             "--bin",
             &binary_name,
         ])
-        .args(if is_debug {
+        .args(options.list_feature_arguments())
+        .args(if options.is_debug {
             DEBUG_PROFILE
         } else {
             RELEASE_PROFILE

@@ -6,6 +6,7 @@ mod typescript;
 
 use std::path::Path;
 
+pub use self::cargo::CargoOptions;
 pub use self::typescript::write_typescript_sdk;
 use crate::{Build, ExecutorError};
 
@@ -17,18 +18,17 @@ pub enum BuildTarget {
 
 /// Compiles the project in `directory`. The compiler's messages go to this process's stderr.
 ///
-/// Its manifest is the first of `syncsim.toml`, `Cargo.toml` and `package.json` that exists. With
-/// `is_debug` the runner of a Cargo project is unoptimized and has full debug information.
+/// Its manifest is the first of `syncsim.toml`, `Cargo.toml` and `package.json` that exists.
 pub fn build_project(
     directory: &Path,
     target: BuildTarget,
-    is_debug: bool,
+    cargo_options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
     let has_file = |name: &str| directory.join(name).is_file();
     let build_child_project = if has_file(command::MANIFEST_NAME) {
         command::build_command_project
     } else if has_file("Cargo.toml") {
-        return cargo::build_cargo_project(directory, target, is_debug);
+        return cargo::build_cargo_project(directory, target, cargo_options);
     } else if has_file("package.json") {
         typescript::build_typescript_project
     } else {
@@ -41,6 +41,12 @@ pub fn build_project(
     if target == BuildTarget::Wasm {
         return Err(ExecutorError::InvalidInput(format!(
             "{} runs as a child process; only a Cargo project has the target wasm",
+            directory.display()
+        )));
+    }
+    if cargo_options.selects_features() {
+        return Err(ExecutorError::InvalidInput(format!(
+            "{} is not a Cargo project, so it has no features to select",
             directory.display()
         )));
     }

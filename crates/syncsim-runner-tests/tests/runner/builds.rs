@@ -42,7 +42,7 @@ fn files_that_are_not_runners_are_refused() {
     assert_invalid_input(Build::open(&directory.path().join("missing")), "missing");
     assert_invalid_input(Build::open(directory.path()), "not a regular file");
     assert_invalid_input(
-        build_project(directory.path(), BuildTarget::Native, false),
+        build_project(directory.path(), BuildTarget::Native, &Default::default()),
         "Cargo.toml",
     );
     let large_path = directory.path().join("large");

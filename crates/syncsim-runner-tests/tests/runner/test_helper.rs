@@ -58,6 +58,7 @@ fn saved_failure_passes_only_after_the_fix() {
     let mut failure = Failure {
         seed: Seed(1),
         build: create_build("action=panic").get_digest(),
+        engine_options: Some([("action".into(), "panic".into())].into()),
         scenario: SCENARIO.clone(),
         trace_hash: result.trace_hash,
         violation: get_violation(result),
@@ -70,7 +71,9 @@ fn saved_failure_passes_only_after_the_fix() {
     std::fs::write(directory.path().join("unshrunk.json"), failure.to_json()).unwrap();
 
     let mut broken = TestRunner::start(RUNNER_PATH, &[("action", "panic")]);
-    let mut fixed = TestRunner::start(RUNNER_PATH, &[]);
+    let mut with_saved_options = TestRunner::start(RUNNER_PATH, &[]);
+    with_saved_options.assert_saved_failures_fail(&directory);
+    let mut fixed = with_saved_options.ignore_saved_options();
     broken.assert_saved_failures_fail(&directory);
     fixed.assert_saved_failures_pass(&directory);
     assert_panics("/shrunk.json", || {

@@ -1,0 +1,58 @@
+//! Deletes a campaign's results, and no file that syncsim did not write.
+
+use std::path::{Path, PathBuf};
+
+use syncsim_core::id::Seed;
+use syncsim_farm_protocol::id::SeedRange;
+
+use super::directory::*;
+use super::file::{remove_files, remove_path};
+use crate::error::{CliError, CliResult};
+use crate::local_farm::delete_local_farm;
+
+/// Deletes the results of `saved` in `directory`, to make room for those of `requested`.
+///
+/// Nothing is deleted if another file has the name of one of `requested`'s failure files.
+pub fn delete_results(
+    directory: &Path,
+    saved: &CampaignRecord,
+    requested: &CampaignRecord,
+) -> CliResult<()> {
+    let saved_failure_paths = list_failure_paths(directory, saved.get_seeds());
+    let foreign_path = list_failure_paths(directory, requested.get_seeds())
+        .into_iter()
+        .find(|path| saved_failure_paths.binary_search(path).is_err());
+    if let Some(path) = foreign_path {
+        return Err(CliError::InvalidInput(format!(
+            "{} is no result of the saved campaign, and the new one may write a file of that name; \
+             move it, or choose another --output-directory",
+            path.display()
+        )));
+    }
+    for name in RESULT_FILE_NAMES {
+        remove_path(&directory.join(name))?;
+    }
+    remove_files(&saved_failure_paths)?;
+    remove_files(&[directory
+        .join(BUILDS_DIRECTORY_NAME)
+        .join(saved.get_build_name())])?;
+    delete_local_farm(&directory.join(FARM_DIRECTORY_NAME))
+}
+
+/// Returns the existing paths that a campaign of `seeds` would write in `failures/`, sorted.
+fn list_failure_paths(directory: &Path, seeds: SeedRange) -> Vec<PathBuf> {
+    let is_result = |path: &PathBuf| {
+        let seed = (path.file_stem()).and_then(|stem| stem.to_str()?.parse().ok().map(Seed));
+        seed.is_some_and(|seed| {
+            seeds.get_index(seed).is_some() && path.ends_with(get_relative_failure_path(seed))
+        })
+    };
+    let entries = directory.join(FAILURES_DIRECTORY_NAME).read_dir();
+    let entries = entries.into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries
+        .map(|entry| entry.path())
+        .filter(is_result)
+        .collect();
+    paths.sort();
+    paths
+}
