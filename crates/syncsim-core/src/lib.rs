@@ -21,3 +21,4 @@ pub mod simulator;
 mod text_serde;
 pub mod time;
 pub mod trace;
+pub mod unknown_name;

@@ -1,11 +1,11 @@
 //! What one execution yields. Every field is a function of the build and the plan.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ClientId, EditId, ItemId, NotebookId, TraceHash};
+use crate::unknown_name::{UnknownName, implement_open_enum};
 
 /// The outcome and trace hash of one execution.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub enum Outcome {
 
 /// The judges of an execution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Oracle {
     EngineError,
     Settlement,
@@ -38,13 +38,11 @@ pub enum Oracle {
     Acknowledgement,
     Recovery,
     View,
+    /// An oracle of a newer release. Further variants follow this one.
+    Unknown(UnknownName),
 }
 
-impl fmt::Display for Oracle {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
+implement_open_enum!(Oracle);
 
 /// An oracle's finding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +87,7 @@ pub struct HarnessError {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum HarnessErrorReason {
     /// A containment trap, or two different results for one seed.
     Nondeterminism,
@@ -107,13 +105,11 @@ pub enum HarnessErrorReason {
     Unsupported,
     /// One handler exceeded its time limit in two attempts.
     HandlerTimeout,
+    /// A reason of a newer release. Further variants follow this one.
+    Unknown(UnknownName),
 }
 
-impl fmt::Display for HarnessErrorReason {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
+implement_open_enum!(HarnessErrorReason);
 
 /// Counters that show what executions exercised. They add up over a campaign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

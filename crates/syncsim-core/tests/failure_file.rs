@@ -99,7 +99,7 @@ fn invalid_files_get_a_specific_error() {
             "18446744073709551616".into(),
             "18446744073709551616",
         ),
-        ("/oracle", "luck".into(), "`luck`"),
+        ("/oracle", "not a name".into(), "`not a name`"),
         (
             "/scenario/client_count",
             0.into(),

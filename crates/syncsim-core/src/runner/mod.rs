@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::digest::BuildDigest;
 pub use self::divergence::{Checkpoints, Divergence, DivergenceWindow, HashSeedSensitivity};
+use self::layout::UnknownMembers;
 use crate::contract::Contract;
 use crate::result::ExecutionResult;
 
@@ -29,6 +30,9 @@ pub struct EngineDescription {
     /// Such as `x86_64-linux` or `wasm32`.
     pub platform: String,
     pub containment_level: ContainmentLevel,
+    /// What the build's version of syncsim lacks. Every output lists it as untested.
+    #[serde(default, skip_serializing_if = "UnknownMembers::is_empty")]
+    pub unknown_members: UnknownMembers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
-use super::layout::{Codec, ConversionError, Converted};
+use super::layout::{Codec, ConversionError, Converted, UnknownMembers};
 use super::protocol::{
     EngineConfiguration, MessageBuffer, PlanRequest, RunnerError, TaskInput, TaskMessage,
     TaskOutput, TaskRequest, TaskSettings,
@@ -143,6 +143,7 @@ impl Session {
             contract,
             platform,
             containment_level,
+            unknown_members: UnknownMembers::from_layout(runner.get_codec().get_runner_layout()),
         };
         Ok(Self {
             runner,

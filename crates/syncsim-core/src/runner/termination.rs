@@ -53,6 +53,8 @@ pub enum TerminationCause {
     Killed(String),
     /// The simulator, an oracle or the model panicked or crashed, as the text describes.
     HarnessCrash(String),
+    /// The name of a cause that only a newer runner knows. Further variants follow this one.
+    Unknown(String),
 }
 
 impl TerminationCause {
@@ -185,6 +187,10 @@ impl Termination {
                 message.extend(frames.iter().map(|frame| format!("\n  {frame}")));
                 harness_error(HarnessErrorReason::InternalError, message)
             }
+            TerminationCause::Unknown(name) => harness_error(
+                HarnessErrorReason::InternalError,
+                format!("the execution ended with {name:?} {handler}; a newer syncsim explains it"),
+            ),
             TerminationCause::MemoryLimit => harness_error(
                 HarnessErrorReason::MemoryLimit,
                 format!("the execution exceeded its memory limit {handler}"),

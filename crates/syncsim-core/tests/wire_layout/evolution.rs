@@ -2,12 +2,16 @@
 
 use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::distribution::Distribution;
-use syncsim_core::id::Seed;
+use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::plan::{Action, Plan, generate_plan};
+use syncsim_core::result::{
+    ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
+};
 use syncsim_core::runner::layout::{
-    Codec, ConversionError, Definition, Field, Layout, Shape, Variant,
+    Codec, ConversionError, Definition, Field, Layout, Shape, UnknownMembers, Variant,
 };
 use syncsim_core::runner::protocol::encode_value;
+use syncsim_core::runner::termination::TerminationCause;
 use syncsim_core::scenario::Scenario;
 
 pub fn create_field(name: &str, shape: Shape) -> Field {
@@ -119,4 +123,75 @@ fn field_of_a_newer_runner_gets_its_default_and_is_skipped() {
     let decoded = (codec.decode_message::<Contract>(&bytes, &mut Vec::new())).unwrap();
     assert_eq!(decoded.value, contract);
     assert_eq!(decoded.omissions[0].path, "name");
+}
+
+#[test]
+fn oracle_and_reason_of_a_newer_runner_are_kept_by_name() {
+    let codec = create_codec(|layout| {
+        get_variants(layout, "Oracle")[0].name = "future_oracle".into();
+        get_variants(layout, "HarnessErrorReason")[0].name = "future_reason".into();
+    });
+    let harness_error = HarnessError {
+        reason: HarnessErrorReason::Nondeterminism,
+        message: "text".into(),
+    };
+    let violation = Violation::new(Oracle::EngineError, "kind", "text");
+    for (outcome, expected_name) in [
+        (Outcome::Fail(violation), "future_oracle"),
+        (Outcome::HarnessError(harness_error), "future_reason"),
+    ] {
+        let bytes = encode_value(&ExecutionResult {
+            outcome,
+            trace_hash: TraceHash(1),
+            client_count: 1,
+            edit_count: 1,
+            event_count: 1,
+            coverage: Default::default(),
+        });
+        let result = codec.decode_message::<ExecutionResult>(&bytes, &mut Vec::new());
+        let outcome = result.unwrap().value.outcome;
+        let name = match &outcome {
+            Outcome::Fail(violation) => violation.oracle.to_string(),
+            Outcome::HarnessError(error) => error.reason.to_string(),
+            Outcome::Pass => panic!("{expected_name} became a pass"),
+        };
+        assert_eq!(name, expected_name);
+        let json = serde_json::to_string(&outcome).unwrap();
+        assert!(json.contains(&format!(":\"{expected_name}\"")), "{json}");
+        assert_eq!(serde_json::from_str::<Outcome>(&json).unwrap(), outcome);
+    }
+    assert!(serde_json::from_str::<Oracle>("\"<b>\"").is_err());
+}
+
+#[test]
+fn termination_cause_of_a_newer_runner_is_kept_by_name() {
+    let codec =
+        create_codec(|layout| get_variants(layout, "TerminationCause")[2].name = "Future".into());
+    let bytes = encode_value(&TerminationCause::Crash("text".into()));
+    let cause = codec.decode_message::<TerminationCause>(&bytes, &mut Vec::new());
+    assert_eq!(
+        cause.unwrap().value,
+        TerminationCause::Unknown("Future".into())
+    );
+}
+
+#[test]
+fn checks_and_scenario_keys_that_a_runner_lacks_are_listed() {
+    assert!(UnknownMembers::from_layout(Layout::get_current()).is_empty());
+    let released_members = UnknownMembers::from_layout(Layout::get_version_1());
+    assert!(released_members.list_missing_checks().contains(&"view"));
+
+    let mut layout = Layout::get_current().clone();
+    get_fields(&mut layout, "Crashes")
+        .retain(|field| !["downtime", "client_crash_count"].contains(&&*field.name));
+    let members = UnknownMembers::from_layout(&layout);
+    let both_keys = ["crashes.client_crash_count", "crashes.downtime"];
+    for (text, expected_keys) in [
+        ("version = 1", &both_keys[1..]),
+        ("crashes.downtime = \"0s\"", &both_keys[1..]),
+        ("crashes.client_crash_count = 2", &both_keys[..]),
+    ] {
+        let keys = members.list_ignored_scenario_keys(&Scenario::parse(text).unwrap());
+        assert_eq!(Vec::from_iter(keys), expected_keys, "{text}");
+    }
 }

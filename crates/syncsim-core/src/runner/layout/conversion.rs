@@ -4,7 +4,7 @@ use super::reader::{FieldValue, Reader};
 use super::{Definition, Field, Layout, Shape, Variant};
 
 /// The variant that receives the name of a variant that its enum lacks.
-const UNKNOWN_VARIANT_NAME: &str = "unknown";
+pub(super) const UNKNOWN_VARIANT_NAME: &str = "unknown";
 /// Every zero value of a field is a prefix of this, because postcard encodes each zero as 0.
 static ZERO_BYTES: [u8; 1024] = [0; 1024];
 

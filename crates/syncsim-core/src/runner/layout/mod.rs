@@ -18,6 +18,7 @@ mod codec;
 mod conversion;
 mod reader;
 mod tracer;
+mod unknown_members;
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::codec::{Codec, Converted};
 pub use self::conversion::{ConversionError, Omission};
+pub use self::unknown_members::UnknownMembers;
 use super::protocol::{
     EngineConfiguration, Request, Response, TaskMessage, TaskRequest, TaskSettings, encode_value,
 };
