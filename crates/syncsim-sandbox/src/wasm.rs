@@ -7,7 +7,7 @@ use std::ptr::null_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use syncsim_core::runner::layout::Layout;
+use syncsim_core::runner::layout;
 use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::protocol::{
     LAYOUT_REQUEST, Request, TaskMessage, append_message, decode_value, encode_value,
@@ -169,7 +169,7 @@ pub fn run_main(definition: RunnerDefinition) {
     }));
     let request = read_input(REQUEST_INPUT);
     if request == LAYOUT_REQUEST {
-        return write_output(&encode_value(&Layout::trace_protocol()));
+        return write_output(&encode_value(&layout::Layout::trace_protocol()));
     }
     let request = decode_value(&request).expect("the executor checked the protocol version");
     IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
