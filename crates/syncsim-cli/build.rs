@@ -16,6 +16,10 @@ fn main() {
     let crate_directory = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").expect("Cargo sets it"));
     let output_directory = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets it"));
     let root = crate_directory.join("../..");
+    if env::var("CARGO_CFG_TARGET_OS").is_ok_and(|system| system == "linux") {
+        // Its code addresses are then fixed even where a container forbids `personality`.
+        println!("cargo::rustc-link-arg-bin=syncsim-reference-runner=-no-pie");
+    }
 
     let mut rust_files = FileList::new();
     add_files(&mut rust_files, "", &crate_directory.join("templates/rust"));

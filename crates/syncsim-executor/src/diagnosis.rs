@@ -173,14 +173,16 @@ impl Executor {
         let files_directory = directory.join("files");
         let task_path = files_directory.join(".syncsim-task");
         let request = self.session.encode_request(source, settings)?;
-        write_build(&self.build, &runner_path, &files_directory)
-            .and_then(|()| std::fs::write(&task_path, request))
-            .map_err(|error| {
-                ExecutorError::InvalidInput(format!(
-                    "cannot write to {}: {error}",
-                    directory.display()
-                ))
-            })?;
+        write_build(
+            &self.build,
+            self.build.get_runner(),
+            &runner_path,
+            &files_directory,
+        )
+        .and_then(|()| std::fs::write(&task_path, request))
+        .map_err(|error| {
+            ExecutorError::InvalidInput(format!("cannot write to {}: {error}", directory.display()))
+        })?;
         Ok(vec![
             runner_path.into(),
             DEBUG_ARGUMENT.into(),

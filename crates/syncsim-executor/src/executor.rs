@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::runner::protocol::{ContainmentReport, TaskMessage, TaskSettings};
+use syncsim_core::runner::server_pair::ServerPair;
 use syncsim_core::runner::session::{Session, TaskRunner};
 use syncsim_core::runner::{
     Attempt, ContainmentLevel, EngineDescription, ExecutionLimits, MechanismStatus,
@@ -74,7 +75,15 @@ fn start_runner(
 ) -> Result<(Box<dyn TaskRunner>, ContainmentReport), ExecutorError> {
     if !build.get_runner_file().is_wasm() {
         let (runner, report) = NativeRunner::start(build, level, abort_handle)?;
-        return Ok((Box::new(runner), report));
+        if report.level == ContainmentLevel::Sdk {
+            // Each execution starts the engine's process, so the server holds none of its state.
+            return Ok((Box::new(runner), report));
+        }
+        let build = build.clone();
+        let abort_handle = abort_handle.clone();
+        let level = Some(report.level);
+        let start_server = move || Ok(NativeRunner::start(&build, level, &abort_handle)?.0);
+        return Ok((Box::new(ServerPair::new(runner, start_server)), report));
     }
     let level = level.unwrap_or(ContainmentLevel::Wasm);
     if level != ContainmentLevel::Wasm {

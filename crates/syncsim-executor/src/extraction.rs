@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, Weak};
 use syncsim_core::runner::BuildDigest;
 use tempfile::TempDir;
 
+use crate::fixed_address::fix_load_address;
 use crate::{Build, ExecutorError};
 
 const DIRECTORY_PREFIX: &str = "syncsim-extracted-build-";
@@ -20,6 +21,8 @@ pub struct Extraction {
     directory: TempDir,
     /// Held as long as this process uses the directory.
     _lock: File,
+    /// The difference between the addresses of the extracted runner and those of the build's.
+    pub base_address: u64,
 }
 
 static EXTRACTIONS: Mutex<Vec<(BuildDigest, Weak<Extraction>)>> = Mutex::new(Vec::new());
@@ -56,12 +59,15 @@ impl Extraction {
         let lock = tempfile::NamedTempFile::new_in(&directory)?;
         lock.as_file().lock()?;
         let lock = lock.persist(directory.path().join(LOCK_FILE_NAME))?;
+        let fixed_runner = fix_load_address(build.get_runner());
         let extraction = Self {
             directory,
             _lock: lock,
+            base_address: fixed_runner.as_ref().map_or(0, |fixed| fixed.base_address),
         };
         write_build(
             build,
+            (fixed_runner.as_ref()).map_or(build.get_runner(), |fixed| &fixed.bytes),
             &extraction.get_runner_path(),
             &extraction.get_files_directory(),
         )?;
@@ -77,11 +83,16 @@ impl Extraction {
     }
 }
 
-/// Writes the runner and the files of `build`, all executable.
-pub fn write_build(build: &Build, runner_path: &Path, files_directory: &Path) -> io::Result<()> {
+/// Writes `runner` and the files of `build`, all executable.
+pub fn write_build(
+    build: &Build,
+    runner: &[u8],
+    runner_path: &Path,
+    files_directory: &Path,
+) -> io::Result<()> {
     fs::create_dir_all(files_directory)?;
     let files = (build.list_files()).map(|(path, bytes)| (files_directory.join(path), bytes));
-    for (path, bytes) in files.chain([(runner_path.into(), build.get_runner())]) {
+    for (path, bytes) in files.chain([(runner_path.into(), runner)]) {
         path.parent().map(fs::create_dir_all).transpose()?;
         let mut options = OpenOptions::new();
         options.write(true).create(true).truncate(true).mode(0o755);

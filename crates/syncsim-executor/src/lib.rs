@@ -4,6 +4,7 @@ mod build;
 mod diagnosis;
 mod executor;
 mod extraction;
+mod fixed_address;
 mod native;
 mod project;
 mod runner_file;

@@ -28,7 +28,6 @@ type StartedProcess = ((RunnerProcess, Arc<Extraction>), ContainmentReport);
 fn start_process(
     build: &Build,
     level: Option<ContainmentLevel>,
-    abort_handle: &AbortHandle,
 ) -> Result<StartedProcess, ExecutorError> {
     let extraction = Extraction::get_or_create(build)?;
     let (process, report) = RunnerProcess::start_with_version(
@@ -37,7 +36,6 @@ fn start_process(
         build.get_runner_file().protocol_version,
         level,
     )?;
-    abort_handle.set_process(process.create_abort_handle()?);
     Ok(((process, extraction), report))
 }
 
@@ -47,7 +45,7 @@ impl NativeRunner {
         level: Option<ContainmentLevel>,
         abort_handle: &AbortHandle,
     ) -> Result<(Self, ContainmentReport), ExecutorError> {
-        let (process, report) = start_process(build, level, abort_handle)?;
+        let (process, report) = start_process(build, level)?;
         let runner = Self {
             build: build.clone(),
             level: report.level,
@@ -66,8 +64,9 @@ impl NativeRunner {
         self.abort_handle.check_not_aborted()?;
         let mut process = match self.process.take() {
             Some(process) => process,
-            None => start_process(&self.build, Some(self.level), &self.abort_handle)?.0,
+            None => start_process(&self.build, Some(self.level))?.0,
         };
+        (self.abort_handle).set_process(process.0.create_abort_handle()?);
         let result = call(&mut process.0);
         if matches!(result, Ok(_) | Err(ExecutorError::InvalidInput(_))) {
             self.process = Some(process);
@@ -90,7 +89,13 @@ impl TaskRunner for NativeRunner {
         request: TaskRequest<'_>,
         stream: &mut TaskStream<'_>,
     ) -> Result<Termination, ExecutorError> {
-        self.call_process(|process| process.run_task(request, stream))
+        let mut termination = self.call_process(|process| process.run_task(request, stream))?;
+        if let Some((_, extraction)) = &self.process {
+            for address in &mut termination.backtrace {
+                *address = address.saturating_sub(extraction.base_address);
+            }
+        }
+        Ok(termination)
     }
 
     fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {

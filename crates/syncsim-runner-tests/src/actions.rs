@@ -129,6 +129,14 @@ fn perform_platform_action(action: &str) -> String {
             }
             "read_c_time" => libc::time(std::ptr::null_mut()).to_string(),
             #[cfg(target_os = "linux")]
+            "use_startup_clocks" => format!("{:?}", crate::startup::SIMULATED_VALUES),
+            #[cfg(target_os = "linux")]
+            "use_startup_process_id" => format!("{:?}", crate::startup::PROCESS_ID),
+            "read_thread_local_address" => {
+                thread_local!(static VALUE: u8 = const { 0 });
+                VALUE.with(|value| format!("{value:p} {:?}", libc::pthread_self()))
+            }
+            #[cfg(target_os = "linux")]
             _ if action.starts_with("change_") => crate::process_state::change_state(action),
             _ => panic!("unknown action {action}"),
         }

@@ -5,6 +5,8 @@
 mod actions;
 #[cfg(target_os = "linux")]
 mod process_state;
+#[cfg(target_os = "linux")]
+mod startup;
 
 use syncsim::model::notebook::NotebookModel;
 use syncsim::model::{Model, Plan};

@@ -21,6 +21,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_core::runner::Attempt;
 use syncsim_core::runner::protocol::{EngineConfiguration, TaskSettings};
+use syncsim_core::runner::server_pair::ServerPair;
 use syncsim_core::runner::session::{PlanSource, Session};
 use syncsim_core::scenario::Scenario;
 use syncsim_sandbox::RunnerProcess;
@@ -64,7 +65,11 @@ impl TestRunner {
         let session =
             RunnerProcess::start(runner_path, ".".as_ref(), None).and_then(|(process, report)| {
                 let platform = format!("{}-{}", std::env::consts::ARCH, std::env::consts::OS);
-                Session::start(Box::new(process), &configuration, platform, report.level)
+                let path = runner_path.to_owned();
+                let level = Some(report.level);
+                let start_server = move || Ok(RunnerProcess::start(&path, ".".as_ref(), level)?.0);
+                let servers = ServerPair::new(process, start_server);
+                Session::start(Box::new(servers), &configuration, platform, report.level)
             });
         let mut engine_arguments = format!("--engine {}", runner_path.display());
         engine_arguments.extend(

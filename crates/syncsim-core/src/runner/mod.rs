@@ -5,6 +5,7 @@ mod divergence;
 pub mod layout;
 pub mod progress;
 pub mod protocol;
+pub mod server_pair;
 pub mod session;
 mod source_path;
 pub mod termination;

@@ -75,6 +75,11 @@ impl TerminationCause {
         })
     }
 
+    /// Returns false if the cause depends on the host, so that it makes a failed attempt.
+    pub fn has_result(&self) -> bool {
+        !matches!(self, Self::Timeout(_) | Self::Killed(_))
+    }
+
     /// Returns the timeout of a task that has used `cpu_micros`, if it has expired.
     pub fn check_cpu_timeout(cpu_micros: u64, limits: ExecutionLimits) -> Option<Self> {
         let timeout_millis = limits.cpu_timeout_millis;

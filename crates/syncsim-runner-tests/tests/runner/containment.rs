@@ -1,12 +1,10 @@
 //! Each source of nondeterminism is answered from the simulation or trapped.
 
-use std::collections::BTreeMap;
-
-use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_core::runner::ContainmentLevel::{Full, Off, Reduced, Sdk, Wasm};
 use syncsim_executor::{Executor, ExecutorError};
 
+use crate::container_filter::deny_calls;
 use crate::fixture::*;
 
 #[test]
@@ -123,15 +121,6 @@ fn host_access_is_trapped_at_its_source_line() {
     }
 }
 
-/// Denies `seccomp` to this thread and the runners that it starts, as some containers do.
-fn restrict_host() {
-    let rules = BTreeMap::from([(libc::SYS_seccomp, Vec::new())]);
-    let denial = SeccompAction::Errno(libc::EPERM as u32);
-    let architecture = std::env::consts::ARCH.try_into().unwrap();
-    let filter = SeccompFilter::new(rules, SeccompAction::Allow, denial, architecture).unwrap();
-    seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
-}
-
 #[test]
 fn restricted_host_falls_back_to_the_reduced_level() {
     let build = create_build("action=read_urandom leak=hash_order,wall_clock,address");
@@ -140,7 +129,7 @@ fn restricted_host_falls_back_to_the_reduced_level() {
         get_source(1),
     );
     let thread = std::thread::spawn(move || {
-        restrict_host();
+        deny_calls(libc::EPERM, vec![(libc::SYS_seccomp, Vec::new())]);
         let mut executor = Executor::start(&build, None).unwrap();
         assert_eq!(executor.get_description().containment_level, Reduced);
         assert_eq!(execute_every_way(&mut executor, 1), expected);

@@ -2,6 +2,8 @@
 #![cfg(target_os = "linux")]
 
 mod builds;
+mod container_filter;
+mod containers;
 mod containment;
 mod crashes;
 mod diagnosis;
@@ -10,4 +12,5 @@ mod leaks;
 mod process_tree;
 mod processes;
 mod reuse;
+mod startup;
 mod test_helper;

@@ -13,25 +13,27 @@ use crate::process_tree::*;
 fn assert_equal_to_new_processes(
     executor: &mut Executor,
     seed_count: u64,
-    label: &str,
+    options: &str,
 ) -> Vec<ExecutionResult> {
+    let mut tracer = start_executor(options, executor.get_description().containment_level);
     let execute_seed = |seed| {
         let result = execute_source(executor, get_source(seed));
-        let (expected, _) = trace_source(executor, get_source(seed));
-        assert_eq!(result, expected, "seed {seed} with {label}");
+        let (expected, _) = trace_source(&mut tracer, get_source(seed));
+        assert_eq!(result, expected, "seed {seed} with {options}");
         result
     };
     (0..seed_count).map(execute_seed).collect()
 }
 
 fn check_action(action: &str, expected_process_count: usize) {
-    let (mut executor, runner) = start_identified_executor(&format!("action={action}"));
-    for result in assert_equal_to_new_processes(&mut executor, 12, action) {
+    let options = format!("action={action}");
+    let (mut executor, runner) = start_identified_executor(&options);
+    for result in assert_equal_to_new_processes(&mut executor, 12, &options) {
         assert_eq!(result.outcome, Outcome::Pass, "{action}");
     }
     let processes = list_children(runner);
     assert_eq!(processes.len(), expected_process_count, "{action}");
-    execute_source(&mut executor, get_source(0));
+    execute_source(&mut executor, get_source(12));
     assert_eq!(list_children(runner), processes, "{action}");
 }
 
@@ -93,7 +95,7 @@ fn second_execution_detects_the_real_process_id() {
 #[test]
 fn crashes_between_passes_keep_their_results() {
     let mut executor = start_executor("action=fail_by_hash_order", Full);
-    let results = assert_equal_to_new_processes(&mut executor, 100, "crashes");
+    let results = assert_equal_to_new_processes(&mut executor, 100, "action=fail_by_hash_order");
     let pass_count = (results.iter())
         .filter(|result| result.outcome == Outcome::Pass)
         .count();
@@ -103,7 +105,7 @@ fn crashes_between_passes_keep_their_results() {
 #[test]
 fn result_larger_than_the_output_ring_is_complete() {
     let mut executor = start_executor("assertion_count=1000", Full);
-    for result in assert_equal_to_new_processes(&mut executor, 3, "a large result") {
+    for result in assert_equal_to_new_processes(&mut executor, 3, "assertion_count=1000") {
         assert!(result.coverage.sometimes_counts.len() >= 1_000);
     }
 }
@@ -111,7 +113,7 @@ fn result_larger_than_the_output_ring_is_complete() {
 #[test]
 fn lower_memory_limit_applies_to_the_next_execution() {
     let mut executor = start_executor("action=change_large_block", Full);
-    assert_equal_to_new_processes(&mut executor, 2, "the default limit");
+    assert_equal_to_new_processes(&mut executor, 2, "action=change_large_block");
     let limits = ExecutionLimits {
         memory_limit_bytes: 64 << 20,
         ..ExecutionLimits::default()
@@ -151,7 +153,9 @@ fn cpu_time_is_counted_for_each_execution() {
 fn timeout_ends_a_reused_process() {
     let (mut executor, runner) = start_identified_executor("");
     let expected = execute_source(&mut executor, get_source(0));
+    // The second execution has another fork server, and the third returns to `runner`.
     execute_source(&mut executor, get_source(0));
+    execute_source(&mut executor, get_source(1));
     kill_process(wait_for_child(runner), Signal::STOP).unwrap();
     let limits = ExecutionLimits {
         cpu_timeout_millis: 1_000,
@@ -174,7 +178,8 @@ fn killed_idle_process_changes_no_result() {
     let process = wait_for_child(runner);
     kill_process(process, Signal::KILL).unwrap();
     wait_for_exit(process);
-    for _ in 0..3 {
+    // Every second execution is on `runner`.
+    for _ in 0..6 {
         assert_eq!(execute_source(&mut executor, get_source(1)), expected);
     }
     let process = wait_for_child(runner);
@@ -185,5 +190,5 @@ fn killed_idle_process_changes_no_result() {
 #[test]
 fn state_does_not_survive_without_the_filter() {
     let mut executor = start_executor("action=change_mappings", Reduced);
-    assert_equal_to_new_processes(&mut executor, 4, "the level `reduced`");
+    assert_equal_to_new_processes(&mut executor, 4, "action=change_mappings");
 }

@@ -11,9 +11,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use syncsim_core::runner::termination::TerminationCause;
 
+use super::task::DATA_LIMIT_MARGIN_BYTES;
 use super::{map_memory, platform, terminate_task};
 use crate::heap::Heap;
 
+/// The start of the message of [`report_reservation_error`].
+pub const RESERVATION_ERROR: &str = "cannot reserve an address space";
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The top of the stack shares a huge page with the start of the heap, so that a small execution
 /// takes one page fault for both.
@@ -111,10 +114,38 @@ unsafe fn clear_memory(start: *mut u8, byte_count: usize) {
 pub fn map_c_arena() {
     match map_arena(C_HEAP_ADDRESS, 0) {
         Ok(start) => C_ARENA.start.store(start, Relaxed),
-        Err(error) => terminate_task(|| {
-            TerminationCause::Killed(format!("cannot reserve the C heap: {error}"))
-        }),
+        Err(error) => report_reservation_error(&error),
     }
+}
+
+/// Ends the task as a failed attempt that names the host's limit.
+pub fn report_reservation_error(error: &io::Error) -> ! {
+    terminate_task(|| {
+        let mebibytes = LIMIT_BYTES.load(Relaxed) >> 20;
+        let mut message = format!(
+            "{RESERVATION_ERROR} of {mebibytes} MiB for each of the engine's two heaps: {error}"
+        );
+        for (resource, name) in [
+            (libc::RLIMIT_AS, "address space (`ulimit -v`)"),
+            (libc::RLIMIT_DATA, "data segments (`ulimit -d`)"),
+        ] {
+            let mut limit = libc::rlimit {
+                rlim_cur: libc::RLIM_INFINITY,
+                rlim_max: libc::RLIM_INFINITY,
+            };
+            // SAFETY: the pointer is to a valid `rlimit`.
+            unsafe { libc::getrlimit(resource, &mut limit) };
+            let limit_mebibytes = limit.rlim_cur >> 20;
+            let required_mebibytes = 2 * mebibytes as u64 + (DATA_LIMIT_MARGIN_BYTES >> 20);
+            if limit_mebibytes < required_mebibytes {
+                message += &format!(
+                    "; the limit on {name} is {limit_mebibytes} MiB, but must be at least \
+                     {required_mebibytes} MiB"
+                );
+            }
+        }
+        TerminationCause::Killed(message)
+    })
 }
 
 /// Returns the size of the Rust heap and of the C heap.

@@ -5,11 +5,37 @@ use std::ptr::with_exposed_provenance_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::termination::TerminationCause;
 
 use super::{get_progress, terminate_task};
 
 static IS_CONTAINED: AtomicBool = AtomicBool::new(false);
+static HAS_ENTERED_MAIN: AtomicBool = AtomicBool::new(false);
+/// Before `main`, every clock reads 0 and entropy is a fixed sequence.
+static STARTUP_PROGRESS: Progress = Progress::new();
+
+/// Called at the start of `main`.
+pub fn end_startup() {
+    HAS_ENTERED_MAIN.store(true, Relaxed);
+}
+
+/// Returns true while the constructors of the runner and its libraries run.
+pub fn is_starting() -> bool {
+    !HAS_ENTERED_MAIN.load(Relaxed)
+}
+
+pub fn has_drawn_startup_entropy() -> bool {
+    STARTUP_PROGRESS.take_snapshot().entropy_call_count > 0
+}
+
+/// Returns the state from which calls to clocks and entropy sources are answered.
+pub fn get_answering_progress() -> &'static Progress {
+    match is_starting() {
+        true => &STARTUP_PROGRESS,
+        false => get_progress(),
+    }
+}
 
 pub fn enable_overrides() {
     IS_CONTAINED.store(true, Relaxed);
@@ -34,7 +60,8 @@ pub unsafe fn answer_entropy(address: usize, byte_count: usize) -> usize {
         // SAFETY: the caller passes a writable buffer, which is initialized before it is borrowed.
         unsafe {
             start.write_bytes(0, byte_count);
-            get_progress().answer_entropy(std::slice::from_raw_parts_mut(start, byte_count));
+            get_answering_progress()
+                .answer_entropy(std::slice::from_raw_parts_mut(start, byte_count));
         }
     }
     byte_count

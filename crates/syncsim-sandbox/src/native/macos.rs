@@ -14,7 +14,7 @@ pub const MAX_RSS_UNIT_BYTES: u64 = 1;
 
 pub const PROBES: &[Probe] = &[Probe {
     name: "system call filter",
-    level: ContainmentLevel::Full,
+    level: Some(ContainmentLevel::Full),
     body: || require(install_system_call_filter().is_ok()),
     is_success: has_finished,
 }];
@@ -56,6 +56,8 @@ pub fn configure_server() -> io::Result<()> {
 }
 
 pub fn disable_address_randomization() {}
+
+pub fn move_thread_locals() {}
 
 pub fn become_subreaper() {}
 

@@ -37,16 +37,19 @@ const SERVE_UNCONTAINED_ARGUMENT: &str = "serve-uncontained";
 
 /// The `main` function of a runner.
 pub fn run_main(definition: RunnerDefinition) {
+    interception::end_startup();
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let result = match arguments.as_slice() {
         [mode] if mode == SERVE_ARGUMENT => {
             if !definition.has_child_process {
                 platform::disable_address_randomization();
+                platform::move_thread_locals();
             }
             server::serve_requests(definition)
         }
         [mode] if mode == SERVE_UNCONTAINED_ARGUMENT => server::serve_requests(definition),
         [mode, path] if mode == DEBUG_ARGUMENT => {
+            platform::move_thread_locals();
             debugger::run_task_file(definition, path.as_ref())
         }
         _ => {

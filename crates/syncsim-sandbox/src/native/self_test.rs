@@ -9,6 +9,8 @@ use syncsim_core::runner::protocol::{ContainmentReport, RunnerError, TaskSetting
 use syncsim_core::runner::termination::{Termination, TerminationCause};
 use syncsim_core::runner::{ContainmentLevel, MechanismStatus};
 
+use super::allocator::RESERVATION_ERROR;
+use super::interception::has_drawn_startup_entropy;
 use super::supervisor::Supervisor;
 use super::{allocator, get_progress, platform, terminate_task};
 use crate::RunnerDefinition;
@@ -16,8 +18,8 @@ use crate::RunnerDefinition;
 /// A task that exercises one mechanism.
 pub struct Probe {
     pub name: &'static str,
-    /// The lowest level that needs the mechanism.
-    pub level: ContainmentLevel,
+    /// The lowest level that needs the mechanism, or `None` if every level works without it.
+    pub level: Option<ContainmentLevel>,
     pub body: fn(),
     pub is_success: fn(&Termination) -> bool,
 }
@@ -25,7 +27,7 @@ pub struct Probe {
 const PORTABLE_PROBES: [Probe; 3] = [
     Probe {
         name: "clock overrides",
-        level: ContainmentLevel::Reduced,
+        level: Some(ContainmentLevel::Reduced),
         body: || {
             black_box(Instant::now());
             require(SystemTime::now() == SystemTime::UNIX_EPOCH);
@@ -34,10 +36,15 @@ const PORTABLE_PROBES: [Probe; 3] = [
     },
     Probe {
         name: "entropy overrides",
-        level: ContainmentLevel::Reduced,
+        level: Some(ContainmentLevel::Reduced),
         // This also fails if the server has created a hash map, whose keys a task would inherit.
         body: || {
             black_box(RandomState::new());
+            if get_progress().take_snapshot().entropy_call_count == 0 && has_drawn_startup_entropy()
+            {
+                // A constructor has created a hash map, whose keys are the same in every server.
+                platform::call_dynamic_entropy_source();
+            }
             require(get_progress().take_snapshot().entropy_call_count == 1);
             platform::call_dynamic_entropy_source();
         },
@@ -45,7 +52,7 @@ const PORTABLE_PROBES: [Probe; 3] = [
     },
     Probe {
         name: "fixed heap and stack addresses",
-        level: ContainmentLevel::Full,
+        level: Some(ContainmentLevel::Full),
         body: || require(allocator::has_fixed_addresses()),
         is_success: has_finished,
     },
@@ -95,12 +102,17 @@ fn test_mechanisms(
     let (mut mechanisms, mut failed_probes) = (Vec::new(), Vec::new());
     for probe in PORTABLE_PROBES.iter().chain(platform::PROBES) {
         let task = supervisor.run_task(&TaskSettings::default(), &probe.body, &mut |_| Ok(()))?;
+        if let TerminationCause::Killed(message) = &task.cause
+            && message.starts_with(RESERVATION_ERROR)
+        {
+            return Ok(Err(RunnerError::IncompatibleHost(message.clone())));
+        }
         let is_working = (probe.is_success)(&task);
         mechanisms.push(MechanismStatus {
             name: probe.name.into(),
             is_working,
         });
-        failed_probes.extend((!is_working).then_some(probe));
+        failed_probes.extend((!is_working && probe.level.is_some()).then_some(probe));
     }
     let level = requested_level.unwrap_or(if failed_probes.is_empty() {
         ContainmentLevel::Full
@@ -108,7 +120,7 @@ fn test_mechanisms(
         ContainmentLevel::Reduced
     });
     let missing_names: Vec<_> = (failed_probes.iter())
-        .filter_map(|probe| (probe.level <= level).then_some(probe.name))
+        .filter_map(|probe| (probe.level <= Some(level)).then_some(probe.name))
         .collect();
     if missing_names.is_empty() {
         return Ok(Ok(ContainmentReport { level, mechanisms }));

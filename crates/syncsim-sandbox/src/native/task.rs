@@ -9,14 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::protocol::TaskSettings;
-use syncsim_core::runner::termination::TerminationCause;
 
 use super::shared::get_shared_state;
-use super::{allocator, check_status, crash, interception, platform, terminate_task};
+use super::{allocator, check_status, crash, interception, platform};
 use crate::TaskBytes;
 
 /// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
-const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
+pub const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
 
 static IS_TASK: AtomicBool = AtomicBool::new(false);
 
@@ -40,9 +39,8 @@ pub fn create_body(run_task: fn(TaskBytes<'_>), task: TaskBytes<'_>) -> impl Fn(
 pub fn contain_process(level: ContainmentLevel, settings: &TaskSettings) -> Range<usize> {
     IS_TASK.store(true, Relaxed);
     let is_contained = matches!(level, ContainmentLevel::Reduced | ContainmentLevel::Full);
-    let stack = prepare_memory(is_contained, settings).unwrap_or_else(|error| {
-        terminate_task(|| TerminationCause::Killed(format!("cannot reserve memory: {error}")))
-    });
+    let stack = prepare_memory(is_contained, settings)
+        .unwrap_or_else(|error| allocator::report_reservation_error(&error));
     if level == ContainmentLevel::Full {
         platform::trap_cycle_counter();
     }

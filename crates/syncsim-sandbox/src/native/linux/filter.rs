@@ -124,25 +124,34 @@ pub fn install_filter(instructions: &BpfProgram) -> io::Result<()> {
         len: instructions.len() as u16,
         filter: instructions.as_ptr().cast_mut().cast(),
     };
-    let arguments = [
-        libc::SECCOMP_SET_MODE_FILTER as usize,
-        // Kernels before 5.16 would otherwise disable speculative store bypass, which is slow.
-        libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW as usize,
-        (&raw const program).expose_provenance(),
-        0,
-        0,
-        0,
-    ];
-    // SAFETY: `program` describes `instructions`, whose elements have the kernel's layout.
-    let status = unsafe {
-        check_status(libc::prctl(
+    // SAFETY: the option takes one integer.
+    check_status(unsafe {
+        libc::prctl(
             libc::PR_SET_NO_NEW_PRIVS,
             1_usize,
             0_usize,
             0_usize,
             0_usize,
-        ))?;
-        super::call_kernel(libc::SYS_seccomp, arguments)
+        )
+    })?;
+    let install_with_flags = |flags| {
+        let mode = libc::SECCOMP_SET_MODE_FILTER as usize;
+        let arguments = [
+            mode,
+            flags,
+            (&raw const program).expose_provenance(),
+            0,
+            0,
+            0,
+        ];
+        // SAFETY: `program` describes `instructions`, whose elements have the kernel's layout.
+        unsafe { super::call_kernel(libc::SYS_seccomp, arguments) }
+    };
+    // Without the flag, kernels before 5.16 disable speculative store bypass, which is slow. gVisor
+    // refuses it.
+    let status = match install_with_flags(libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW as usize) {
+        0 => 0,
+        _ => install_with_flags(0),
     };
     match status {
         0 => Ok(()),

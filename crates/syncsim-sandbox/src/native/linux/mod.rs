@@ -10,6 +10,8 @@ mod policy;
 mod registers;
 mod reuse;
 mod snapshot;
+#[cfg(target_arch = "x86_64")]
+mod thread_local;
 
 use std::ffi::{c_int, c_long, c_void};
 use std::io;
@@ -25,6 +27,8 @@ pub use self::filter::install_system_call_filter;
 pub use self::image::find_file_address;
 use self::registers::call_kernel;
 pub use self::reuse::ProcessReuse;
+#[cfg(target_arch = "x86_64")]
+pub use self::thread_local::move_thread_locals;
 use super::self_test::{Probe, has_finished, require};
 use super::{check_status, terminate_task};
 
@@ -34,13 +38,13 @@ const QUERY_PERSONALITY: libc::c_ulong = 0xffff_ffff;
 pub const PROBES: &[Probe] = &[
     Probe {
         name: "fixed code addresses",
-        level: ContainmentLevel::Full,
+        level: Some(ContainmentLevel::Full),
         body: || require(is_randomization_disabled() || image::is_position_dependent()),
         is_success: has_finished,
     },
     Probe {
         name: "system call filter",
-        level: ContainmentLevel::Full,
+        level: Some(ContainmentLevel::Full),
         body: || {
             require(install_system_call_filter().is_ok());
             let mut byte = 0_u8;
@@ -52,8 +56,16 @@ pub const PROBES: &[Probe] = &[
     },
     #[cfg(target_arch = "x86_64")]
     Probe {
+        name: "fixed thread-local addresses",
+        level: Some(ContainmentLevel::Full),
+        body: || require(thread_local::has_fixed_address()),
+        is_success: has_finished,
+    },
+    #[cfg(target_arch = "x86_64")]
+    Probe {
         name: "cycle counter trap",
-        level: ContainmentLevel::Full,
+        // gVisor and aarch64 lack it. The second execution detects a use of the counter there.
+        level: None,
         body: || {
             trap_cycle_counter();
             // SAFETY: every x86_64 processor has the instruction.
@@ -96,6 +108,10 @@ pub fn disable_address_randomization() {
     }
 }
 
+/// Thread-local variables keep the addresses that the dynamic loader chose.
+#[cfg(not(target_arch = "x86_64"))]
+pub fn move_thread_locals() {}
+
 pub fn configure_server() -> io::Result<()> {
     // The out-of-memory killer is to choose a task before its worker. Without `/proc` it does so
     // by size.
@@ -103,6 +119,10 @@ pub fn configure_server() -> io::Result<()> {
     // This fills a cache that tasks inherit. In a VM, each `cpuid` takes several microseconds.
     #[cfg(target_arch = "x86_64")]
     std::hint::black_box(std::arch::is_x86_feature_detected!("avx2"));
+    open_entropy_descriptor()
+}
+
+fn open_entropy_descriptor() -> io::Result<()> {
     let null_device = std::fs::File::open("/dev/null")?;
     // SAFETY: the process has just started, so no Rust value owns a descriptor this high.
     check_status(unsafe { libc::dup2(null_device.as_raw_fd(), policy::ENTROPY_DESCRIPTOR) })?;

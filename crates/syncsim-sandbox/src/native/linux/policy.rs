@@ -9,8 +9,10 @@ use syncsim_core::runner::termination::TerminationCause;
 
 use super::registers::{Arguments, call_kernel};
 use crate::native::crash::describe_signal;
-use crate::native::interception::{answer_entropy, is_contained, trap_operation};
-use crate::native::{get_progress, terminate_task};
+use crate::native::interception::{
+    answer_entropy, get_answering_progress, is_contained, is_starting, trap_operation,
+};
+use crate::native::terminate_task;
 
 /// What opening `/dev/urandom` returns. The server keeps `/dev/null` open under this number.
 pub const ENTROPY_DESCRIPTOR: c_int = 63;
@@ -26,11 +28,38 @@ const SIMULATED_PROCESS_ID: c_long = 0x3fff_0000;
 pub unsafe fn answer_overridden_call(number: c_long, arguments: Arguments) -> c_long {
     // SAFETY: guaranteed by the caller.
     unsafe {
-        let answer = is_contained().then(|| answer_call(number, arguments));
+        let is_answered =
+            is_contained() || is_starting() && is_answered_at_startup(number, arguments);
+        let answer = is_answered.then(|| answer_call(number, arguments));
         answer
             .flatten()
             .unwrap_or_else(|| call_kernel(number, arguments))
     }
+}
+
+/// Constructors get simulated clocks and entropy. No task exists yet that a trap could end.
+///
+/// # Safety
+///
+/// The arguments must be valid for the call.
+unsafe fn is_answered_at_startup(number: c_long, arguments: Arguments) -> bool {
+    match number {
+        libc::SYS_getrandom
+        | libc::SYS_read
+        | libc::SYS_close
+        | libc::SYS_clock_gettime
+        | libc::SYS_gettimeofday => true,
+        libc::SYS_openat => {
+            // SAFETY: the second argument of this call is a C string.
+            let path = unsafe { CStr::from_ptr(with_exposed_provenance_mut(arguments[1])) };
+            is_entropy_device(path) && super::open_entropy_descriptor().is_ok()
+        }
+        _ => false,
+    }
+}
+
+fn is_entropy_device(path: &CStr) -> bool {
+    path == c"/dev/urandom" || path == c"/dev/random"
 }
 
 /// Answers a call that the filter did not allow. An error is `-errno`.
@@ -81,7 +110,9 @@ unsafe fn answer_call(number: c_long, arguments: Arguments) -> Option<c_long> {
             libc::SYS_read if is_entropy_descriptor => answer_entropy(second, third) as c_long,
             libc::SYS_close if is_entropy_descriptor => 0,
             libc::SYS_clock_gettime => write_time(second, read_clock(first as c_int), 1_000),
-            libc::SYS_gettimeofday => write_time(first, get_progress().answer_wall_clock(), 1),
+            libc::SYS_gettimeofday => {
+                write_time(first, get_answering_progress().answer_wall_clock(), 1)
+            }
             libc::SYS_clock_getres => write_time(second, 1, 1_000),
             libc::SYS_getpid | libc::SYS_gettid => SIMULATED_PROCESS_ID,
             libc::SYS_sched_getaffinity if first == 0 => answer_affinity(third, second),
@@ -119,9 +150,9 @@ unsafe fn answer_affinity(address: usize, byte_count: usize) -> c_long {
 fn read_clock(clock: libc::clockid_t) -> u64 {
     match clock {
         libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_TAI => {
-            get_progress().answer_wall_clock()
+            get_answering_progress().answer_wall_clock()
         }
-        _ => get_progress().answer_monotonic_clock(),
+        _ => get_answering_progress().answer_monotonic_clock(),
     }
 }
 
@@ -148,7 +179,7 @@ unsafe fn write_time(address: usize, micros: u64, units_per_microsecond: u64) ->
 unsafe fn open_file(path_address: usize) -> c_long {
     // SAFETY: the caller passes a C string.
     let path = unsafe { CStr::from_ptr(with_exposed_provenance_mut(path_address)) };
-    if path == c"/dev/urandom" || path == c"/dev/random" {
+    if is_entropy_device(path) {
         return ENTROPY_DESCRIPTOR.into();
     }
     // `available_parallelism` looks for a CPU quota here, and without one asks for the affinity.
