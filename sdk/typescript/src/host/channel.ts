@@ -25,8 +25,22 @@ export function readMessage(): unknown {
   return JSON.parse(buffer.toString("utf8", 0, length));
 }
 
+/** A result that is written as a JSON object in which a key may repeat. */
+export class ObjectEntries {
+  constructor(readonly entries: [key: string, value: unknown][]) {}
+}
+
+function encodeResponse(response: Response): string {
+  if (!(response.result instanceof ObjectEntries)) return JSON.stringify(response);
+  const members = response.result.entries.map(
+    ([key, value]) => `${JSON.stringify(key)}:${JSON.stringify(value)}`,
+  );
+  const otherFields = JSON.stringify({ ...response, result: undefined }).slice(1);
+  return `{"result":{${members.join()}},${otherFields}`;
+}
+
 export function writeResponse(response: Response): void {
-  const line = JSON.stringify(response) + "\n";
+  const line = encodeResponse(response) + "\n";
   let offset = writeSync(STDOUT, line);
   if (offset === Buffer.byteLength(line)) return;
   const bytes = Buffer.from(line);

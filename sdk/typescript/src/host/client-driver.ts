@@ -2,6 +2,7 @@
 
 import type { Client, CustomClient, Engine } from "../engine.js";
 import type { NotebookId } from "../models.js";
+import { ObjectEntries } from "./channel.js";
 import type { EditRequest, ReadRequest } from "./protocol.js";
 import type { Realm } from "./realm.js";
 
@@ -82,7 +83,7 @@ export class ClientDriver {
     const ids = await this.#listItems(notebook);
     if (request.type === "list_items") return ids;
     const items = await Promise.all(ids.map((id) => this.#readItem(notebook, id)));
-    return Object.fromEntries(ids.map((id, index) => [id, items[index]]));
+    return new ObjectEntries(ids.map((id, index) => [String(id), items[index]]));
   }
 
   async #listItems(notebook: NotebookId): Promise<number[]> {
