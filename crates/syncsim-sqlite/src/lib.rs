@@ -41,11 +41,17 @@ pub fn install() -> EngineResult<()> {
         )
     })?;
     if !is_installed.0.replace(true) {
-        ffi::register_vfs().map_err(|code| {
-            EngineError::new(format!("`sqlite3_vfs_register` failed with code {code}"))
+        ffi::initialize_library().map_err(|code| {
+            EngineError::new(format!("`sqlite3_initialize` failed with code {code}"))
         })?;
-        ffi::reset_randomness();
-        ambient::add_entry_hook(ffi::reset_randomness);
+        switch_to_running_node();
+        ambient::add_entry_hook(switch_to_running_node);
     }
     Ok(())
+}
+
+/// Replaces the process-global state of SQLite by that of the running node.
+fn switch_to_running_node() {
+    ffi::select_node_vfs();
+    ffi::reset_randomness();
 }

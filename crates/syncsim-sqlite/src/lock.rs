@@ -38,12 +38,16 @@ impl FileLock {
         let mut levels = self.0.borrow_mut();
         let others = levels.iter().filter(|(other, _)| **other != handle);
         let highest = others.map(|(_, &level)| level).max();
+        let is_writer = levels.get(&handle) >= Some(&LockLevel::Reserved);
         let granted = match (level, highest.unwrap_or(LockLevel::Unlocked)) {
             (_, LockLevel::Unlocked)
             | (LockLevel::Shared, LockLevel::Shared | LockLevel::Reserved)
             | (LockLevel::Reserved, LockLevel::Shared) => level,
-            // A writer that waits for readers keeps new ones out.
-            (LockLevel::Pending | LockLevel::Exclusive, LockLevel::Shared) => LockLevel::Pending,
+            // A writer that waits for readers keeps new ones out. A reader that fails to get the
+            // exclusive lock directly, as a connection to a WAL database does, keeps nobody out.
+            (LockLevel::Pending | LockLevel::Exclusive, LockLevel::Shared) if is_writer => {
+                LockLevel::Pending
+            }
             _ => LockLevel::Unlocked,
         };
         let held = levels.entry(handle).or_insert(granted);

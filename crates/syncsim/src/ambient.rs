@@ -38,9 +38,11 @@ pub struct NodeScope {
 impl NodeScope {
     /// Makes this scope and `context` ambient while `function` runs.
     pub fn enter<T>(&self, context: &mut Context<'_>, function: impl FnOnce() -> T) -> T {
-        self.entry_hooks.borrow().iter().for_each(|hook| hook());
         let context = AmbientContext(context.reborrow());
-        SCOPE.set(self, || CONTEXT.set(context, function))
+        SCOPE.set(self, || {
+            self.entry_hooks.borrow().iter().for_each(|hook| hook());
+            CONTEXT.set(context, function)
+        })
     }
 
     pub(crate) fn get_local<T: Default + 'static>(&self) -> Rc<T> {
@@ -86,7 +88,7 @@ pub fn try_get_node_local<T: Default + 'static>() -> Option<Rc<T>> {
 }
 
 /// Makes the running node call `hook` before each of its later handlers, to reset the
-/// process-global state of a library.
+/// process-global state of a library. `hook` can use [`get_node_local`], but not the context.
 ///
 /// # Panics
 /// If no node is running.

@@ -4,46 +4,47 @@
 //! `sqlite3_io_methods` promises.
 
 mod io_methods;
+mod registration;
 
 use std::borrow::Cow;
 use std::ffi::{CStr, c_char, c_int};
-use std::sync::OnceLock;
 use std::{mem, ptr, slice};
 
 use libsqlite3_sys as sqlite;
 use libsqlite3_sys::{sqlite3_file, sqlite3_vfs};
 
 use self::io_methods::FileHandle;
+pub use self::registration::select_node_vfs;
 use crate::file::{self, OpenFile, OpenOptions, VfsResult, access_node};
 
 const MAX_PATH_BYTES: c_int = 1024;
 /// The Unix epoch in milliseconds since the start of the Julian period.
 const UNIX_EPOCH_JULIAN_MILLISECONDS: i64 = 210_866_760_000_000;
 
-/// Registers the VFS as the default, once a process.
-pub fn register_vfs() -> VfsResult<()> {
-    static RESULT_CODE: OnceLock<c_int> = OnceLock::new();
-    let code = *RESULT_CODE.get_or_init(|| {
-        let vfs = Box::leak(Box::new(sqlite3_vfs {
-            iVersion: 2,
-            szOsFile: size_of::<FileHandle>() as c_int,
-            mxPathname: MAX_PATH_BYTES,
-            zName: c"syncsim".as_ptr(),
-            xOpen: Some(open_file),
-            xDelete: Some(delete_file),
-            xAccess: Some(check_access),
-            xFullPathname: Some(copy_path),
-            xDlOpen: Some(refuse_library),
-            xDlError: Some(describe_library_error),
-            xRandomness: Some(fill_random_bytes),
-            xSleep: Some(skip_sleep),
-            xCurrentTimeInt64: Some(get_current_time),
-            // SAFETY: The other fields are pointers and optional callbacks, for which null is valid.
-            ..unsafe { mem::zeroed() }
-        }));
-        // SAFETY: `vfs` is initialized and is never freed.
-        unsafe { sqlite::sqlite3_vfs_register(vfs, 1) }
-    });
+/// Returns the callbacks of the simulated VFS.
+fn create_vfs() -> sqlite3_vfs {
+    sqlite3_vfs {
+        iVersion: 2,
+        szOsFile: size_of::<FileHandle>() as c_int,
+        mxPathname: MAX_PATH_BYTES,
+        zName: c"syncsim".as_ptr(),
+        xOpen: Some(open_file),
+        xDelete: Some(delete_file),
+        xAccess: Some(check_access),
+        xFullPathname: Some(copy_path),
+        xDlOpen: Some(refuse_library),
+        xDlError: Some(describe_library_error),
+        xRandomness: Some(fill_random_bytes),
+        xSleep: Some(skip_sleep),
+        xCurrentTimeInt64: Some(get_current_time),
+        // SAFETY: The other fields are pointers and optional callbacks, for which null is valid.
+        ..unsafe { mem::zeroed() }
+    }
+}
+
+pub fn initialize_library() -> VfsResult<()> {
+    // SAFETY: It has no precondition, and repeating it does nothing.
+    let code = unsafe { sqlite::sqlite3_initialize() };
     (code == sqlite::SQLITE_OK).then_some(()).ok_or(code)
 }
 
