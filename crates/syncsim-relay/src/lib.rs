@@ -39,14 +39,29 @@ pub use self::uplink::Uplink;
 pub struct ReplicaId(pub u64);
 
 impl ReplicaId {
-    /// Returns a random ID below 2^53, which every library accepts.
+    /// Returns an ID below 2^32, which every library accepts. No other call in the execution
+    /// returns the same one.
     ///
-    /// Libraries break ties by ID. Its high bits come from the node, so that the order of two
+    /// Libraries break ties by ID. Its high bits are the node's number, so that the order of two
     /// clients stays the same when the shrinker deletes a restart.
+    ///
+    /// # Panics
+    /// After 262,144 calls on one node.
     pub fn generate(context: &mut Context<'_>) -> Self {
-        const RANDOM_BIT_COUNT: u32 = 47;
-        let rank = u64::from(context.get_node_id().to_number()) % (1 << (53 - RANDOM_BIT_COUNT));
-        Self(rank << RANDOM_BIT_COUNT | context.generate_random_u64() >> (64 - RANDOM_BIT_COUNT))
+        let serial_number = context.allocate_serial_number();
+        Self::combine(context.get_node_id().to_number(), serial_number)
+    }
+
+    fn combine(node_number: u32, serial_number: u64) -> Self {
+        const SERIAL_NUMBER_COUNT: u64 = 1 << 18;
+        /// It is odd, so it permutes the serial numbers: a later start may have the lower ID.
+        const MULTIPLIER: u64 = 162_013;
+        assert!(
+            serial_number < SERIAL_NUMBER_COUNT,
+            "node {node_number} has used all of its {SERIAL_NUMBER_COUNT} replica IDs"
+        );
+        let low_bits = (serial_number + 1) * MULTIPLIER % SERIAL_NUMBER_COUNT;
+        Self(u64::from(node_number) * SERIAL_NUMBER_COUNT + low_bits)
     }
 }
 
@@ -117,5 +132,25 @@ impl<R: Replica> Engine for RelayEngine<R> {
         config: &BackendConfig,
     ) -> EngineResult<Self::Backend> {
         RelayBackend::start(context, config)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use syncsim_core::plan::MAX_CLIENT_COUNT;
+
+    use super::*;
+
+    #[test]
+    fn every_replica_id_of_the_last_nodes_is_distinct_and_has_32_bits() {
+        // The new client of the `recovery` oracle follows the plan's clients.
+        let ids: BTreeSet<_> = [MAX_CLIENT_COUNT, MAX_CLIENT_COUNT + 1]
+            .into_iter()
+            .flat_map(|node| (0..1 << 18).map(move |serial| ReplicaId::combine(node, serial).0))
+            .map(|id| u32::try_from(id).unwrap())
+            .collect();
+        assert_eq!(ids.len(), 2 << 18);
     }
 }

@@ -61,6 +61,16 @@ impl Context<'_> {
         self.world.derive_choice(Choice::Random).key.0
     }
 
+    /// Returns 0, 1, 2 and so on for this node, across its crashes, wipes and restores.
+    ///
+    /// No real device has such a counter. It stands in for a random ID that is too short to be
+    /// unique in every execution of a campaign.
+    pub fn allocate_serial_number(&mut self) -> u64 {
+        let node = &mut self.world.nodes[self.world.handler.node as usize];
+        node.serial_number_count += 1;
+        node.serial_number_count - 1
+    }
+
     #[inline]
     pub fn is_online(&self) -> bool {
         self.get_node().offline_count == 0

@@ -1,6 +1,7 @@
 //! The relay must survive every fault with a correct library, and expose a defective one.
 
 mod numbers;
+mod short_ids;
 mod table;
 
 use std::collections::BTreeSet;
