@@ -3,7 +3,7 @@
 set -euo pipefail
 
 sdk=sdk/typescript
-projects=("$sdk" "$sdk/test" "$sdk/template" conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase)
+projects=("$sdk" "$sdk/test" "$sdk/probes" "$sdk/template" conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase)
 scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo adapters/tinybase
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 

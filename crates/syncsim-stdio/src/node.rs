@@ -108,9 +108,10 @@ impl ChildNode {
             Effect::RenameFile { from, to } => context.rename_file(&from, &to),
             Effect::DeleteFile { name } => context.delete_file(&name),
             Effect::StartSync { sync, scope } => {
-                self.syncs.insert(context.start_sync(scope.into()), sync);
+                let scope = resolve_scope(context, scope);
+                self.syncs.insert(context.start_sync(scope), sync);
             }
-            Effect::SyncBlocking { scope } => context.sync_blocking(scope.into()),
+            Effect::SyncBlocking { scope } => context.sync_blocking(resolve_scope(context, scope)),
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
             Effect::RecordEdit { edit, data } => {
@@ -256,11 +257,12 @@ impl<M: Model> Client<M> for ChildNode {
     }
 }
 
-impl From<Scope> for SyncScope {
-    fn from(scope: Scope) -> Self {
-        match scope {
-            Scope::All => Self::All,
-            Scope::Values => Self::KeyValueStore,
+fn resolve_scope(context: &Context<'_>, scope: Scope) -> SyncScope {
+    match scope {
+        Scope::All => SyncScope::All,
+        Scope::Values => SyncScope::KeyValueStore,
+        Scope::File(name) => {
+            (context.find_file(&name)).map_or(SyncScope::Directory, SyncScope::File)
         }
     }
 }

@@ -197,12 +197,13 @@ pub struct Failure {
     pub is_unsupported: bool,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
     #[default]
     All,
     Values,
+    File(String),
 }
 
 #[derive(Deserialize)]

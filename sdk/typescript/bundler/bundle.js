@@ -1,8 +1,8 @@
 /**
  * Bundles a project for `syncsim build`: `node bundle.js PROJECT_DIRECTORY OUTPUT_DIRECTORY`.
  *
- * It writes `host.cjs` (the child process), `engine.js` with its source map, and the imported
- * `.wasm` files. The output does not depend on the project's location.
+ * It writes `host.cjs` (the child process), `watchdog.cjs` (which locates a hang), `engine.js`
+ * with its source map, and the imported `.wasm` files. The output does not depend on the project's location.
  */
 
 import { createHash } from "node:crypto";
@@ -23,6 +23,7 @@ import * as esbuild from "esbuild";
 /** @type {Settings} */
 const DEFAULT_SETTINGS = { entry: "src/engine.ts", platform: "browser", alias: {} };
 const SDK_DIRECTORY = path.dirname(import.meta.dirname);
+const NODE_TARGET = "node20";
 /** The namespace of generated modules. Stack traces omit their frames. */
 const NAMESPACE = "syncsim";
 
@@ -107,7 +108,8 @@ async function bundleEngine(projectDirectory, outputDirectory) {
     write: false,
     bundle: true,
     format: "esm",
-    target: `node${process.versions.node.replace(/\..*/, "")}`,
+    // Positions in `error.stack` are then the same under every version of Node.
+    target: NODE_TARGET,
     platform,
     alias,
     banner: { js: '(async function (syncsimImports) { "use strict";' },
@@ -128,11 +130,12 @@ async function bundleEngine(projectDirectory, outputDirectory) {
 async function bundleHost(outputDirectory) {
   await esbuild.build({
     absWorkingDir: SDK_DIRECTORY,
-    entryPoints: ["src/host/main.ts"],
-    outfile: path.join(outputDirectory, "host.cjs"),
+    entryPoints: { host: "src/host/main.ts", watchdog: "src/host/watchdog.ts" },
+    outdir: outputDirectory,
+    outExtension: { ".js": ".cjs" },
     bundle: true,
     platform: "node",
-    target: "node20",
+    target: NODE_TARGET,
     tsconfigRaw: { compilerOptions: { strict: true } },
     logLevel: "error",
   });

@@ -6,3 +6,4 @@ mod engines;
 mod misbehavior;
 mod project;
 mod typescript;
+mod typescript_platform;

@@ -9,7 +9,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::runner::ExecutionLimits;
 use syncsim_core::trace::TraceEvent;
-use syncsim_executor::{Build, BuildTarget, ExecutorError, PlanSource, build_project};
+use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, PlanSource, build_project};
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, read_scenario,
@@ -23,14 +23,34 @@ fn execute_misuse(misuse: &str) -> Outcome {
     execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome
 }
 
-/// Returns the source location of the entry `misuse` in misuses.ts.
-fn find_location(misuse: &str) -> String {
-    let source = fs::read_to_string(resolve_path("sdk/typescript/test/src/misuses.ts")).unwrap();
-    let index = (source.lines()).position(|line| line.starts_with(&format!("  {misuse}:")));
-    format!("src/misuses.ts:{}", index.unwrap() + 1)
+/// Returns the `file:line` of the first line with `text` in a `file` of the SDK's test engine.
+fn find_line(file: &str, text: &str) -> String {
+    let source = fs::read_to_string(resolve_path("sdk/typescript/test").join(file)).unwrap();
+    let index = source.lines().position(|line| line.contains(text));
+    format!("{file}:{}", index.unwrap() + 1)
 }
 
-fn create_project(directory: &Path) {
+/// Returns the source location of the entry `misuse` in misuses.ts.
+fn find_location(misuse: &str) -> String {
+    find_line("src/misuses.ts", &format!("  {misuse}:"))
+}
+
+/// Returns the messages that the engine logs in the first seed of the minimal scenario.
+pub fn read_log(executor: &mut Executor) -> Vec<String> {
+    let scenario = create_minimal_scenario();
+    let mut messages = Vec::new();
+    let source = PlanSource::Seed(&scenario, Seed(0));
+    let attempt = executor.trace(source, ExecutionLimits::default(), &mut |record| {
+        if let TraceEvent::Log { message } = record.event {
+            messages.push(message.to_string());
+        }
+        ControlFlow::Continue(())
+    });
+    attempt.unwrap();
+    messages
+}
+
+pub fn create_project(directory: &Path) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_syncsim"));
     let output = command
         .args(["init", "--language=typescript"])
@@ -94,17 +114,7 @@ fn every_test_of_the_simulated_globals_passes_with_a_repeatable_hash() {
 
 #[test]
 fn logged_error_has_source_lines_only() {
-    let mut executor = SDK_TEST.start_executor(&[]).unwrap();
-    let scenario = create_minimal_scenario();
-    let mut log = String::new();
-    let source = PlanSource::Seed(&scenario, Seed(0));
-    let attempt = executor.trace(source, ExecutionLimits::default(), &mut |record| {
-        if let TraceEvent::Log { message } = record.event {
-            log.push_str(&message);
-        }
-        ControlFlow::Continue(())
-    });
-    attempt.unwrap();
+    let log = read_log(&mut SDK_TEST.start_executor(&[]).unwrap()).concat();
     assert_contains(&log, "logged Error: created by the engine\n");
     assert_contains(&log, "(src/platform.ts:");
     assert!(!log.contains("js:"), "{log}");
@@ -119,6 +129,20 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         ("key_pair", "`generateKeyPairSync` of node:crypto"),
         ("ecdsa", "randomized algorithm ECDSA"),
         ("indexed_db", "`indexedDB` cannot be simulated"),
+        ("indexed_db_of_window", "`indexedDB` cannot be simulated"),
+        ("broadcast_channel", "`BroadcastChannel`"),
+        ("worker_of_self", "`Worker`"),
+        ("memory_usage", "`process.memoryUsage`"),
+        ("locks", "`navigator.locks`"),
+        ("zlib_stream", "`createGzip` of node:zlib"),
+        ("no_server", "the option `noServer`"),
+        ("deflate", "the option `perMessageDeflate`"),
+        ("second_server", "a second `WebSocketServer`"),
+        ("pause", "`pause` of the `WebSocket` of ws"),
+        ("upgrade_event", "the event `upgrade`"),
+        ("client_certificate", "the option `cert`"),
+        ("integrity", "the option `integrity`"),
+        ("streamed_request", "a request body that is streamed"),
     ] {
         let Outcome::HarnessError(error) = execute_misuse(misuse) else {
             panic!("{misuse} was not a harness error");
@@ -133,8 +157,7 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
 fn uncaught_error_is_an_engine_error_whose_kind_is_its_source_line() {
     for (misuse, error_name) in [
         ("exception_in_timer", "SyntaxError"),
-        ("unhandled_rejection", "RangeError"),
-        ("lone_surrogate", "RangeError"),
+        ("misspelled_member", "TypeError"),
         ("exit", "Error"),
     ] {
         let Outcome::Fail(violation) = execute_misuse(misuse) else {
@@ -149,9 +172,44 @@ fn uncaught_error_is_an_engine_error_whose_kind_is_its_source_line() {
 }
 
 #[test]
+fn unhandled_rejection_is_logged_on_a_client_and_fails_the_backend() {
+    for misuse in ["unhandled_rejection", "lone_surrogate"] {
+        let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
+        let log = read_log(&mut executor).join("\n");
+        assert_contains(&log, "Uncaught (in promise) RangeError");
+        assert_contains(&log, &find_location(misuse));
+        assert_eq!(execute_misuse(misuse), Outcome::Pass);
+
+        let mut executor = SDK_TEST
+            .start_executor(&[("backend_misuse", misuse)])
+            .unwrap();
+        let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
+        assert_eq!(violation.oracle, Oracle::EngineError);
+        assert_eq!(
+            violation.kind,
+            format!("RangeError at {}", find_location(misuse))
+        );
+    }
+}
+
+#[test]
+fn read_that_waits_is_unsupported_with_its_source_line() {
+    for (misuse, line_text) in [
+        ("slow_read", "misuse === \"slow_read\""),
+        ("blocked_read", "async readState()"),
+    ] {
+        let Outcome::HarnessError(error) = execute_misuse(misuse) else {
+            panic!("{misuse} was not a harness error");
+        };
+        assert_eq!(error.reason, HarnessErrorReason::Unsupported);
+        assert_contains(&error.message, "waits for a timer");
+        assert_contains(&error.message, &find_line("src/engine.ts", line_text));
+    }
+}
+
+#[test]
 fn state_that_could_hide_a_divergence_is_never_a_pass() {
     for (misuse, expected) in [
-        ("slow_read", "waits for a timer"),
         ("map_in_state", "it has a Map at the key"),
         ("iterator_in_state", "it has a Set Iterator at the key"),
         ("constant_state", "VacuousExecution"),

@@ -4,15 +4,33 @@ import { readFileSync } from "node:fs";
 import { SourceMap, type SourceMapPayload } from "node:module";
 import { Script } from "node:vm";
 
-const BUNDLE_FILE = "engine.js";
+export const BUNDLE_FILE = "engine.js";
 
+let code: string | undefined;
 let script: Script | undefined;
 let sourceMap: SourceMap | undefined;
 const wasmModules = new Map<string, object>();
 
+function getCode(): string {
+  return (code ??= readFileSync(BUNDLE_FILE, "utf8"));
+}
+
+/** `line` counts from 1. */
+export function readBundleLine(line: number): string {
+  return getCode().split("\n", line)[line - 1] ?? "";
+}
+
+/** Returns the line and column, from 1, at which `text` first occurs in the bundle. */
+export function findBundlePosition(text: string): [line: number, column: number] | undefined {
+  const index = getCode().indexOf(text);
+  if (index < 0) return undefined;
+  const lines = getCode().slice(0, index).split("\n");
+  return [lines.length, (lines.at(-1) ?? "").length + 1];
+}
+
 /** Returns the engine's code. It is compiled once and evaluated in the context of each node. */
 export function getScript(): Script {
-  return (script ??= new Script(readFileSync(BUNDLE_FILE, "utf8"), { filename: BUNDLE_FILE }));
+  return (script ??= new Script(getCode(), { filename: BUNDLE_FILE }));
 }
 
 /** Returns an imported `.wasm` file. All nodes share its code, but not its instances. */

@@ -5,6 +5,7 @@ import type { NotebookId } from "../models.js";
 import { ObjectEntries } from "./channel.js";
 import type { EditRequest, ReadRequest } from "./protocol.js";
 import type { Realm } from "./realm.js";
+import { findDefinition, type SourceFrame } from "./stack.js";
 
 type AnyClient = Client<unknown, unknown> & CustomClient;
 
@@ -46,6 +47,7 @@ export class ClientDriver {
   readonly #realm: Realm;
   #client: AnyClient | undefined;
   #isCustom = false;
+  #lastReader: "listItems" | "readItem" | "readState" = "listItems";
   readonly #queuedEdits: EditRequest[] = [];
 
   constructor(realm: Realm) {
@@ -86,13 +88,20 @@ export class ClientDriver {
     return new ObjectEntries(ids.map((id, index) => [String(id), items[index]]));
   }
 
+  /** Returns the definition of the method that the latest read called last. */
+  findLastReader(): SourceFrame | undefined {
+    return this.#client && findDefinition(Reflect.get(this.#client, this.#lastReader));
+  }
+
   async #listItems(notebook: NotebookId): Promise<number[]> {
     if (!this.#client) return [];
+    this.#lastReader = "listItems";
     return this.#isCustom ? [STATE_ITEM] : [...(await this.#client.listItems(notebook))];
   }
 
   async #readItem(notebook: NotebookId, id: number): Promise<unknown> {
     if (!this.#client) return null;
+    this.#lastReader = this.#isCustom ? "readState" : "readItem";
     return this.#isCustom
       ? copyAsJson("the result of readState", await this.#client.readState(notebook))
       : copyAsJson("the result of readItem", await this.#client.readItem(notebook, id));

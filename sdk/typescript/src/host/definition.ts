@@ -35,14 +35,15 @@ function convertContract(contract: Contract): object {
 
 export class Definition {
   configuration: Configuration = { options: {}, isOrdered: true };
-  readonly #runtime = new Runtime();
+  readonly #runtime = new Runtime("backend");
   readonly #realm = new Realm(this.#runtime, { values: {}, files: {} }, true);
   #engine: Engine | undefined;
 
   async handleRequest(id: number, request: ConfigureRequest | CheckRequest): Promise<Response> {
-    const response = await this.#runtime.runQuery(id, "module-level code or a check", () =>
-      request.type === "configure" ? this.#configure(request) : this.#check(request),
-    );
+    const response = await this.#runtime.runQuery(id, {
+      subject: "module-level code or a check",
+      run: () => (request.type === "configure" ? this.#configure(request) : this.#check(request)),
+    });
     // Module-level code may have set timers or logged, but there is no node to apply that to.
     return { ...response, effects: [] };
   }
@@ -57,6 +58,7 @@ export class Definition {
     const custom = engine.model === "custom" ? engine : undefined;
     return {
       protocol_version: PROTOCOL_VERSION,
+      answers_stack_requests: true,
       name: engine.name,
       model: engine.model,
       contract: convertContract(contract),

@@ -2,11 +2,13 @@
 
 import { inspect } from "node:util";
 
+import { readBundleLine } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
+import { findMissingApi, type MissingApi } from "./missing-api.js";
 import type { Failure } from "./protocol.js";
-import { describeFrame, mapStack } from "./stack.js";
+import { describeFrame, mapStack, type SourceFrame } from "./stack.js";
 
-/** The use of an API whose behavior would not be a function of the seed. */
+/** The use of an API that the simulation does not have. */
 export class UnsupportedError extends Error {
   override name = "UnsupportedError";
 
@@ -15,31 +17,37 @@ export class UnsupportedError extends Error {
   }
 }
 
-/** They are undefined rather than traps, so that libraries' feature detection works. */
-const MISSING_GLOBALS: Partial<Record<string, string>> = {
-  indexedDB: "give the engine a storage adapter on `node.storage`",
-  XMLHttpRequest: "use `fetch`",
-  EventSource: "use `fetch` with a streamed body, or `WebSocket`",
-  Worker: "run the code on the node's own thread",
-  SharedWorker: "run the code on the node's own thread",
-  MessageChannel: "use `queueMicrotask` or `setImmediate`",
-  RTCPeerConnection: "use `node.connect`",
-  document: "bundle the engine without its user interface",
-};
+function findApiOfError(error: Partial<Error>): MissingApi | undefined {
+  const readThrowingLine = () => readBundleLine(mapStack(getStack(error))[0]?.bundleLine ?? 0);
+  return findMissingApi(String(error.name), String(error.message), readThrowingLine);
+}
 
-export function describeFailure(thrown: unknown): Failure {
+function getStack(error: Partial<Error>): string {
+  return typeof error.stack === "string" ? error.stack : "";
+}
+
+/** Returns true if `thrown` says that the simulation, and not the engine, lacks something. */
+export function isUnsupported(thrown: unknown): boolean {
+  return (
+    thrown instanceof UnsupportedError || findApiOfError(Object(thrown) as object) !== undefined
+  );
+}
+
+/** `fallbackFrame` is the location if the stack of `thrown` has no frame of the engine. */
+export function describeFailure(thrown: unknown, fallbackFrame?: SourceFrame): Failure {
   const error = Object(thrown) as Partial<Error>;
-  const frames = mapStack(typeof error.stack === "string" ? error.stack : "");
+  const frames = mapStack(getStack(error));
+  if (frames.length === 0 && fallbackFrame) frames.push(fallbackFrame);
   const name = error.name ?? "exception";
-  const text = error.message ?? inspect(thrown);
-  const missingGlobal = name === "ReferenceError" ? text.replace(" is not defined", "") : "";
-  const advice = MISSING_GLOBALS[missingGlobal];
-  const message = advice ? new UnsupportedError(`\`${missingGlobal}\``, advice).message : text;
+  const api = findApiOfError(error);
+  const message = api
+    ? new UnsupportedError(`\`${api.name}\``, api.advice).message
+    : (error.message ?? inspect(thrown));
   const kind = frames[0] ? `${name} at ${frames[0].location}` : name;
   return {
     kind,
     message: replaceLoneSurrogates(`${kind}: ${message}`),
     details: frames.map(describeFrame),
-    is_unsupported: thrown instanceof UnsupportedError || advice !== undefined,
+    is_unsupported: isUnsupported(thrown),
   };
 }

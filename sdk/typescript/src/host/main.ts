@@ -5,6 +5,7 @@ import { setFlagsFromString } from "node:v8";
 import type { NodeId } from "../node.js";
 import { readMessage, writeResponse } from "./channel.js";
 import { Definition } from "./definition.js";
+import { startWatchdog } from "./hang.js";
 import { INCOMPATIBLE_HOST_STATUS, type Request, type Response } from "./protocol.js";
 import { RunningNode } from "./running-node.js";
 import { getActiveRuntime } from "./runtime.js";
@@ -49,14 +50,20 @@ function delayOptimization(): void {
 }
 
 checkNodeVersion(process.argv[2]);
+startWatchdog();
 delayOptimization();
 Error.stackTraceLimit = 30;
 // Node also calls it for every context that has none of its own.
 Error.prepareStackTrace = formatStack;
 prepareSharedGlobals();
-process.on("uncaughtException", (error) => getActiveRuntime().reportUncaught("error", error));
-process.on("unhandledRejection", (error) =>
-  getActiveRuntime().reportUncaught("unhandledrejection", error),
+process.on("uncaughtException", (error) => {
+  const runtime = getActiveRuntime();
+  // After an exception in a tick, Node runs the remaining ticks only with its next callback.
+  runtime.tasks.queueTask(() => undefined);
+  runtime.reportException(error);
+});
+process.on("unhandledRejection", (reason, promise) =>
+  getActiveRuntime().reportRejection(reason, promise),
 );
 serveRequests().catch((error: unknown) => {
   console.error(error);

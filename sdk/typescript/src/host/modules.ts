@@ -4,20 +4,29 @@
  */
 
 import { toBuffer } from "./bytes.js";
-import { createWebSocketServerClass } from "./network/websocket-server.js";
-import { createWebSocketClass } from "./network/websocket.js";
+import { createWsModule } from "./network/websocket-server.js";
 import type { Realm } from "./realm.js";
 import type { Runtime } from "./runtime.js";
+import { createZlibFunctions } from "./web/compression.js";
+import { loadSharedGlobal } from "./web/shared.js";
 
+/** The modules that are Node's own objects. */
 const PURE_MODULES = new Set([
-  ...["assert", "assert/strict", "async_hooks", "buffer", "events", "path", "path/posix"],
-  ...["querystring", "stream", "stream/promises", "stream/web", "string_decoder", "url", "util"],
+  ...["assert", "assert/strict", "events", "path", "path/posix", "path/win32", "querystring"],
+  ...["stream", "stream/consumers", "stream/promises", "string_decoder", "url"],
   ...["diagnostics_channel", "punycode", "util/types"],
 ]);
+/** In the other modules, the functions whose results depend on their arguments only. */
 const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
+  async_hooks: /^Async/,
+  buffer: /^(?!resolveObjectURL$)/,
   crypto:
-    /^(create(Hash|Hmac|Cipheriv|Decipheriv|SecretKey)|hash|timingSafeEqual|(pbkdf2|scrypt|hkdf)Sync)$/,
-  zlib: /Sync$/,
+    /^(create(Hash|Hmac|Cipheriv|Decipheriv|Verify|(Secret|Public|Private)Key)|Hash|Hmac|KeyObject|hash|timingSafeEqual|(pbkdf2|scrypt|hkdf)Sync)$/,
+  http: /^validateHeader/,
+  net: /^(isIP|BlockList$|SocketAddress$)/,
+  "stream/web": /^(?!(Dec|C)ompressionStream$)/,
+  util: /^(?!getCallSites?$|setTraceSigInt$)/,
+  zlib: /^crc32$/,
 };
 const ADVICE: [modules: RegExp, advice: string][] = [
   [/^(fs|sqlite)/, "use `node.files` or `node.storage`"],
@@ -26,7 +35,9 @@ const ADVICE: [modules: RegExp, advice: string][] = [
     "use `WebSocket`, `ws`, `fetch`, `node.serveHttp` or `node.connect`",
   ],
   [/^(child_process|cluster|worker_threads)/, "run the code on the node's own thread"],
-  [/^(crypto|zlib)/, "use a synchronous, deterministic function or `crypto.subtle`"],
+  [/^crypto/, "use a synchronous, deterministic function or `crypto.subtle`"],
+  [/^(zlib|stream)/, "compress whole buffers with node:zlib"],
+  [/^async_hooks/, "use `AsyncLocalStorage`"],
 ];
 
 /** Returns a copy of `exports` in which each function of the module `name` is pure or a trap. */
@@ -46,58 +57,63 @@ function createTraps(runtime: Runtime, name: string, exports: object): object {
 }
 
 function createRandomFunctions({ runtime, webCrypto }: Realm): object {
+  /** Passes the result of `generate` to a callback if the last argument is one, as Node does. */
+  const acceptCallback =
+    (generate: (...parameters: never[]) => unknown) =>
+    (...parameters: unknown[]): unknown => {
+      const callback = parameters.at(-1);
+      if (typeof callback !== "function") return generate(...(parameters as never[]));
+      const result = generate(...(parameters.slice(0, -1) as never[]));
+      return runtime.tasks.queueTask(() => void Reflect.apply(callback, undefined, [null, result]));
+    };
+  function randomFillSync(view: { BYTES_PER_ELEMENT?: number }, offset = 0, size = Infinity) {
+    const unitBytes = view.BYTES_PER_ELEMENT ?? 1;
+    const range = toBuffer(view).subarray(offset * unitBytes, (offset + size) * unitBytes);
+    runtime.random.fillBytes(range);
+    return view;
+  }
+  function randomInt(first: number, second?: number): number {
+    const [minimum, maximum] = second === undefined ? [0, first] : [first, second];
+    if (!(minimum < maximum)) throw new RangeError(`max ${maximum} must exceed min ${minimum}`);
+    return minimum + Math.floor(runtime.random.generateFloat() * (maximum - minimum));
+  }
   return {
     ...webCrypto,
     webcrypto: webCrypto,
-    randomBytes(size: number, callback?: (error: null, bytes: Buffer) => void): Buffer {
-      const bytes = runtime.random.fillBytes(Buffer.alloc(size));
-      if (callback) runtime.queueTask(() => callback(null, bytes));
-      return bytes;
-    },
-    randomFillSync(view: unknown, offset = 0, size = Infinity): unknown {
-      runtime.random.fillBytes(toBuffer(view).subarray(offset, offset + size));
-      return view;
-    },
-    randomInt(first: number, second?: number): number {
-      const [minimum, maximum] = second === undefined ? [0, first] : [first, second];
-      return minimum + Math.floor(runtime.random.generateFloat() * (maximum - minimum));
-    },
+    randomBytes: acceptCallback((size: number) => runtime.random.fillBytes(Buffer.alloc(size))),
+    randomFill: acceptCallback(randomFillSync),
+    randomFillSync,
+    randomInt: acceptCallback(randomInt),
   };
 }
 
-function createTimerPromises({ timers: { functions } }: Realm): object {
-  return {
-    setImmediate: (value: unknown) =>
-      new Promise((resolve) => functions.setImmediate(resolve, value)),
-    setTimeout: (delay: number, value: unknown, { signal }: { signal?: AbortSignal } = {}) =>
-      new Promise((resolve, reject) => {
-        signal?.throwIfAborted();
-        const timer = functions.setTimeout(resolve, delay, value);
-        signal?.addEventListener("abort", () => {
-          functions.clearTimeout(timer);
-          reject(signal.reason as Error);
-        });
-      }),
-  };
-}
+/** Every node is the same machine, with one core. */
+const OS_FUNCTIONS = {
+  arch: () => "x64",
+  availableParallelism: () => 1,
+  endianness: () => "LE",
+  homedir: () => "/",
+  hostname: () => "syncsim",
+  platform: () => "linux",
+  tmpdir: () => "/tmp",
+  type: () => "Linux",
+};
 
-/** The exports that the simulation provides in place of traps. */
+/** The exports that the simulation provides in place of Node's. */
 const SIMULATED_EXPORTS: Partial<Record<string, (realm: Realm) => object>> = {
+  buffer: () => ({ Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
   crypto: createRandomFunctions,
-  os: () => ({ endianness: () => "LE", hostname: () => "syncsim", platform: () => "linux" }),
+  os: () => OS_FUNCTIONS,
   tty: () => ({ isatty: () => false }),
   perf_hooks: (realm) => ({ performance: realm.global.performance }),
-  timers: (realm) => ({ ...realm.timers.functions, promises: createTimerPromises(realm) }),
-  "timers/promises": createTimerPromises,
+  timers: ({ timers }) => ({ ...timers.functions, promises: timers.promises }),
+  "timers/promises": ({ timers }) => timers.promises,
+  zlib: (realm) => createZlibFunctions(realm.runtime),
 };
 
 /** `name` is `ws`, or a built-in module without the `node:` prefix. */
 export function loadModule(realm: Realm, name: string): unknown {
-  if (name === "ws") {
-    const WebSocket = createWebSocketClass(realm.network, "ws");
-    const WebSocketServer = createWebSocketServerClass(realm.network);
-    return Object.assign(WebSocket, { WebSocket, WebSocketServer, Server: WebSocketServer });
-  }
+  if (name === "ws") return createWsModule(realm.network);
   if (name === "process" || name === "console") return realm.global[name];
   const exports = process.getBuiltinModule(`node:${name}`) ?? {};
   if (PURE_MODULES.has(name)) return exports;

@@ -69,7 +69,7 @@ export interface CheckRequest {
 
 export type Request = { id: number } & (ConfigureRequest | CheckRequest | NodeRequest);
 
-export type SyncScope = "all" | "values";
+export type SyncScope = "all" | "values" | { file: string };
 
 export type Effect =
   | { type: "set_timer"; timer: number; name: string; delay_micros: number }

@@ -8,9 +8,10 @@ import * as vm from "node:vm";
 import type { Engine } from "../engine.js";
 import { getScript, getWasmModule } from "./bundle.js";
 import { loadModule } from "./modules.js";
-import { createFetch } from "./network/http.js";
+import { createBrowserWebSocketClass } from "./network/browser-websocket.js";
+import { CloseEvent, MessageEvent } from "./network/events.js";
+import { createFetch } from "./network/fetch.js";
 import { Network } from "./network/network.js";
-import { createWebSocketClass } from "./network/websocket.js";
 import type { StoredData } from "./protocol.js";
 import { getActiveRuntime, type Runtime } from "./runtime.js";
 import { Disk } from "./storage.js";
@@ -54,7 +55,7 @@ export class Realm {
     realms.set(runtime, this);
     this.timers = new Timers(runtime);
     this.disk = new Disk(runtime, storedData);
-    this.network = new Network(runtime, isOrdered);
+    this.network = new Network(runtime, this.timers, isOrdered);
     this.webCrypto = createWebCrypto(runtime);
     installSharedGlobals(this.global);
     replaceLanguageBuiltins(this.global, runtime);
@@ -100,8 +101,8 @@ export class Realm {
       process: createProcess(runtime, clocks),
       performance: clocks.performance,
       crypto: this.webCrypto,
-      localStorage: createLocalStorage(this.disk.storage),
-      WebSocket: createWebSocketClass(this.network, "browser"),
+      CloseEvent,
+      MessageEvent,
       navigator: {
         userAgent: "syncsim",
         language: "en-US",
@@ -114,6 +115,10 @@ export class Realm {
       removeEventListener: events.removeEventListener.bind(events),
       dispatchEvent: events.dispatchEvent.bind(events),
     });
+    defineLazily(global, "localStorage", () =>
+      createLocalStorage(runtime, this.timers, this.disk.snapshots),
+    );
+    defineLazily(global, "WebSocket", () => createBrowserWebSocketClass(this.network));
     defineLazily(global, "fetch", () => {
       loadSharedGlobal("Response");
       return createFetch(this.network);

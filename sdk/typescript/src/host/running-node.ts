@@ -2,7 +2,7 @@
 
 import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
 import { ClientDriver, copyAsJson } from "./client-driver.js";
-import { serveHttp } from "./network/http.js";
+import { serveHttp } from "./network/http-server.js";
 import type { Frame, NodeRequest, ReadRequest, Response, StartRequest } from "./protocol.js";
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
@@ -14,12 +14,13 @@ export interface Configuration {
 }
 
 export class RunningNode {
-  readonly #runtime = new Runtime();
+  readonly #runtime: Runtime;
   readonly #realm: Realm;
   readonly #driver: ClientDriver;
   readonly #options: EngineOptions;
 
   constructor(request: Frame & StartRequest, { options, isOrdered }: Configuration) {
+    this.#runtime = new Runtime(request.node === "backend" ? "backend" : "client");
     this.#runtime.setFrame(request);
     this.#realm = new Realm(this.#runtime, request, isOrdered);
     this.#driver = new ClientDriver(this.#realm);
@@ -58,9 +59,11 @@ export class RunningNode {
   }
 
   #read(id: number, request: ReadRequest): Promise<Response> {
-    return this.#runtime.runQuery(id, "a read of the client's state", () =>
-      this.#driver.read(request),
-    );
+    return this.#runtime.runQuery(id, {
+      subject: "a read of the client's state",
+      run: () => this.#driver.read(request),
+      findPendingFrame: () => this.#driver.findLastReader(),
+    });
   }
 
   async #start(request: Frame & StartRequest): Promise<void> {

@@ -1,11 +1,28 @@
 /** The execution state of one node start: its clocks, its task queue and its effects. */
 
+import { EventEmitter } from "node:events";
+import { format } from "node:util";
+
+import { replaceLoneSurrogates } from "./bytes.js";
 import { readMessage, writeResponse } from "./channel.js";
-import { describeFailure, UnsupportedError } from "./failure.js";
+import { describeFailure, isUnsupported, UnsupportedError } from "./failure.js";
+import { pendingRequestId } from "./hang.js";
 import type { Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
+import { mapLoggedFrames, type SourceFrame } from "./stack.js";
+import { type Task, TaskQueue } from "./task-queue.js";
 
-type Task = () => void | Promise<void>;
+/** A computation that must have its result without virtual time passing. */
+export interface Query {
+  /** Names the computation in an error message. */
+  subject: string;
+  run: () => unknown;
+  /** Returns the engine's function that the computation is waiting for. */
+  findPendingFrame?: () => SourceFrame | undefined;
+}
+
+/** The effects whose answer comes in a later handler. */
+const WAITING_EFFECTS = new Set(["set_timer", "start_sync", "connect", "send"]);
 
 let activeRuntime: Runtime | undefined;
 
@@ -15,9 +32,11 @@ export function getActiveRuntime(): Runtime {
   return activeRuntime;
 }
 
-/** Resolves once all microtasks and ticks have run and unhandled rejections were reported. */
-function drainMicrotasks(): Promise<void> {
-  return new Promise((resolve) => setImmediate(resolve));
+function createWaitError({ subject }: Query): UnsupportedError {
+  return new UnsupportedError(
+    `${subject} that waits for a timer, a sync or a message`,
+    "answer from memory or from `node.storage`",
+  );
 }
 
 export class Runtime {
@@ -25,15 +44,27 @@ export class Runtime {
   wallClockMicros = 0;
   isOnline = true;
   readonly random = new Random();
+  readonly tasks = new TaskQueue();
   /** The number of tasks that the current handler has run. */
-  taskCount = 0;
-  /** Dispatches `error` and `unhandledrejection` on the node's global object. */
+  handlerTaskCount = 0;
+  /** The number of tasks that this node start has run. */
+  totalTaskCount = 0;
+  /** The events of the node's global object. */
   readonly globalEvents = new EventTarget();
+  /** The events of the node's `process`. */
+  readonly processEvents = new EventEmitter();
 
+  readonly #role: "client" | "backend";
   #requestId = 0;
   #effects: Effect[] = [];
   #failure: Failure | undefined;
-  readonly #tasks: Task[] = [];
+  #query: Query | undefined;
+  /** Has the stack of the first call that the current query may be waiting for. */
+  #waitError: UnsupportedError | undefined;
+
+  constructor(role: "client" | "backend") {
+    this.#role = role;
+  }
 
   setFrame(frame: Frame): void {
     this.monotonicMicros = frame.monotonic_micros;
@@ -46,57 +77,33 @@ export class Runtime {
   async runHandler(requestId: number, handler: () => void): Promise<Response> {
     // eslint-disable-next-line @typescript-eslint/no-this-alias -- see `getActiveRuntime`
     activeRuntime = this;
-    this.#requestId = requestId;
-    this.taskCount = 0;
-    for (let task: Task | undefined = handler; task; task = this.#tasks.shift()) {
-      try {
-        const completion = task();
-        if (completion) await completion;
-      } catch (error) {
-        this.reportUncaught("error", error);
-      }
-      await drainMicrotasks();
+    this.#requestId = pendingRequestId[0] = requestId;
+    this.handlerTaskCount = 0;
+    for (let task: Task | undefined = { run: handler }; task; task = this.tasks.takeTask()) {
+      if (task.prerequisite) await task.prerequisite;
+      await this.#runTask(task);
       if (this.#failure) break;
-      this.taskCount++;
+      this.handlerTaskCount++;
+      this.totalTaskCount++;
     }
     return { id: requestId, effects: this.#takeEffects(), error: this.#failure };
   }
 
-  /** Runs a handler that must produce the result of `query` without virtual time passing. */
-  async runQuery(requestId: number, subject: string, query: () => unknown): Promise<Response> {
+  async runQuery(requestId: number, query: Query): Promise<Response> {
     let outcome: { result: unknown } | undefined;
+    this.#query = query;
     const response = await this.runHandler(requestId, () => {
-      new Promise((resolve) => resolve(query())).then(
+      new Promise((resolve) => resolve(query.run())).then(
         (result) => (outcome = { result }),
         (error: unknown) => this.fail(error),
       );
     });
     if (!outcome) {
-      const advice = "answer from memory or from `node.storage`";
-      this.fail(
-        new UnsupportedError(`${subject} that waits for a timer, a sync or a message`, advice),
-      );
+      const error = this.#waitError ?? createWaitError(query);
+      this.#failure ??= describeFailure(error, query.findPendingFrame?.());
     }
+    this.#query = this.#waitError = undefined;
     return { ...response, ...outcome, error: this.#failure };
-  }
-
-  /** Runs `task` in the current handler, after the pending microtasks and the earlier tasks. */
-  queueTask(task: Task): void {
-    this.#tasks.push(task);
-  }
-
-  /**
-   * Returns the outcome of an operation that Node runs on its thread pool. The handler waits for
-   * it at a fixed point of the task queue, so thread timing cannot reorder anything.
-   */
-  sequenceOperation<Value>(operation: Promise<Value>): Promise<Value> {
-    const completion = Promise.allSettled([operation]);
-    return new Promise((resolve) => {
-      this.queueTask(async () => {
-        await completion;
-        resolve(operation);
-      });
-    });
   }
 
   emitEffect(effect: Effect): void {
@@ -106,7 +113,16 @@ export class Runtime {
         "do not share state through Node's built-in objects",
       );
     }
+    if (this.#query && WAITING_EFFECTS.has(effect.type)) {
+      this.#waitError ??= createWaitError(this.#query);
+    }
     this.#effects.push(effect);
+  }
+
+  /** Writes `values` to the trace as `console.log` formats them. */
+  writeLog(...values: unknown[]): void {
+    const message = replaceLoneSurrogates(mapLoggedFrames(format(...values)));
+    this.emitEffect({ type: "log", message });
   }
 
   /** Costs an additional round trip, because the answer depends on the effects so far. */
@@ -120,17 +136,63 @@ export class Runtime {
     this.#failure ??= describeFailure(error);
   }
 
-  /** Fails the execution even if the engine catches the exception. */
+  /** Ends the execution as `unsupported`, even if the engine catches the exception. */
   rejectUnsupported(api: string, advice: string): never {
     const error = new UnsupportedError(api, advice);
     this.fail(error);
     throw error;
   }
 
-  /** Fails the execution, unless a listener on the global object calls `preventDefault`. */
-  reportUncaught(type: "error" | "unhandledrejection", error: unknown): void {
-    const event = Object.assign(new Event(type, { cancelable: true }), { error, reason: error });
-    if (this.globalEvents.dispatchEvent(event)) this.fail(error);
+  /** Fails the execution, unless a listener of `process` or of the global object accepts `error`. */
+  reportException(error: unknown): void {
+    if (isUnsupported(error)) return this.fail(error);
+    const isPrevented = this.#dispatchGlobalEvent("error", { error });
+    const hasListener = this.#emitProcessEvent("uncaughtException", error, "uncaughtException");
+    if (!isPrevented && !hasListener) this.fail(error);
+  }
+
+  /** Without a listener, a client logs `reason` as a browser does, and the backend fails as Node does. */
+  reportRejection(reason: unknown, promise: unknown): void {
+    if (isUnsupported(reason)) return this.fail(reason);
+    const fields = { reason, promise, error: reason };
+    const isPrevented = this.#dispatchGlobalEvent("unhandledrejection", fields);
+    if (this.#emitProcessEvent("unhandledRejection", reason, promise) || isPrevented) return;
+    if (this.#role === "client") return this.writeLog("Uncaught (in promise)", reason);
+    if (this.#emitProcessEvent("uncaughtException", reason, "unhandledRejection")) return;
+    this.fail(reason);
+  }
+
+  /**
+   * Runs `task` as a callback of Node's event loop, so that its ticks precede its microtasks. Node
+   * runs both, and reports unhandled rejections, before the second callback.
+   */
+  #runTask(task: Task): Promise<void> {
+    return new Promise((resolve) => {
+      setImmediate(() => {
+        try {
+          task.run();
+        } catch (error) {
+          this.reportException(error);
+        }
+      });
+      setImmediate(resolve);
+    });
+  }
+
+  /** Returns true if the event had a listener. An exception in a listener ends a Node process. */
+  #emitProcessEvent(type: string, ...parameters: unknown[]): boolean {
+    try {
+      return this.processEvents.emit(type, ...parameters);
+    } catch (error) {
+      this.fail(error);
+      return true;
+    }
+  }
+
+  /** Returns true if a listener called `preventDefault`. */
+  #dispatchGlobalEvent(type: string, fields: object): boolean {
+    const event = Object.assign(new Event(type, { cancelable: true }), fields);
+    return !this.globalEvents.dispatchEvent(event);
   }
 
   #takeEffects(): Effect[] {

@@ -1,8 +1,6 @@
 /** Stack traces: equal on every host for the engine, and with source lines for its developer. */
 
-import { basename } from "node:path";
-
-import { findSourceLocation } from "./bundle.js";
+import { BUNDLE_FILE, findBundlePosition, findSourceLocation } from "./bundle.js";
 
 const FRAME_PATTERN = /^\s*at (?:(.*) \()?(?:async )?engine\.js:(\d+):(\d+)\)?$/;
 const LOGGED_FRAME_PATTERN = /\n( {4,})at .*\.c?js:\d+:\d+\)?(?=(?: \{|,)?$)/gm;
@@ -11,27 +9,41 @@ export interface SourceFrame {
   functionName: string;
   /** `file:line`, relative to the project directory. */
   location: string;
+  bundleLine: number;
 }
 
 /**
- * Formats `error.stack`, which an engine may send or store. The default format depends on the
- * temporary directory of the build and on the minor version of Node.
+ * Formats `error.stack`, which an engine may send or store. It has the bundle's frames only,
+ * because the others depend on the temporary directory of the build and on the version of Node.
  */
 export function formatStack(error: Error, callSites: NodeJS.CallSite[]): string {
   const lines = [Error.prototype.toString.call(error)];
   for (const callSite of callSites) {
-    const path = callSite.getFileName() ?? "";
-    if (path.startsWith("node:")) continue;
     // eslint-disable-next-line @typescript-eslint/no-base-to-string -- V8 defines `toString`.
-    lines.push(`    at ${String(callSite).replace(path, basename(path))}`);
+    if (callSite.getFileName() === BUNDLE_FILE) lines.push(`    at ${String(callSite)}`);
   }
   return lines.join("\n");
 }
 
+/** `line` and `column` are a position in the bundle, and count from 1. */
+export function createFrame(
+  functionName: string,
+  line: number,
+  column: number,
+): SourceFrame | undefined {
+  const location = findSourceLocation(line, column);
+  return location ? { functionName, location, bundleLine: line } : undefined;
+}
+
 function mapFrame(text: string): SourceFrame | undefined {
   const [, functionName = "<anonymous>", line, column] = FRAME_PATTERN.exec(text) ?? [];
-  const location = line && findSourceLocation(Number(line), Number(column));
-  return location ? { functionName, location } : undefined;
+  return line ? createFrame(functionName, Number(line), Number(column)) : undefined;
+}
+
+/** Returns the start of the definition of a function of the engine. */
+export function findDefinition(engineFunction: { name: string }): SourceFrame | undefined {
+  const position = findBundlePosition(Function.prototype.toString.call(engineFunction));
+  return position && createFrame(engineFunction.name, ...position);
 }
 
 /** Returns the frames of `stack` that are in the project's sources or dependencies. */

@@ -7,10 +7,13 @@ import type { Bytes, FileSystem, KeyValueStore, Syncable } from "../node.js";
 import { copyBytes, encodeBase64, toBuffer } from "./bytes.js";
 import type { Base64, StoredData, SyncScope } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
+import { SNAPSHOT_FILES, SnapshotStore } from "./snapshot-store.js";
 
 export class Disk {
   readonly storage: KeyValueStore;
   readonly files: FileSystem;
+  /** Holds `localStorage`, in files that the engine does not see. */
+  readonly snapshots: SnapshotStore;
   readonly #runtime: Runtime;
   readonly #pendingSyncs = new Map<number, () => void>();
   #lastSyncId = 0;
@@ -19,6 +22,8 @@ export class Disk {
     this.#runtime = runtime;
     this.storage = { ...createStore(runtime, data.values), ...this.#createSyncable("values") };
     this.files = { ...createFileSystem(runtime, data.files), ...this.#createSyncable("all") };
+    const syncFile = (file: string) => this.#createSyncable({ file }).sync();
+    this.snapshots = new SnapshotStore(runtime, data.files, syncFile);
   }
 
   completeSync(id: number): void {
@@ -120,6 +125,7 @@ function createFileSystem(
   stored: Record<string, Base64>,
 ): Omit<FileSystem, keyof Syncable> {
   const files = decodeEntries(stored);
+  for (const name of SNAPSHOT_FILES) files.delete(name);
   const getLength = (name: string): number => files.get(name)?.length ?? 0;
   function resizeFile(name: string, length: number): Buffer {
     checkName("name", name);

@@ -1,6 +1,10 @@
 /** `setTimeout`, `setInterval` and `setImmediate` on virtual time. */
 
+import { promisify } from "node:util";
+
+import { captureAsyncContext } from "./async-context.js";
 import type { Runtime } from "./runtime.js";
+import { createTimerPromises } from "./timer-promises.js";
 
 type Callback = (...parameters: unknown[]) => void;
 
@@ -11,21 +15,48 @@ const MAX_TASK_COUNT = 1000;
 
 /** Usable as Node's `Timeout` object and as a browser's numeric ID. */
 class Timeout {
+  isCleared = false;
+  readonly #schedule: () => void;
+  readonly #clear: () => void;
+  #hasRef = true;
+
   constructor(
     readonly id: number,
-    readonly refresh: () => Timeout,
-  ) {}
+    schedule: () => void,
+    clear: () => void,
+  ) {
+    this.#schedule = schedule;
+    this.#clear = clear;
+  }
 
+  refresh(): this {
+    if (!this.isCleared) this.#schedule();
+    return this;
+  }
+
+  close(): this {
+    this.isCleared = true;
+    this.#clear();
+    return this;
+  }
+
+  /** A node never exits by itself, so a reference changes only `hasRef`. */
   ref(): this {
+    this.#hasRef = true;
     return this;
   }
 
   unref(): this {
+    this.#hasRef = false;
     return this;
   }
 
   hasRef(): boolean {
-    return true;
+    return this.#hasRef;
+  }
+
+  [Symbol.dispose](): void {
+    this.close();
   }
 
   [Symbol.toPrimitive](): number {
@@ -33,14 +64,17 @@ class Timeout {
   }
 }
 
+function checkCallback(callback: unknown): void {
+  if (typeof callback !== "function") {
+    throw new TypeError(`a timer's callback must be a function, but it is a ${typeof callback}`);
+  }
+}
+
 export class Timers {
   readonly #runtime: Runtime;
-  readonly #callbacks = new Map<number, () => void>();
+  /** The timers that are pending or whose callback is running. */
+  readonly #timers = new Map<number, { timeout: Timeout; fire: () => void }>();
   #lastId = 0;
-
-  constructor(runtime: Runtime) {
-    this.#runtime = runtime;
-  }
 
   /** The functions for the global object and for `node:timers`. */
   readonly functions = {
@@ -49,52 +83,78 @@ export class Timers {
     setInterval: (callback: Callback, delay?: number, ...parameters: unknown[]): Timeout =>
       this.#startTimer(callback, parameters, delay, true),
     setImmediate: (callback: Callback, ...parameters: unknown[]): Timeout =>
-      this.#runtime.taskCount < MAX_TASK_COUNT
-        ? this.#queueImmediate(() => callback(...parameters))
+      this.#runtime.handlerTaskCount < MAX_TASK_COUNT
+        ? this.#queueImmediate(callback, parameters)
         : this.#startTimer(callback, parameters, 1, false),
-    clearTimeout: (timer: unknown): void => this.#cancelTimer(Number(timer)),
-    clearInterval: (timer: unknown): void => this.#cancelTimer(Number(timer)),
-    clearImmediate: (timer: unknown): void => this.#cancelTimer(Number(timer)),
+    clearTimeout: (timer: unknown): void => this.#clearTimer(timer),
+    clearInterval: (timer: unknown): void => this.#clearTimer(timer),
+    clearImmediate: (timer: unknown): void => this.#clearTimer(timer),
   };
+  /** The exports of `node:timers/promises`. */
+  readonly promises = createTimerPromises(this.functions);
+
+  constructor(runtime: Runtime) {
+    this.#runtime = runtime;
+    Reflect.set(this.functions.setTimeout, promisify.custom, this.promises.setTimeout);
+    Reflect.set(this.functions.setImmediate, promisify.custom, this.promises.setImmediate);
+  }
 
   fireTimer(id: number): void {
-    const callback = this.#callbacks.get(id);
-    this.#callbacks.delete(id);
-    callback?.();
+    this.#timers.get(id)?.fire();
   }
 
   #startTimer(callback: Callback, parameters: unknown[], delay: unknown, repeats: boolean) {
-    if (typeof callback !== "function") {
-      throw new TypeError(`a timer's callback must be a function, but it is a ${typeof callback}`);
-    }
+    checkCallback(callback);
     const requestedMillis = Math.trunc(Number(delay));
     const millis =
       requestedMillis >= 1 && requestedMillis <= MAX_DELAY_MILLIS ? requestedMillis : 1;
     // Coverage counts timers by name, so a timeout's delay, which is often random, is left out.
     const name = `${repeats ? `setInterval(${millis})` : "setTimeout"} ${callback.name}`.trimEnd();
     const id = ++this.#lastId;
+    const runInContext = captureAsyncContext();
+    let isPending = false;
     const fire = (): void => {
-      if (repeats) schedule();
-      callback(...parameters);
+      isPending = false;
+      try {
+        runInContext(() => callback.apply(timeout, parameters));
+      } finally {
+        finishCallback();
+      }
     };
-    const schedule = (): Timeout => {
-      this.#callbacks.set(id, fire);
+    // An interval is scheduled again after its callback, so it follows the timers set in there.
+    const finishCallback = (): void => {
+      if (repeats) timeout.refresh();
+      if (!isPending) this.#timers.delete(id);
+    };
+    const schedule = (): void => {
+      isPending = true;
+      this.#timers.set(id, { timeout, fire });
       this.#runtime.emitEffect({ type: "set_timer", timer: id, name, delay_micros: millis * 1000 });
-      return timeout;
     };
-    const timeout = new Timeout(id, schedule);
-    return schedule();
+    const clear = (): void => {
+      this.#timers.delete(id);
+      if (isPending) this.#runtime.emitEffect({ type: "cancel_timer", timer: id });
+      isPending = false;
+    };
+    const timeout = new Timeout(id, schedule, clear);
+    return timeout.refresh();
   }
 
-  #queueImmediate(callback: () => void): Timeout {
+  #queueImmediate(callback: Callback, parameters: unknown[]): Timeout {
+    checkCallback(callback);
     const id = ++this.#lastId;
-    this.#callbacks.set(id, callback);
-    this.#runtime.queueTask(() => this.fireTimer(id));
-    const immediate: Timeout = new Timeout(id, () => immediate);
-    return immediate;
+    const clear = (): void => void this.#timers.delete(id);
+    const timeout = new Timeout(id, () => undefined, clear);
+    const fire = (): void => {
+      clear();
+      callback.apply(timeout, parameters);
+    };
+    this.#timers.set(id, { timeout, fire });
+    this.#runtime.tasks.queueTask(() => this.fireTimer(id));
+    return timeout;
   }
 
-  #cancelTimer(id: number): void {
-    if (this.#callbacks.delete(id)) this.#runtime.emitEffect({ type: "cancel_timer", timer: id });
+  #clearTimer(timer: unknown): void {
+    (timer instanceof Timeout ? timer : this.#timers.get(Number(timer))?.timeout)?.close();
   }
 }

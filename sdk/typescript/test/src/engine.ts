@@ -3,7 +3,7 @@
  * executes it.
  *
  * Without options, client 0 runs every test of `TESTS` and reports each as a "sometimes" assertion.
- * With `misuse=NAME`, it runs that entry of `MISUSES`, which must end the execution.
+ * With `misuse=NAME` or `backend_misuse=NAME`, it or the backend runs that entry of `MISUSES`.
  */
 
 import { defineEngine } from "syncsim";
@@ -11,9 +11,10 @@ import { defineEngine } from "syncsim";
 import { startBackend } from "./backend.js";
 import { MISUSES } from "./misuses.js";
 import { NETWORK_TESTS } from "./network.js";
+import { NODE_VERSION_TESTS } from "./node-versions.js";
 import { PLATFORM_TESTS } from "./platform.js";
 
-const TESTS = { ...PLATFORM_TESTS, ...NETWORK_TESTS };
+const TESTS = { ...PLATFORM_TESTS, ...NODE_VERSION_TESTS, ...NETWORK_TESTS };
 
 /** Counts the starts that saw this module. It must be 1 on every node. */
 let startCount = 0;
@@ -21,7 +22,7 @@ let startCount = 0;
 export default defineEngine({
   name: "sdk-test",
   model: "custom",
-  options: { misuse: "" },
+  options: { misuse: "", backend_misuse: "" },
   contract: {
     editKinds: ["touch"],
     acknowledgementLevels: ["local"],
@@ -29,7 +30,10 @@ export default defineEngine({
     survivedFaults: [],
     maxConvergenceTime: "2h",
   },
-  startBackend,
+  startBackend(node) {
+    startBackend(node);
+    MISUSES[node.options.backend_misuse]?.();
+  },
   startClient(node) {
     node.assertAlways("module state is not shared", ++startCount === 1);
     const { misuse } = node.options;
@@ -41,7 +45,12 @@ export default defineEngine({
       }
     }
     console.log("a string that is cut inside an emoji:", "😀".slice(0, 1));
-    if (node.id === 0) void runTests();
+    // A client only logs an unhandled rejection, so a failed test is thrown again.
+    const throwInTimer = (error: unknown) =>
+      setTimeout(() => {
+        throw error;
+      });
+    if (node.id === 0) runTests().catch(throwInTimer);
     let isTouched = false;
     return {
       applyEdit(_, edit) {
@@ -51,6 +60,7 @@ export default defineEngine({
       },
       async readState() {
         if (misuse === "slow_read") await new Promise((resolve) => setTimeout(resolve));
+        if (misuse === "blocked_read") await new Promise(() => undefined);
         if (misuse === "map_in_state") return { cards: new Map() };
         if (misuse === "iterator_in_state")
           return { isTouched, cards: new Set([node.id]).values() };

@@ -12,7 +12,7 @@ const encodeText = (text: string) => new TextEncoder().encode(text);
 const encodeHex = (bytes: ArrayBuffer) => Buffer.from(bytes).toString("hex");
 
 /** Puts `values` into the trace hash, so that two executions must agree on them. */
-function hashValues(node: ClientNode, ...values: unknown[]): void {
+export function hashValues(node: ClientNode, ...values: unknown[]): void {
   node.storage.put("hashed", JSON.stringify(values));
 }
 
@@ -80,14 +80,6 @@ export const PLATFORM_TESTS: Record<string, Test> = {
       randomBytes(8),
       Buffer.allocUnsafe(64),
     );
-  },
-
-  async "a multipart body has a seeded boundary"(node) {
-    const form = new FormData();
-    form.set("attachment", new File(["content"], "a.txt"));
-    const text = await new Response(form).text();
-    assert.match(text, /filename="a.txt"[^]*content/);
-    hashValues(node, text);
   },
 
   async "crypto.subtle completes in call order without time passing"() {
@@ -229,11 +221,11 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     const engineError = await new Promise<Error>((resolve) => {
       setTimeout(() => resolve(new Error("created by the engine")));
     });
-    const hostError = await crypto.subtle
-      .digest("none", new Int8Array())
+    const hostError = await Promise.resolve("invalid")
+      .then((text) => new URL(text))
       .catch((error: unknown) => error);
     for (const stack of [engineError.stack, (hostError as Error).stack]) {
-      assert.match(String(stack), /^\w*Error: .*\n {4}at /);
+      assert.match(String(stack), /^\w*Error.*\n {4}at /);
       assert.doesNotMatch(String(stack), /\/|node:/);
       hashValues(node, stack);
     }

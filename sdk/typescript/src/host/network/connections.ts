@@ -1,6 +1,7 @@
 /** The simulator's connections, which WebSocket and HTTP are built on. */
 
 import type { Bytes, CloseReason, Connection, NodeId } from "../../node.js";
+import { captureAsyncContext } from "../async-context.js";
 import { copyBytes, encodeBase64 } from "../bytes.js";
 import type { ConnectionEvent } from "../protocol.js";
 import type { Runtime } from "../runtime.js";
@@ -10,6 +11,7 @@ class SimulatedConnection implements Connection {
   onMessage?: (payload: Uint8Array) => void;
   onClose?: (reason: CloseReason) => void;
   isConnecting = true;
+  readonly runInContext = captureAsyncContext();
   readonly #id: number;
   readonly #runtime: Runtime;
   readonly #table: Map<number, SimulatedConnection>;
@@ -63,8 +65,13 @@ export class Connections {
   }
 
   handleEvent(event: ConnectionEvent): void {
+    const known = this.#table.get(event.connection);
+    if (known) known.runInContext(() => this.#dispatchEvent(event, known));
+    else this.#dispatchEvent(event, undefined);
+  }
+
+  #dispatchEvent(event: ConnectionEvent, known: SimulatedConnection | undefined): void {
     const id = event.connection;
-    const known = this.#table.get(id);
     switch (event.type) {
       case "connection_opened": {
         const opened = known ?? new SimulatedConnection(this.#runtime, this.#table, id, event.peer);

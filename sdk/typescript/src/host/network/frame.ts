@@ -8,6 +8,7 @@ import { toBuffer } from "../bytes.js";
 export const FrameType = {
   upgrade: "U",
   upgradeAccepted: "A",
+  upgradeRefused: "N",
   text: "T",
   binary: "B",
   ping: "P",
@@ -19,7 +20,7 @@ export const FrameType = {
   responseEnd: "E",
 } as const;
 
-type FrameType = (typeof FrameType)[keyof typeof FrameType];
+export type FrameType = (typeof FrameType)[keyof typeof FrameType];
 
 export interface Frame {
   type: string;

@@ -2,8 +2,14 @@
 
 import type { Connection } from "../../node.js";
 import type { Runtime } from "../runtime.js";
+import type { Timers } from "../timers.js";
 import { Connections } from "./connections.js";
-import { decodeFrame, type Frame } from "./frame.js";
+import { decodeFrame, encodeFrame, type Frame, FrameType } from "./frame.js";
+
+/** The origin that relative URLs are resolved against. */
+export const BACKEND_ORIGIN = "https://backend";
+/** The answer of `ws` to an upgrade for a path that it does not serve. */
+const BAD_REQUEST_STATUS = "400";
 
 /** Takes over `connection` and returns true, or returns false if it is for another listener. */
 export type Listener = (connection: Connection, firstFrame: Frame) => boolean;
@@ -14,12 +20,17 @@ export class Network {
 
   constructor(
     readonly runtime: Runtime,
+    readonly timers: Timers,
     private readonly isOrdered: boolean,
   ) {
     this.connections = new Connections(runtime, (connection) => {
       connection.onMessage = (payload) => {
         const frame = decodeFrame(payload);
-        if (![...this.listeners].some((listen) => listen(connection, frame))) connection.close();
+        if ([...this.listeners].some((listen) => listen(connection, frame))) return;
+        if (frame.type === FrameType.upgrade && this.listeners.size > 0) {
+          connection.send(encodeFrame(FrameType.upgradeRefused, BAD_REQUEST_STATUS));
+        }
+        connection.close();
       };
     });
   }

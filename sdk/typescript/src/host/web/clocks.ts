@@ -31,24 +31,53 @@ export function replaceWallClock(global: typeof globalThis, getRuntime: () => Ru
   };
 }
 
+interface MeasureOptions {
+  start?: string | number;
+  end?: string | number;
+  duration?: number;
+  detail?: unknown;
+}
+
+function createPerformance(timeOrigin: number, now: () => number) {
+  const markTimes = new Map<string, number>();
+  function resolveTime(mark: string | number | undefined): number | undefined {
+    if (typeof mark !== "string") return mark;
+    if (markTimes.has(mark)) return markTimes.get(mark);
+    throw new DOMException(`the performance mark "${mark}" has not been set`, "SyntaxError");
+  }
+  return {
+    timeOrigin,
+    now,
+    mark(name: string, { startTime = now(), detail = null } = {}): object {
+      markTimes.set(name, startTime);
+      return { name, entryType: "mark", startTime, duration: 0, detail };
+    },
+    measure(name: string, start?: string | MeasureOptions, end?: string): object {
+      const options: MeasureOptions = typeof start === "object" ? start : { start, end };
+      const { duration, detail = null } = options;
+      const givenStart = resolveTime(options.start);
+      const endTime =
+        resolveTime(options.end) ?? (duration === undefined ? now() : (givenStart ?? 0) + duration);
+      const startTime = givenStart ?? endTime - (duration ?? endTime);
+      return { name, entryType: "measure", startTime, duration: endTime - startTime, detail };
+    },
+    clearMarks: (name?: string): void =>
+      name === undefined ? markTimes.clear() : void markTimes.delete(name),
+    // No function lists the measures, so none is kept.
+    clearMeasures: (): void => undefined,
+  };
+}
+
 /** The monotonic clocks. They count from the start of the node, as those of a process do. */
 export function createMonotonicClocks(runtime: Runtime) {
   const startMicros = runtime.monotonicMicros;
   const getElapsedMicros = (): number => runtime.monotonicMicros - startMicros;
-  const ignoreCall = (): void => undefined;
   function hrtime([seconds, nanos]: [number, number] = [0, 0]): [number, number] {
     const micros = getElapsedMicros() - seconds * 1e6 - nanos / 1000;
     return [Math.floor(micros / 1e6), (micros % 1e6) * 1000];
   }
   return {
-    performance: {
-      timeOrigin: runtime.wallClockMicros / 1000,
-      now: () => getElapsedMicros() / 1000,
-      mark: ignoreCall,
-      measure: ignoreCall,
-      clearMarks: ignoreCall,
-      clearMeasures: ignoreCall,
-    },
+    performance: createPerformance(runtime.wallClockMicros / 1000, () => getElapsedMicros() / 1000),
     hrtime: Object.assign(hrtime, { bigint: () => BigInt(getElapsedMicros()) * 1000n }),
     uptime: () => getElapsedMicros() / 1e6,
   };

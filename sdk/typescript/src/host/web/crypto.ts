@@ -1,6 +1,7 @@
 /** Web Crypto with seeded randomness and a fixed order of completion. */
 
 import type * as NodeCrypto from "node:crypto";
+import { types } from "node:util";
 
 import { toBuffer } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
@@ -10,6 +11,8 @@ type AsyncMethod = (...parameters: unknown[]) => Promise<unknown>;
 type KeyUsage = NodeCrypto.webcrypto.KeyUsage;
 type Algorithm = { name: string; length?: number; namedCurve?: string; hash?: unknown };
 
+/** The limit of one call of `getRandomValues`. */
+const MAX_RANDOM_BYTES = 65_536;
 /** The algorithms for which these methods take entropy from OpenSSL. */
 const RANDOMIZED_ALGORITHMS: Partial<Record<string, string[]>> = {
   sign: ["ECDSA", "RSA-PSS"],
@@ -98,12 +101,12 @@ function createSubtle(runtime: Runtime): object {
         );
       }
       const subtle = loadNodeCrypto().subtle as unknown as Record<Method, AsyncMethod>;
-      return runtime.sequenceOperation(subtle[method](...parameters));
+      return runtime.tasks.sequenceOperation(subtle[method](...parameters));
     };
   return {
     ...Object.fromEntries(METHODS.map((method) => [method, wrapMethod(method)])),
     generateKey: (algorithm: unknown, isExtractable: boolean, usages: KeyUsage[]) =>
-      runtime.sequenceOperation(
+      runtime.tasks.sequenceOperation(
         generateKey(runtime, normalizeAlgorithm(algorithm), isExtractable, usages),
       ),
   };
@@ -119,6 +122,13 @@ export function createWebCrypto(runtime: Runtime): WebCrypto {
   return {
     subtle: createSubtle(runtime),
     getRandomValues(view) {
+      if (!types.isTypedArray(view) || view[Symbol.toStringTag].startsWith("Float")) {
+        throw new DOMException("the argument must be an array of integers", "TypeMismatchError");
+      }
+      if (view.byteLength > MAX_RANDOM_BYTES) {
+        const message = `${view.byteLength} random bytes exceed the limit of ${MAX_RANDOM_BYTES}`;
+        throw new DOMException(message, "QuotaExceededError");
+      }
       runtime.random.fillBytes(toBuffer(view));
       return view;
     },

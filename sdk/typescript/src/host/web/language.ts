@@ -1,6 +1,7 @@
 /** Replaces the built-ins of a context that expose the garbage collector, threads or realms. */
 
 import { toBuffer } from "../bytes.js";
+import { getActiveRealm } from "../realm.js";
 import type { Runtime } from "../runtime.js";
 
 type Global = typeof globalThis;
@@ -71,6 +72,19 @@ function adoptClone(global: Global, value: unknown): void {
   for (const child of children) adoptClone(global, child);
 }
 
+/** Makes `owner[method]`, which returns new plain data, return objects of the calling node's realm. */
+export function adoptResults(owner: object, method: string): void {
+  const original = Reflect.get(owner, method) as (...parameters: unknown[]) => object;
+  Reflect.set(owner, method, function (this: unknown, ...parameters: unknown[]): object {
+    const result = original.apply(this, parameters);
+    const hasPrototype = Object.getPrototypeOf(result) !== null;
+    for (const value of hasPrototype ? [result] : Object.values(result)) {
+      adoptClone(getActiveRealm().global, value);
+    }
+    return result;
+  });
+}
+
 /** The asynchronous functions compile on a thread pool, so they are replaced by synchronous ones. */
 function createWebAssembly(): object {
   const compile = (source: unknown): object => new WebAssembly.Module(toBuffer(source));
@@ -102,8 +116,8 @@ export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void 
     WeakRef: StrongWeakRef,
     FinalizationRegistry: InertFinalizationRegistry,
     WebAssembly: createWebAssembly(),
-    structuredClone(value: unknown): unknown {
-      const clone = structuredClone(value);
+    structuredClone(...parameters: Parameters<typeof structuredClone>): unknown {
+      const clone = structuredClone(...parameters);
       adoptClone(global, clone);
       return clone;
     },

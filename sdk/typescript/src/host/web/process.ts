@@ -1,16 +1,13 @@
 /** `console` and `process` of a node. */
 
-import { EventEmitter } from "node:events";
-import { format } from "node:util";
-
-import { replaceLoneSurrogates } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
-import { mapLoggedFrames } from "../stack.js";
 import type { createMonotonicClocks } from "./clocks.js";
 
 const LOG_METHODS = ["debug", "dir", "error", "info", "log", "table", "trace", "warn"];
 const IGNORED_METHODS = [
+  "clear",
   "count",
+  "countReset",
   "group",
   "groupCollapsed",
   "groupEnd",
@@ -19,14 +16,9 @@ const IGNORED_METHODS = [
   "timeLog",
 ];
 
-function writeLog(runtime: Runtime, ...values: unknown[]): void {
-  const message = replaceLoneSurrogates(mapLoggedFrames(format(...values)));
-  runtime.emitEffect({ type: "log", message });
-}
-
 /** Its output goes to the trace, where `syncsim trace` shows it. */
 export function createConsole(runtime: Runtime): object {
-  const log = (...values: unknown[]): void => writeLog(runtime, ...values);
+  const log = (...values: unknown[]): void => runtime.writeLog(...values);
   return {
     ...Object.fromEntries(IGNORED_METHODS.map((name) => [name, () => undefined])),
     ...Object.fromEntries(LOG_METHODS.map((name) => [name, log])),
@@ -42,10 +34,10 @@ export function createProcess(
   { hrtime, uptime }: ReturnType<typeof createMonotonicClocks>,
 ): object {
   const write = (text: unknown): boolean => {
-    writeLog(runtime, String(text).trimEnd());
+    runtime.writeLog(String(text).trimEnd());
     return true;
   };
-  return Object.assign(new EventEmitter(), {
+  return Object.assign(runtime.processEvents, {
     env: {},
     argv: [],
     pid: 1,

@@ -3,9 +3,14 @@
  * methods that read a real clock or use a thread are replaced here, once for the process.
  */
 
+import querystring from "node:querystring";
+
 import { getActiveRealm } from "../realm.js";
 import { getActiveRuntime } from "../runtime.js";
+import { patchConstructor, patchFetchClasses } from "./body.js";
+import { createPooledBufferClass } from "./buffer.js";
 import { replaceWallClock } from "./clocks.js";
+import { adoptResults } from "./language.js";
 
 /** Binary data has no literal syntax, so sharing its classes makes `instanceof` work throughout. */
 const BINARY_CLASSES = [
@@ -41,20 +46,11 @@ function patchAbortSignal(): void {
   };
 }
 
-/** Makes `json()` return objects of the calling node's realm. */
-function patchJsonMethod(prototype: Request | Response): void {
-  Object.defineProperty(prototype, "json", {
-    async value(this: Request | Response): Promise<unknown> {
-      return getActiveRealm().global.JSON.parse(await this.text());
-    },
-  });
-}
-
 /** Node's readers of a `Blob` may complete in a later turn of the event loop. */
 function patchBlob(): void {
   const readBuffer = Reflect.get(Blob.prototype, "arrayBuffer");
   const readBytes = async (blob: Blob) =>
-    new Uint8Array(await getActiveRuntime().sequenceOperation(readBuffer.call(blob)));
+    new Uint8Array(await getActiveRuntime().tasks.sequenceOperation(readBuffer.call(blob)));
   const methods: Record<string, (this: Blob) => unknown> = {
     arrayBuffer() {
       return readBytes(this).then((bytes) => bytes.buffer);
@@ -78,42 +74,40 @@ function patchBlob(): void {
 
 /** Node's constructor takes the default of `lastModified` from the real clock. */
 function patchFile(): void {
-  globalThis.File = class File extends globalThis.File {
-    constructor(...[parts, name, options]: ConstructorParameters<typeof globalThis.File>) {
-      super(parts, name, { lastModified: Date.now(), ...options });
-    }
-  };
+  patchConstructor("File", ([parts, name, options]) => {
+    const { lastModified = Date.now(), ...rest } = (options ?? {}) as { lastModified?: number };
+    return [parts, name, { ...rest, lastModified }];
+  });
 }
 
-/** A multipart body takes its boundary from `randomInt`, which Node looks up when it loads `fetch`. */
-function patchRandomInt(): void {
-  const randomInt = (minimum: number, maximum: number): number =>
-    minimum + Math.floor(Math.random() * (maximum - minimum));
-  Object.assign(process.getBuiltinModule("node:crypto"), { randomInt });
-}
-
-const pendingPatches = new Map<string, () => void>([
-  ["AbortSignal", patchAbortSignal],
-  ["File", patchFile],
-  ["Request", () => patchJsonMethod(Request.prototype)],
-  ["Response", () => patchJsonMethod(Response.prototype)],
+/** The patches that make Node load a module, and the globals that need each. */
+const pendingPatches = new Map<() => void, string[]>([
+  [patchAbortSignal, ["AbortSignal"]],
+  [patchFile, ["File", ...FETCH_CLASSES]],
+  [patchFetchClasses, FETCH_CLASSES],
 ]);
+let pooledBufferClass: object | undefined;
 
 /** Returns the global `name` of Node, with its nondeterministic methods replaced. */
 export function loadSharedGlobal(name: string): unknown {
-  if (FETCH_CLASSES.includes(name)) patchRandomInt();
-  pendingPatches.get(name)?.();
-  pendingPatches.delete(name);
-  return Reflect.get(globalThis, name);
+  for (const [applyPatch, names] of pendingPatches) {
+    if (names.includes(name) && pendingPatches.delete(applyPatch)) applyPatch();
+  }
+  return name === "Buffer" ? pooledBufferClass : Reflect.get(globalThis, name);
 }
 
-/** Replaces the clocks and the randomness that the shared classes use. */
+/** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
 export function prepareSharedGlobals(): void {
-  // A pooled `Buffer` would expose other nodes' data through its `buffer` property.
-  Buffer.poolSize = 0;
+  pooledBufferClass = createPooledBufferClass();
   Math.random = () => getActiveRuntime().random.generateFloat();
+  // `path.resolve` and `url.pathToFileURL` call it.
+  process.cwd = () => "/";
+  URL.createObjectURL = () => `blob:nodedata:${getActiveRealm().webCrypto.randomUUID()}`;
   replaceWallClock(globalThis, getActiveRuntime);
   patchBlob();
+  adoptResults(URLSearchParams.prototype, "getAll");
+  adoptResults(Buffer.prototype as object, "toJSON");
+  adoptResults(querystring, "parse");
   Object.defineProperty(Event.prototype, "timeStamp", {
     get: () => getActiveRuntime().monotonicMicros / 1000,
   });

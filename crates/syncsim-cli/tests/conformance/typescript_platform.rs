@@ -1,0 +1,118 @@
+//! The simulated JavaScript platform against real Node, and variants of the TypeScript template.
+
+use std::fs;
+use std::process::Command;
+
+use syncsim_core::result::{Oracle, Outcome};
+use syncsim_core::scenario::Scenario;
+use syncsim_executor::{BuildTarget, Executor, build_project};
+
+use crate::project::{
+    Project, execute_seed, find_failure, read_scenario, resolve_path, start_executor,
+};
+use crate::typescript::{create_project, read_log};
+
+static PROBES: Project = Project::new("sdk/typescript/probes", BuildTarget::Native);
+
+/// The template's key-value store, as one item of `localStorage`. Its `sync` waits for DELAY.
+const LOCAL_STORAGE_ADAPTER: &str = r#"
+  const load = () => JSON.parse(localStorage.getItem("store") ?? "{}");
+  const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+  const storage = {
+    getText: (key) => load()[key],
+    put: (key, value) => storage.writeBatch([[key, value]]),
+    writeBatch: (entries) =>
+      localStorage.setItem("store", JSON.stringify({ ...load(), ...Object.fromEntries(entries) })),
+    sync: () => DELAY,
+  };"#;
+
+fn run_command(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Starts the template with `replacement` in place of `original` in its source.
+fn start_template_variant(original: &str, replacement: &str) -> Executor {
+    let directory = tempfile::tempdir().unwrap();
+    create_project(directory.path());
+    let path = directory.path().join("src/engine.ts");
+    let source = fs::read_to_string(&path).unwrap();
+    assert_eq!(source.matches(original).count(), 1, "{original}");
+    fs::write(path, source.replace(original, replacement)).unwrap();
+    let build = build_project(directory.path(), BuildTarget::Native, &Default::default());
+    start_executor(&build.unwrap(), &[]).unwrap()
+}
+
+fn start_template_on_local_storage(delay: &str) -> Executor {
+    let adapter = LOCAL_STORAGE_ADAPTER.replace("DELAY", delay);
+    start_template_variant("const { storage } = node;", &adapter)
+}
+
+fn read_template_scenario() -> Scenario {
+    read_scenario("sdk/typescript/template/scenario.toml")
+}
+
+#[test]
+fn every_probe_has_the_same_result_as_on_real_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let bundle = directory.path().join("real.cjs");
+    let mut bundler = Command::new(resolve_path("sdk/typescript/node_modules/.bin/esbuild"));
+    bundler.arg(resolve_path("sdk/typescript/probes/src/real.ts"));
+    let code = run_command(bundler.args(["--bundle", "--platform=node"]));
+    fs::write(&bundle, code).unwrap();
+    let expected = run_command(
+        Command::new("node")
+            .arg("--experimental-websocket")
+            .arg(bundle),
+    );
+    let simulated = read_log(&mut PROBES.start_executor(&[]).unwrap());
+    assert!(simulated.len() >= 40, "{simulated:#?}");
+    for (index, line) in expected.lines().enumerate() {
+        assert_eq!(simulated[index], line);
+    }
+}
+
+#[test]
+fn write_to_local_storage_does_not_sync_the_key_value_store() {
+    let mut executor = start_template_variant(
+        "await storage.sync();",
+        "{ localStorage.setItem('last edit', String(edit.id)); await new Promise((resolve) => setTimeout(resolve, 70_000)); }",
+    );
+    let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 60);
+    assert_eq!(
+        violation.oracle,
+        Oracle::Durability,
+        "{}",
+        violation.message
+    );
+}
+
+#[test]
+fn local_storage_is_not_durable_before_its_commit_even_after_a_sync() {
+    let mut executor = start_template_on_local_storage("node.files.sync().then(() => sleep(100))");
+    let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 60);
+    assert_eq!(
+        violation.oracle,
+        Oracle::Durability,
+        "{}",
+        violation.message
+    );
+}
+
+#[test]
+fn local_storage_is_durable_after_its_commit() {
+    let mut executor = start_template_on_local_storage("sleep(60_000).then(() => sleep(10_000))");
+    let scenario = read_template_scenario();
+    let mut crash_count = 0;
+    for seed in 0..10 {
+        let result = execute_seed(&mut executor, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        crash_count += result
+            .coverage
+            .fault_counts
+            .get("client_crash")
+            .unwrap_or(&0);
+    }
+    assert!(crash_count > 0);
+}

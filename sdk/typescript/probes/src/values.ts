@@ -1,0 +1,82 @@
+/** Probes of buffers, pure functions and the limits of arguments. */
+
+import { Buffer as ImportedBuffer } from "node:buffer";
+import { randomFillSync, randomInt } from "node:crypto";
+import { isIP, isIPv6 } from "node:net";
+import { parse } from "node:querystring";
+import { Readable } from "node:stream";
+import { text } from "node:stream/consumers";
+import { isDeepStrictEqual, promisify } from "node:util";
+import { deflateRawSync, gunzip, gzip, inflateRawSync } from "node:zlib";
+
+import { captureOutcome, type Probes } from "./probe.js";
+
+const isPooled = (buffer: Buffer): boolean => buffer.buffer.byteLength > buffer.length;
+
+export const VALUE_PROBES: Probes = {
+  pooled_buffers: () =>
+    [
+      Buffer.from("text"),
+      Buffer.from([1, 2]),
+      ImportedBuffer.allocUnsafe(4),
+      Buffer.concat([Buffer.alloc(4)]),
+      Buffer.alloc(4),
+      Buffer.from(new ArrayBuffer(4)),
+      Buffer.allocUnsafe(Buffer.poolSize / 2),
+    ].map(isPooled),
+  buffer_class: () => [
+    Buffer.from("a").constructor === Buffer,
+    ImportedBuffer === Buffer,
+    Buffer.from("abc").subarray(1) instanceof Buffer,
+    Buffer.from("abc")
+      .map((byte) => byte + 1)
+      .toString(),
+    Buffer.name,
+  ],
+  transferred_buffer() {
+    const original = new ArrayBuffer(4);
+    return [structuredClone(original, { transfer: [original] }).byteLength, original.byteLength];
+  },
+  returned_arrays: () => [
+    isDeepStrictEqual(new URLSearchParams("a=1&a=2").getAll("a"), ["1", "2"]),
+    isDeepStrictEqual(parse("a=1&a=2").a, ["1", "2"]),
+    isDeepStrictEqual(Buffer.from([7]).toJSON(), { type: "Buffer", data: [7] }),
+  ],
+  ip_addresses: () => [isIP("192.0.2.1"), isIP("name"), isIPv6("2001:db8::1")],
+  stream_consumer: () => text(Readable.from(["a", "b"])),
+  async compression() {
+    const restored = await promisify(gunzip)(await promisify(gzip)("first", { level: 1 }));
+    const invalid = await captureOutcome(() => promisify(gunzip)("not gzip"));
+    return [String(restored), String(inflateRawSync(deflateRawSync("second"))), invalid];
+  },
+  random_limits: () =>
+    Promise.all([
+      captureOutcome(() => crypto.getRandomValues(new Uint8Array(2 ** 16)).length),
+      captureOutcome(() => crypto.getRandomValues(new Uint16Array(2 ** 15 + 1)).length),
+      captureOutcome(() => crypto.getRandomValues(new Float32Array(1) as never)),
+      captureOutcome(() => randomInt(5, 5)),
+      new Promise((resolve) => randomInt(4, 5, (_, value) => resolve(value))),
+      captureOutcome(() => randomFillSync(new Uint32Array(3), 2).subarray(0, 2).join()),
+    ]),
+  async performance_entries() {
+    const { entryType } = performance.mark("first", { startTime: 2 });
+    performance.mark("second", { startTime: 7 });
+    const { startTime, duration } = performance.measure("span", "first", "second");
+    return [
+      entryType,
+      startTime,
+      duration,
+      await captureOutcome(() => performance.measure("span", "absent")),
+    ];
+  },
+  async form_data() {
+    const form = new FormData();
+    form.append('na"me', "line\nbreak");
+    form.append("blob", new Blob(["one"], { type: "text/plain" }));
+    form.append("file", new File(["two"], "old"), "new");
+    const entries = [...(await new Response(form).formData())].map(async ([name, value]) =>
+      typeof value === "string" ? value : [name, value.name, value.type, await value.text()],
+    );
+    return Promise.all(entries);
+  },
+};

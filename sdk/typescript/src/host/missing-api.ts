@@ -1,0 +1,84 @@
+/**
+ * Recognizes the exception of an engine that used something which Node or a browser has and the
+ * simulation lacks. Such a member is undefined rather than a trap, so that feature detection works.
+ */
+
+export interface MissingApi {
+  name: string;
+  advice: string;
+}
+
+const DEFAULT_ADVICE = "replace it in the adapter";
+const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
+  [
+    /^(indexedDB|IDB[A-Z]\w+|caches|sessionStorage|cookieStore|FileSystem\w+Handle)$/,
+    "give the engine a storage adapter on `node.storage`",
+  ],
+  [/^XMLHttpRequest$/, "use `fetch`"],
+  [
+    /^(EventSource|WebTransport|WebSocketStream)$/,
+    "use `fetch` with a streamed body, or `WebSocket`",
+  ],
+  [/^(Worker|SharedWorker|BroadcastChannel)$/, "run the code on the node's own thread"],
+  [
+    /^(MessageChannel|postMessage|scheduler|(request|cancel)(AnimationFrame|IdleCallback))$/,
+    "use `queueMicrotask`, `setImmediate` or `setTimeout`",
+  ],
+  [/^RTC[A-Z]\w+$/, "use `node.connect`"],
+  [/^(Compression|Decompression)Stream$/, "use node:zlib"],
+  [/^FileReader$/, "use the methods of `Blob`"],
+  [
+    /^(document|location|history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
+    "bundle the engine without its user interface",
+  ],
+  [
+    /^(__dirname|__filename|Temporal|Storage|ErrorEvent|ProgressEvent|reportError)$/,
+    DEFAULT_ADVICE,
+  ],
+];
+const MISSING_NAVIGATOR_MEMBERS =
+  /^(locks|storage|sendBeacon|serviceWorker|connection|permissions|languages|platform)$/;
+/** Matches `owner.member`, also where the bundler has renamed an imported `owner`. */
+const MEMBER_PATTERN = String.raw`(?:\b|_)([a-zA-Z]+)\d*(?:\.default)?\.(\w+)`;
+
+function findMissingGlobal(name: string): MissingApi | undefined {
+  const advice = MISSING_GLOBALS.find(([names]) => names.test(name))?.[1];
+  if (advice) return { name, advice };
+  return Object.hasOwn(globalThis, name) ? { name, advice: DEFAULT_ADVICE } : undefined;
+}
+
+function findMissingMember(owner = "", member = ""): MissingApi | undefined {
+  if (/^(window|self|global|globalThis)$/.test(owner)) return findMissingGlobal(member);
+  const realOwners: Partial<Record<string, object>> = {
+    process,
+    performance,
+    console,
+    WebAssembly,
+  };
+  const isReal =
+    owner === "navigator"
+      ? MISSING_NAVIGATOR_MEMBERS.test(member)
+      : Object.hasOwn(realOwners, owner) && member in (realOwners[owner] as object);
+  return isReal ? { name: `${owner}.${member}`, advice: DEFAULT_ADVICE } : undefined;
+}
+
+/** `readThrowingLine` returns the line of the bundle at which the exception was thrown. */
+export function findMissingApi(
+  errorName: string,
+  message: string,
+  readThrowingLine: () => string,
+): MissingApi | undefined {
+  if (errorName === "ReferenceError") {
+    return findMissingGlobal(/^(\w+) is not defined$/.exec(message)?.[1] ?? "");
+  }
+  // The bundler throws this for a module name that it could not resolve.
+  if (/^Dynamic require of ".*" is not supported$/.test(message)) {
+    return { name: `require(${message.split('"')[1] ?? ""})`, advice: "import the module by name" };
+  }
+  if (errorName !== "TypeError") return undefined;
+  const property = /^Cannot read properties of undefined \(reading '(\w+)'\)$/.exec(message)?.[1];
+  const match = property
+    ? new RegExp(String.raw`${MEMBER_PATTERN}\.${property}\b`).exec(readThrowingLine())
+    : new RegExp(String.raw`${MEMBER_PATTERN}\)? is not a (function|constructor)$`).exec(message);
+  return findMissingMember(match?.[1], match?.[2]);
+}

@@ -1,0 +1,60 @@
+/** The events of a browser's WebSocket. Node's own classes would load its whole HTTP client. */
+
+export class MessageEvent extends Event {
+  readonly data: unknown;
+  readonly origin: string;
+
+  constructor(
+    type: string,
+    { data = null, origin = "" }: { data?: unknown; origin?: string } = {},
+  ) {
+    super(type);
+    this.data = data;
+    this.origin = origin;
+  }
+}
+
+export class CloseEvent extends Event {
+  readonly code: number;
+  readonly reason: string;
+  readonly wasClean: boolean;
+
+  constructor(type: string, { code = 0, reason = "", wasClean = false } = {}) {
+    super(type);
+    this.code = code;
+    this.reason = reason;
+    this.wasClean = wasClean;
+  }
+}
+
+export type EventHandler = (event: object) => void;
+
+interface ListenerTarget {
+  addEventListener(type: string, listener: EventHandler): void;
+  removeEventListener(type: string, listener: EventHandler): void;
+}
+
+/** Defines `onopen` and the like. A handler runs in the order in which it was first set. */
+export function defineEventHandlers(prototype: ListenerTarget): void {
+  for (const type of ["open", "message", "error", "close"]) {
+    const handlers = new WeakMap<object, EventHandler>();
+    function callHandler(this: object, event: object): void {
+      handlers.get(this)?.call(this, event);
+    }
+    Object.defineProperty(prototype, `on${type}`, {
+      configurable: true,
+      enumerable: true,
+      get(this: object): EventHandler | null {
+        return handlers.get(this) ?? null;
+      },
+      set(this: ListenerTarget, handler: unknown) {
+        if (typeof handler === "function") {
+          handlers.set(this, handler as EventHandler);
+          this.addEventListener(type, callHandler);
+        } else if (handlers.delete(this)) {
+          this.removeEventListener(type, callHandler);
+        }
+      },
+    });
+  }
+}

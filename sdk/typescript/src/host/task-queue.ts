@@ -1,0 +1,55 @@
+/** The tasks of one node that are ready without virtual time passing, in a repeatable order. */
+
+import { captureAsyncContext } from "./async-context.js";
+
+export interface Task {
+  run: () => void;
+  /** Work on Node's thread pool that must end before `run` is called. */
+  prerequisite?: Promise<unknown>;
+}
+
+export class TaskQueue {
+  readonly #tasks: Task[] = [];
+  readonly #finalTasks: Task[] = [];
+  readonly #settledOperations: { index: number; run: () => void }[] = [];
+  #operationCount = 0;
+
+  /** Runs `callback` in the current handler, after the pending microtasks and the earlier tasks. */
+  queueTask(callback: () => void): void {
+    const runInContext = captureAsyncContext();
+    this.#tasks.push({ run: () => runInContext(callback) });
+  }
+
+  /** Runs `callback` when the current handler has no other task left. */
+  queueFinalTask(callback: () => void): void {
+    this.#finalTasks.push({ run: callback });
+  }
+
+  /**
+   * Returns the outcome of an operation that Node runs on its thread pool. The handler waits for
+   * it at a fixed point of the queue, so thread timing cannot reorder anything.
+   */
+  sequenceOperation<Value>(operation: Promise<Value>): Promise<Value> {
+    const prerequisite = Promise.allSettled([operation]);
+    return new Promise((resolve) => {
+      this.#tasks.push({ prerequisite, run: () => resolve(operation) });
+    });
+  }
+
+  /**
+   * Returns the outcome of an operation whose number of microtasks depends on the version of Node.
+   * The operations that settled in one task are delivered after it, in the order of their calls.
+   */
+  deferOperation<Value>(operation: Promise<Value>): Promise<Value> {
+    const index = this.#operationCount++;
+    return new Promise((resolve) => {
+      const enqueue = () => this.#settledOperations.push({ index, run: () => resolve(operation) });
+      operation.then(enqueue, enqueue);
+    });
+  }
+
+  takeTask(): Task | undefined {
+    const operations = this.#settledOperations.sort((left, right) => left.index - right.index);
+    return operations.shift() ?? this.#tasks.shift() ?? this.#finalTasks.shift();
+  }
+}
