@@ -97,7 +97,7 @@ impl Team {
         }
     }
 
-    fn draw_spec(&self, name: &str, build: BuildDigest) -> CampaignSpec {
+    pub fn draw_spec(&self, name: &str, build: BuildDigest) -> CampaignSpec {
         let random = &self.world.random;
         let count = random.draw_in(1..=random.choose(&[10, 40, 100]));
         let first = Seed(random.choose(&[0, 0, 50, u64::MAX - (count - 1)]));

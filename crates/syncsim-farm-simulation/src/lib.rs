@@ -15,6 +15,7 @@ mod network;
 mod process;
 mod race;
 mod random;
+mod verdict_time;
 mod worker;
 mod world;
 
@@ -32,6 +33,7 @@ use crate::client::Team;
 pub use crate::failover::LeaderFault;
 use crate::fault_injector::FaultInjector;
 pub use crate::race::Race;
+pub use crate::verdict_time::FleetCampaign;
 use crate::world::World;
 
 /// After the last fault, all campaigns must end and all nodes agree within this virtual time.
@@ -138,6 +140,13 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
 pub fn measure_failover(seed: u64, fault: LeaderFault) -> Duration {
     run_in_world(seed, choose_store_count(seed), None, async |world| {
         failover::measure_outage(world, fault).await
+    })
+}
+
+/// Returns the virtual time from the submission of `campaign` until its last verdict.
+pub fn measure_verdict_time(seed: u64, campaign: FleetCampaign) -> Duration {
+    run_in_world(seed, choose_store_count(seed), None, async |world| {
+        verdict_time::measure_verdict_time(world, campaign).await
     })
 }
 

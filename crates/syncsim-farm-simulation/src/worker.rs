@@ -1,5 +1,6 @@
 //! The real worker logic on a simulated engine.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -15,7 +16,7 @@ use syncsim_farm_protocol::document::Document;
 use syncsim_farm_protocol::id::MachineId;
 use syncsim_farm_protocol::identity::Identity;
 use syncsim_farm_protocol::message::{BuildKey, BuildOffer, Environment, Task};
-use syncsim_farm_protocol::record::ShrinkResult;
+use syncsim_farm_protocol::record::{ShrinkResult, TaskKind};
 use syncsim_worker::{Backend, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic};
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +32,20 @@ pub fn create_environment() -> Environment {
     }
 }
 
+/// The ranges from which a worker's job count and the durations of its tasks are drawn.
+#[derive(Clone)]
+pub struct WorkerProfile {
+    pub job_counts: RangeInclusive<u64>,
+    pub execution_millis: RangeInclusive<u64>,
+    pub shrink_millis: RangeInclusive<u64>,
+}
+
+const POOL_PROFILE: WorkerProfile = WorkerProfile {
+    job_counts: 1..=3,
+    execution_millis: 10..=200,
+    shrink_millis: 10..=200,
+};
+
 pub struct WorkerPool {
     world: World,
     processes: Vec<Process>,
@@ -38,7 +53,7 @@ pub struct WorkerPool {
 
 impl WorkerPool {
     pub fn start(world: &World) -> Self {
-        let start = |_| start_worker(world, world.allocate_host());
+        let start = |_| start_worker(world, world.allocate_host(), POOL_PROFILE);
         Self {
             world: world.clone(),
             processes: (0..world.random.draw_in(1..=4)).map(start).collect(),
@@ -52,7 +67,7 @@ impl WorkerPool {
             .draw_in(0..=self.processes.len() as u64 - 1);
         let process = &mut self.processes[index as usize];
         process.kill();
-        *process = start_worker(&self.world, process.get_host());
+        *process = start_worker(&self.world, process.get_host(), POOL_PROFILE);
     }
 
     pub fn pause_worker(&self, duration: Duration) {
@@ -60,15 +75,16 @@ impl WorkerPool {
     }
 }
 
-fn start_worker(world: &World, host: Host) -> Process {
+pub fn start_worker(world: &World, host: Host, profile: WorkerProfile) -> Process {
     let process = Process::new(host);
     let backend = SimulatedBackend {
         client: world.create_client(process.clone(), Identity::Worker),
         random: world.random.clone(),
+        profile: profile.clone(),
     };
     let options = WorkerOptions {
         machine: MachineId(host),
-        job_count: world.random.draw_in(1..=3) as u32,
+        job_count: world.random.draw_in(profile.job_counts) as u32,
         peer_address: None,
         random_seed: world.random.draw_u64(),
     };
@@ -85,6 +101,7 @@ fn start_worker(world: &World, host: Host) -> Process {
 struct SimulatedBackend {
     client: FarmClient,
     random: Random,
+    profile: WorkerProfile,
 }
 
 impl SimulatedBackend {
@@ -143,7 +160,11 @@ impl Backend for SimulatedBackend {
         let run = async move {
             let (start, mut output) = (Instant::now(), JobOutput::default());
             for seed in job.seeds.iter() {
-                sleep(self.random.draw_millis(10..=200)).await;
+                let millis = match job.task.get_kind() {
+                    TaskKind::Execute => &self.profile.execution_millis,
+                    TaskKind::Shrink => &self.profile.shrink_millis,
+                };
+                sleep(self.random.draw_millis(millis.clone())).await;
                 let outcome = match job.task {
                     Task::Execute { .. } => {
                         TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
