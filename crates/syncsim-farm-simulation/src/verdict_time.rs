@@ -23,18 +23,20 @@ pub struct FleetCampaign {
     pub worker_count: u64,
     /// How long all store nodes are without power.
     pub outage: Duration,
-    /// The longest shrink task, or `None` if no failure is shrunk.
-    pub max_shrink_millis: Option<u64>,
+    pub shrinks_failures: bool,
     /// Whether to measure a second campaign, which the team submits when the first has its verdicts.
     pub has_successor: bool,
 }
 
 pub(crate) async fn measure_verdict_time(world: &World, campaign: FleetCampaign) -> Duration {
-    let machines: Vec<_> = (1..=world.store_count).map(|store_id| Machine::start(world, store_id, None)).collect();
+    let machines: Vec<_> = (1..=world.store_count)
+        .map(|store_id| Machine::start(world, store_id, None))
+        .collect();
     let profile = WorkerProfile {
         job_counts: 1..=1,
         execution_millis: 100..=400,
-        shrink_millis: 0..=campaign.max_shrink_millis.unwrap_or(0),
+        shrink_millis: 500..=5000,
+        thorough_shrink_millis: 10_000..=50_000,
     };
     let _workers: Vec<_> = (0..campaign.worker_count)
         .map(|_| start_worker(world, world.allocate_host(), profile.clone()))
@@ -63,7 +65,7 @@ async fn wait_for_verdicts(team: &Team, name: &str, campaign: FleetCampaign) -> 
             count: campaign.worker_count * SEED_COUNT_PER_WORKER,
         },
         execution_count: 2,
-        max_shrink_count: campaign.max_shrink_millis.is_none().then_some(0),
+        max_shrink_count: (!campaign.shrinks_failures).then_some(0),
         ..team.draw_spec(name, build.expect("the client retries forever"))
     };
     let mut result = client.submit_campaign(name, &spec).await;
@@ -72,6 +74,8 @@ async fn wait_for_verdicts(team: &Team, name: &str, campaign: FleetCampaign) -> 
         if let Some(seconds) = status.verdict_seconds {
             return Duration::from_secs_f64(seconds);
         }
-        result = client.wait_for_campaign(status.overview.id, POLL_INTERVAL).await;
+        result = client
+            .wait_for_campaign(status.overview.id, POLL_INTERVAL)
+            .await;
     }
 }

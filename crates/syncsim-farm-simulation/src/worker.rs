@@ -16,7 +16,7 @@ use syncsim_farm_protocol::document::Document;
 use syncsim_farm_protocol::id::MachineId;
 use syncsim_farm_protocol::identity::Identity;
 use syncsim_farm_protocol::message::{BuildKey, BuildOffer, Environment, Task};
-use syncsim_farm_protocol::record::{ShrinkResult, TaskKind};
+use syncsim_farm_protocol::record::ShrinkResult;
 use syncsim_worker::{Backend, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic};
 use tokio::time::{Instant, sleep};
 
@@ -38,12 +38,14 @@ pub struct WorkerProfile {
     pub job_counts: RangeInclusive<u64>,
     pub execution_millis: RangeInclusive<u64>,
     pub shrink_millis: RangeInclusive<u64>,
+    pub thorough_shrink_millis: RangeInclusive<u64>,
 }
 
 const POOL_PROFILE: WorkerProfile = WorkerProfile {
     job_counts: 1..=3,
     execution_millis: 10..=200,
     shrink_millis: 10..=200,
+    thorough_shrink_millis: 10..=3000,
 };
 
 pub struct WorkerPool {
@@ -160,9 +162,10 @@ impl Backend for SimulatedBackend {
         let run = async move {
             let (start, mut output) = (Instant::now(), JobOutput::default());
             for seed in job.seeds.iter() {
-                let millis = match job.task.get_kind() {
-                    TaskKind::Execute => &self.profile.execution_millis,
-                    TaskKind::Shrink => &self.profile.shrink_millis,
+                let millis = match job.task {
+                    Task::Execute { .. } => &self.profile.execution_millis,
+                    Task::Shrink { is_thorough: true } => &self.profile.thorough_shrink_millis,
+                    _ => &self.profile.shrink_millis,
                 };
                 sleep(self.random.draw_millis(millis.clone())).await;
                 let outcome = match job.task {
