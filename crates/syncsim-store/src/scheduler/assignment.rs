@@ -1,7 +1,7 @@
 //! Chooses the work for a worker: fair shares among teams, and affinity to builds.
 //!
-//! Each lease goes to the team that holds the fewest, and within a team to the oldest campaign.
-//! Among teams that hold equally many, it goes to the one that has used the least time recently, or
+//! Each lease goes to the team that holds the fewest, and within a team to the oldest campaign that
+//! has an execution left; a team shrinks only when none has. Among teams that hold equally many, it goes to the one that has used the least time recently, or
 //! a team with millisecond leases would get one for each second of another team.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use syncsim_farm_protocol::record::TaskKind;
 use tokio::time::Instant;
 
 use super::build_holders::SETTLING_TIME;
-use super::campaign::Campaign;
+use super::campaign::{Campaign, TaskSelection};
 use super::lease::ActiveLease;
 use super::state::{Scheduler, Team, Worker};
 use super::task_table::Requester;
@@ -24,6 +24,16 @@ const MAX_PREPARING_BUILD_COUNT: usize = 2;
 /// campaigns does not make each assignment slower.
 const MAX_RUNNING_CAMPAIGN_COUNT: usize = 128;
 const UNMEASURED_TASK_DURATION: Duration = Duration::from_millis(100);
+
+/// The job slot that a new lease is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum JobSlot {
+    Idle,
+    /// The lease waits on the worker until a slot is idle.
+    Prefetch,
+    /// The lease replaces a shrink task of this campaign.
+    Shrinking(CampaignId),
+}
 
 impl Scheduler {
     /// Grants leases and offers builds to the worker, up to the capacity in its latest request.
@@ -37,42 +47,70 @@ impl Scheduler {
         };
         let job_count = worker.state.job_count;
         let idle_job_count = worker.state.idle_job_count.min(job_count);
-        for lease_index in 0..idle_job_count + worker.state.prefetch_count.min(job_count) {
-            let is_prefetch = lease_index >= idle_job_count;
-            let is_isolated = worker
-                .leases
-                .values()
-                .any(|active| active.lease.is_isolated);
-            if is_isolated || !self.assign_lease(&mut worker, is_prefetch, &mut response, now) {
-                break;
-            }
+        self.fill_slots(
+            &mut worker,
+            JobSlot::Idle,
+            idle_job_count,
+            &mut response,
+            now,
+        );
+        self.preempt_shrinks(&mut worker, &mut response, now);
+        let prefetch_count = worker.state.prefetch_count.min(job_count);
+        if worker.leases.len() >= job_count as usize {
+            self.fill_slots(
+                &mut worker,
+                JobSlot::Prefetch,
+                prefetch_count,
+                &mut response,
+                now,
+            );
         }
         self.workers.insert(id, worker);
         response
     }
 
-    /// Returns whether it added a lease to `response`.
-    fn assign_lease(
+    fn fill_slots(
         &mut self,
         worker: &mut Worker,
-        is_prefetch: bool,
+        slot: JobSlot,
+        slot_count: u32,
+        response: &mut ExchangeResponse,
+        now: Instant,
+    ) {
+        for _ in 0..slot_count {
+            // A prefetched lease would wait for a shrink task if those took all slots.
+            let is_blocked = worker.has_isolated_lease(TaskKind::Execute)
+                || worker.has_isolated_lease(TaskKind::Shrink)
+                || worker.list_shrink_leases().count() >= worker.state.job_count as usize;
+            if is_blocked || !self.assign_lease(worker, slot, response, now) {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether it added a lease to `response`.
+    pub(super) fn assign_lease(
+        &mut self,
+        worker: &mut Worker,
+        slot: JobSlot,
         response: &mut ExchangeResponse,
         now: Instant,
     ) -> bool {
-        let candidates = self.rank_campaigns();
+        let is_prefetch = slot == JobSlot::Prefetch;
         let mut other_builds = Vec::new();
-        for id in candidates {
+        for (selection, id) in self.rank_campaigns(worker, slot) {
             let campaign = &self.campaigns[&id];
             let holders = self.builds.get(&campaign.build_key);
-            let job_count = holders.map_or(0, |holders| holders.count_jobs());
+            let allows_prefetch = selection != TaskSelection::Shrinks
+                && campaign.allows_prefetch(self.count_build_jobs(campaign));
             match holders.and_then(|holders| holders.get_state(worker.state.id)) {
                 // Granting a lease of a lower rank instead would keep every job slot busy, and a
                 // campaign that cannot be prefetched would starve.
-                Some(BuildState::Ready) if is_prefetch && !campaign.allows_prefetch(job_count) => {
+                Some(BuildState::Ready) if is_prefetch && !allows_prefetch => {
                     return false;
                 }
                 Some(BuildState::Ready) => {
-                    if self.grant_lease(worker, id, response, now) {
+                    if self.grant_lease(worker, id, selection, response, now) {
                         return true;
                     }
                 }
@@ -114,26 +152,54 @@ impl Scheduler {
             || (is_settled && holders.is_short_of(target_job_count, campaign.lease_count, now))
     }
 
-    /// Lists the campaigns that have unleased tasks, in the order in which they are served.
-    fn rank_campaigns(&self) -> Vec<CampaignId> {
+    /// Lists the unleased tasks that `slot` may get, in the order in which they are served.
+    fn rank_campaigns(&self, worker: &Worker, slot: JobSlot) -> Vec<(TaskSelection, CampaignId)> {
+        let shrinking_team = match slot {
+            JobSlot::Shrinking(id) => self.campaigns.get(&id).map(|it| &it.definition.team),
+            JobSlot::Idle | JobSlot::Prefetch => None,
+        };
+        let shrinking_lease_count = shrinking_team.map(|name| self.count_leases(&self.teams[name]));
         let mut ranked = Vec::new();
-        for team in self.teams.values() {
+        for (name, team) in &self.teams {
+            let lease_count = self.count_leases(team);
+            // A team keeps its fair share of the slots, or another could keep it from ever ending.
+            if shrinking_team != Some(name)
+                && shrinking_lease_count.is_some_and(|count| lease_count + 1 >= count)
+            {
+                continue;
+            }
             let campaigns = list_running_campaigns(team, &self.campaigns);
-            let lease_count: u64 = campaigns
-                .clone()
-                .map(|(_, campaign)| campaign.lease_count)
-                .sum();
-            let candidates = campaigns.filter(|(_, campaign)| campaign.count_unleased_tasks() > 0);
-            ranked.extend(candidates.map(|(id, _)| (lease_count, team.recent_usage, id)));
+            for (id, campaign) in campaigns.filter(|(_, it)| worker.has_version_of(it)) {
+                let mut add =
+                    |selection| ranked.push((lease_count, team.recent_usage, selection, id));
+                if campaign.count_unleased_executions() > 0 {
+                    add(match shrinking_team {
+                        Some(_) => TaskSelection::Executions,
+                        None => TaskSelection::EarlyShrinksAndExecutions,
+                    });
+                }
+                if campaign.count_unleased_shrinks() > 0 && shrinking_team.is_none() {
+                    add(TaskSelection::Shrinks);
+                }
+            }
         }
         ranked.sort_unstable();
-        ranked.into_iter().map(|(_, _, id)| id).collect()
+        let ranked = ranked.into_iter();
+        ranked
+            .map(|(_, _, selection, id)| (selection, id))
+            .collect()
+    }
+
+    fn count_leases(&self, team: &Team) -> u64 {
+        let campaigns = list_running_campaigns(team, &self.campaigns);
+        campaigns.map(|(_, campaign)| campaign.lease_count).sum()
     }
 
     fn grant_lease(
         &mut self,
         worker: &mut Worker,
         id: CampaignId,
+        selection: TaskSelection,
         response: &mut ExchangeResponse,
         now: Instant,
     ) -> bool {
@@ -142,15 +208,13 @@ impl Scheduler {
         };
         let holders = &self.builds[&campaign.build_key];
         let machine = worker.state.machine;
-        let has_other_machine = holders.has_other_machine(machine);
         let requester = Requester {
             worker: worker.state.id,
             machine,
-            has_other_machine,
-            has_other_lease_holder: campaign.has_other_lease_holder(machine),
+            holders,
             now,
         };
-        let Some((task, run)) = campaign.take_run(&requester, holders.count_jobs()) else {
+        let Some((task, run)) = campaign.take_run(&requester, selection) else {
             return false;
         };
         self.grant_count += 1;

@@ -70,6 +70,10 @@ impl BuildHolders {
         self.machines.len() < 2 && !self.machines.contains_key(&machine)
     }
 
+    pub fn has_machine(&self, machine: MachineId) -> bool {
+        self.machines.contains_key(&machine)
+    }
+
     pub fn has_other_machine(&self, machine: MachineId) -> bool {
         self.machines.keys().any(|&other| other != machine)
     }

@@ -13,6 +13,7 @@ use syncsim_farm_protocol::record::TaskKind;
 use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
+use super::machine_health::MachineTable;
 use super::range_set::RangeSet;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
 
@@ -22,16 +23,27 @@ const LEASE_DURATION: Duration = Duration::from_secs(1);
 const MAX_LEASE_JITTER_PERCENT: u32 = 30;
 /// How long after a leader change workers may still be re-announcing their leases.
 const REANNOUNCEMENT_PERIOD: Duration = Duration::from_secs(2);
-/// How many failures of each kind are shrunk at once and thoroughly.
+/// How many failures of each kind are shrunk first and thoroughly.
 const URGENT_SHRINK_COUNT: u64 = 3;
+/// A campaign gets one more early shrink slot for this many job slots.
+const JOB_COUNT_PER_EARLY_SHRINK: u64 = 100;
+
+/// The tasks that a lease may get.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TaskSelection {
+    /// See [`Campaign::count_early_shrink_slots`].
+    EarlyShrinksAndExecutions,
+    Executions,
+    Shrinks,
+}
 
 pub(super) struct Campaign {
     pub definition: CampaignDefinition,
     pub build_key: BuildKey,
     pub timing: Timing,
     pub lease_count: u64,
-    /// The number of leases on each machine that holds any.
-    machine_lease_counts: BTreeMap<MachineId, u64>,
+    pub thorough_lease_count: u64,
+    pub machines: MachineTable,
     /// The indexes of the seeds that have had neither a lease nor a record.
     untouched: RangeSet,
     executions: TaskTable,
@@ -50,7 +62,8 @@ impl Campaign {
             definition,
             timing: Timing::default(),
             lease_count: 0,
-            machine_lease_counts: BTreeMap::new(),
+            thorough_lease_count: 0,
+            machines: MachineTable::default(),
             executions: TaskTable::default(),
             shrinks: TaskTable::default(),
             failure_counts: BTreeMap::new(),
@@ -81,21 +94,30 @@ impl Campaign {
         }
     }
 
-    pub fn add_lease(&mut self, machine: MachineId) {
+    pub fn add_lease(&mut self, machine: MachineId, task: Task) {
         self.lease_count += 1;
-        *self.machine_lease_counts.entry(machine).or_default() += 1;
+        self.thorough_lease_count += u64::from(task == Task::Shrink { is_thorough: true });
+        self.machines.add_lease(machine);
     }
 
-    pub fn remove_lease(&mut self, machine: MachineId) {
+    pub fn remove_lease(&mut self, machine: MachineId, task: Task) {
         self.lease_count -= 1;
-        match self.machine_lease_counts.get_mut(&machine) {
-            Some(lease_count @ 2..) => *lease_count -= 1,
-            _ => drop(self.machine_lease_counts.remove(&machine)),
+        self.thorough_lease_count -= u64::from(task == Task::Shrink { is_thorough: true });
+        self.machines.remove_lease(machine);
+    }
+
+    /// Returns how many of `job_count` slots may shrink the first failures of each kind although
+    /// executions wait, so that a long campaign shows its bugs early. None may once every seed has
+    /// started, because the last verdict would then wait for such a task.
+    pub fn count_early_shrink_slots(&self, job_count: u64) -> u64 {
+        match self.untouched.count_indexes() {
+            0 => 0,
+            _ => (job_count / 2).min(1 + job_count / JOB_COUNT_PER_EARLY_SHRINK),
         }
     }
 
-    pub fn has_other_lease_holder(&self, machine: MachineId) -> bool {
-        (self.machine_lease_counts.keys()).any(|&other| other != machine)
+    pub fn count_unleased_shrinks(&self) -> u64 {
+        self.shrinks.count_queued()
     }
 
     pub fn count_unleased_executions(&self) -> u64 {
@@ -104,7 +126,7 @@ impl Campaign {
     }
 
     pub fn count_unleased_tasks(&self) -> u64 {
-        self.count_unleased_executions() + self.shrinks.count_queued()
+        self.count_unleased_executions() + self.count_unleased_shrinks()
     }
 
     /// Returns whether a lease may wait behind another on a worker. A long lease, or one of the
@@ -165,9 +187,14 @@ impl Campaign {
         self.is_resumed |= self.create_tasks(indexes);
     }
 
-    /// Returns the next tasks for `requester`, in this order: the first failures of each kind, second
-    /// executions and reruns, new seeds, all other failures. The caller must claim them.
-    pub fn take_run(&mut self, requester: &Requester, job_count: u64) -> Option<(Task, TaskRun)> {
+    /// Returns the next tasks of `selection` for `requester`. Executions go in this order: reruns,
+    /// second executions, new seeds. The caller must claim them.
+    pub fn take_run(
+        &mut self,
+        requester: &Requester<'_>,
+        selection: TaskSelection,
+    ) -> Option<(Task, TaskRun)> {
+        let job_count = requester.holders.count_jobs();
         // With equal leases, a fleet that starts together would keep reporting in bursts.
         let duration_percent = 100 - (requester.worker.0 >> 32) as u32 % MAX_LEASE_JITTER_PERCENT;
         let duration = LEASE_DURATION * duration_percent / 100;
@@ -194,21 +221,33 @@ impl Campaign {
                 run,
             )
         };
-        if self.is_resumed && requester.now < self.added_at + REANNOUNCEMENT_PERIOD {
+        let is_reannouncing =
+            self.is_resumed && requester.now < self.added_at + REANNOUNCEMENT_PERIOD;
+        let machines = &self.machines;
+        if selection == TaskSelection::Shrinks {
+            let run =
+                (!is_reannouncing).then(|| self.shrinks.take_run(requester, machines, 1, false));
+            return run.flatten().map(as_shrink);
+        }
+        if is_reannouncing {
             // The earlier leader granted the lowest seeds, which may still be running.
             let indexes = self.untouched.get_highest(max_count)?;
             return Some(as_execution(self.create_run(indexes)));
         }
-        if let Some(run) = self.shrinks.take_run(requester, 1, true) {
+        if selection == TaskSelection::EarlyShrinksAndExecutions
+            && self.thorough_lease_count < self.count_early_shrink_slots(job_count)
+            && let Some(run) = self.shrinks.take_run(requester, machines, 1, true)
+        {
             return Some(as_shrink(run));
         }
-        if let Some(run) = self.executions.take_run(requester, max_count, false) {
+        if let Some(run) = self
+            .executions
+            .take_run(requester, machines, max_count, false)
+        {
             return Some(as_execution(run));
         }
-        match self.untouched.get_lowest(max_count) {
-            Some(indexes) => Some(as_execution(self.create_run(indexes))),
-            None => self.shrinks.take_run(requester, 1, false).map(as_shrink),
-        }
+        let indexes = self.untouched.get_lowest(max_count)?;
+        Some(as_execution(self.create_run(indexes)))
     }
 
     fn create_run(&mut self, indexes: Range<u64>) -> TaskRun {

@@ -48,7 +48,7 @@ impl ActiveLease {
     ) -> Self {
         let indexes = campaign.get_indexes(lease.seeds);
         let mut loss_count = 0;
-        campaign.add_lease(machine);
+        campaign.add_lease(machine, lease.task);
         let table = campaign.get_table(lease.task.get_kind());
         table.update_tasks(
             indexes.clone(),
@@ -94,13 +94,14 @@ impl ActiveLease {
     }
 
     pub fn release(self, campaign: &mut Campaign, now: Instant) {
-        campaign.remove_lease(self.machine);
+        campaign.remove_lease(self.machine, self.lease.task);
         self.release_tasks(self.indexes.clone(), campaign, None, now, |_| {});
     }
 
     /// Releases the lease of a worker that stopped responding. Its tasks may be the cause.
     pub fn expire(self, campaign: &mut Campaign, now: Instant) {
-        campaign.remove_lease(self.machine);
+        campaign.remove_lease(self.machine, self.lease.task);
+        campaign.machines.record_failure(self.machine);
         // Two leases of one task that are lost in the same outage raise its count only once.
         let loss_count = self.loss_count.saturating_add(1);
         self.release_tasks(self.indexes.clone(), campaign, None, now, |task| {

@@ -8,6 +8,8 @@ mod build_holders;
 mod campaign;
 mod event;
 mod lease;
+mod machine_health;
+mod preemption;
 mod range_set;
 mod reconciliation;
 mod state;
@@ -71,10 +73,11 @@ impl SchedulerHandle {
     }
 
     /// Must precede the proposal of a worker's `batches`, whose events queue the reruns.
-    pub fn record_failed_attempts(&self, batches: &[RecordBatch]) {
-        for batch in batches.iter().filter(|batch| !batch.attempts.is_empty()) {
-            let scheduler = &mut self.lock_shell().scheduler;
-            scheduler.record_failed_attempts(batch, Instant::now());
+    pub fn observe_batches(&self, batches: &[RecordBatch]) {
+        let scheduler = &mut self.lock_shell().scheduler;
+        let now = Instant::now();
+        for batch in batches {
+            scheduler.observe_batch(batch, now);
         }
     }
 

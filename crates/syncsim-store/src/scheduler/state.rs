@@ -9,7 +9,7 @@ use syncsim_farm_protocol::identity::TeamName;
 use syncsim_farm_protocol::message::{
     BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
 };
-use syncsim_farm_protocol::record::RecordBatch;
+use syncsim_farm_protocol::record::{RecordBatch, TaskKind};
 use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
@@ -56,6 +56,18 @@ pub(super) struct Worker {
     pub last_offer_at: Option<Instant>,
     /// When the held request must be answered, if there is one.
     pub waiting_until: Option<Instant>,
+}
+
+impl Worker {
+    pub fn has_isolated_lease(&self, kind: TaskKind) -> bool {
+        let mut leases = self.leases.values().map(|active| &active.lease);
+        leases.any(|lease| lease.is_isolated && lease.task.get_kind() == kind)
+    }
+
+    /// Returns whether the worker knows the scenario keys and verdicts that `campaign` may have.
+    pub fn has_version_of(&self, campaign: &Campaign) -> bool {
+        self.state.protocol_version >= campaign.definition.spec.protocol_version
+    }
 }
 
 impl Scheduler {
@@ -115,13 +127,19 @@ impl Scheduler {
         }
     }
 
-    /// Remembers the machine of each failed attempt, so that its task is rerun on another.
-    pub fn record_failed_attempts(&mut self, batch: &RecordBatch, now: Instant) {
+    /// Notes on which machine tasks succeed and fail, so that a healthy one gets the reruns.
+    pub fn observe_batch(&mut self, batch: &RecordBatch, now: Instant) {
         self.update_campaign(batch.campaign, |campaign| {
+            if !batch.results.is_empty() {
+                campaign.machines.record_result(batch.machine);
+            }
             for attempt in &batch.attempts {
                 let indexes = campaign.get_indexes(SeedRange::from_seed(attempt.seed));
                 let table = campaign.get_table(attempt.task);
-                table.set_failed_machine(indexes.start, batch.machine, now);
+                table.add_failed_machine(indexes.start, batch.machine, now);
+                if attempt.task == TaskKind::Execute {
+                    campaign.machines.record_failure(batch.machine);
+                }
             }
         });
     }
@@ -142,10 +160,8 @@ impl Scheduler {
         }
         let wait = Duration::from_millis(state.wait_millis.into()).min(self.config.lease_timeout);
         let revoked_leases = self.reconcile_worker(state, now);
-        let response = ExchangeResponse {
-            revoked_leases,
-            ..self.assign_work(id, now)
-        };
+        let mut response = self.assign_work(id, now);
+        response.revoked_leases.extend(revoked_leases);
         if !response.is_empty() || wait.is_zero() {
             return Some(response);
         }
@@ -207,10 +223,21 @@ impl Scheduler {
             .builds
             .get(&campaign.build_key)
             .map(BuildHolders::get_status);
-        Some(SchedulingStatus {
-            lease_count: campaign.lease_count,
-            ..status.unwrap_or_default()
-        })
+        let mut status = status.unwrap_or_default();
+        status.lease_count = campaign.lease_count;
+        let is_too_old = |worker: &&Worker| !worker.has_version_of(campaign);
+        if let old_worker_count @ 1.. = self.workers.values().filter(is_too_old).count() {
+            status.rejecting_worker_count += old_worker_count as u64;
+            let reason = "their version of syncsim is older than the submitter's; upgrade them";
+            status.rejection_reason.get_or_insert(reason.to_owned());
+        }
+        Some(status)
+    }
+
+    /// Counts the job slots of the workers that have the campaign's build or will have it soon.
+    pub fn count_build_jobs(&self, campaign: &Campaign) -> u64 {
+        let holders = self.builds.get(&campaign.build_key);
+        holders.map_or(0, BuildHolders::count_jobs)
     }
 
     fn has_unleased_task(&self) -> bool {

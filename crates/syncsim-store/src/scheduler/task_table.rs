@@ -9,9 +9,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use syncsim_farm_protocol::id::{MachineId, WorkerId};
+use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
 use tokio::time::Instant;
 
+use super::build_holders::BuildHolders;
 use super::event::AttemptCounts;
+use super::machine_health::MachineTable;
 
 /// How long a task waits for a machine other than the one that last had it.
 const MACHINE_PREFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,6 +36,11 @@ pub(super) struct TaskClass {
 impl TaskClass {
     pub fn is_isolated(self) -> bool {
         self.loss_count >= ISOLATION_LOSS_COUNT
+    }
+
+    /// Returns whether the task has failed before, so that it needs a healthy machine.
+    fn is_rerun(self) -> bool {
+        self.attempts.total_count > 0 || self.is_isolated()
     }
 
     /// A seed that is suspected of being slow or fatal must not delay or lose others.
@@ -96,42 +104,46 @@ struct QueueEntry {
     queued_at: Instant,
 }
 
-/// A task's latest failed attempt. It applies to every queue entry that covers the task.
+/// A task's failed attempts. They apply to every queue entry that covers the task.
 #[derive(Debug)]
-struct LastFailure {
-    machine: MachineId,
-    reported_at: Instant,
+struct Failures {
+    machines: Vec<MachineId>,
+    last_reported_at: Instant,
 }
 
 /// A worker that asks for a lease.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Requester {
+#[derive(Clone, Copy)]
+pub(super) struct Requester<'a> {
     pub worker: WorkerId,
     pub machine: MachineId,
-    /// Whether another machine has the campaign's build or is preparing it.
-    pub has_other_machine: bool,
-    /// Whether another machine holds a lease of the campaign, and so will ask for the next.
-    pub has_other_lease_holder: bool,
+    /// The workers that have the campaign's build or are preparing it.
+    pub holders: &'a BuildHolders,
     pub now: Instant,
 }
 
-impl Requester {
+impl Requester<'_> {
     fn may_take(&self, entry: &QueueEntry) -> bool {
         let prefers_other_machine = entry.exclusion.machine == Some(self.machine)
-            && self.is_within_preference_timeout(entry.queued_at);
+            && self.holders.has_other_machine(self.machine)
+            && self.now < entry.queued_at + MACHINE_PREFERENCE_TIMEOUT;
         !prefers_other_machine && entry.exclusion.hedged_worker != Some(self.worker)
     }
 
-    /// A faulty machine fails faster than the others finish their leases. With a timeout alone, it
-    /// would use up all attempts of a task.
-    fn may_rerun(&self, failure: &LastFailure) -> bool {
-        failure.machine != self.machine
-            || !(self.has_other_lease_holder
-                || self.is_within_preference_timeout(failure.reported_at))
-    }
-
-    fn is_within_preference_timeout(&self, start: Instant) -> bool {
-        self.has_other_machine && self.now < start + MACHINE_PREFERENCE_TIMEOUT
+    /// A faulty machine fails faster than the others finish their leases. So a rerun waits for a
+    /// healthier machine without a timeout if that holds a lease, or if no attempt is left to spare.
+    fn may_rerun(
+        &self,
+        entry: &QueueEntry,
+        class: TaskClass,
+        failures: Option<&Failures>,
+        machines: &MachineTable,
+    ) -> bool {
+        let failed_machines = failures.map_or(&[][..], |it| &it.machines);
+        let failed_at = failures.map_or(entry.queued_at, |it| it.last_reported_at);
+        let may_wait = usize::from(class.attempts.total_count) + 1 >= MAX_ATTEMPT_COUNT
+            || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
+        let is_awaited = |machine| may_wait && self.holders.has_machine(machine);
+        !machines.has_healthier_machine(self.machine, failed_machines, is_awaited)
     }
 }
 
@@ -147,7 +159,9 @@ pub(super) struct TaskRun {
 #[derive(Debug, Default)]
 pub(super) struct TaskTable {
     tasks: BTreeMap<u64, TaskState>,
-    last_failures: BTreeMap<u64, LastFailure>,
+    failures: BTreeMap<u64, Failures>,
+    /// Reruns have their own queue, which a faulty machine skips as a whole.
+    rerun_queue: VecDeque<QueueEntry>,
     queue: VecDeque<QueueEntry>,
     /// The sum of the entries' lengths.
     queued_count: u64,
@@ -174,17 +188,21 @@ impl TaskTable {
 
     pub fn remove_tasks(&mut self, indexes: Range<u64>) {
         for (index, _) in self.tasks.extract_if(indexes, |_, _| true) {
-            self.last_failures.remove(&index);
+            self.failures.remove(&index);
         }
     }
 
-    pub fn set_failed_machine(&mut self, index: u64, machine: MachineId, reported_at: Instant) {
-        if self.tasks.contains_key(&index) {
-            let failure = LastFailure {
-                machine,
-                reported_at,
-            };
-            self.last_failures.insert(index, failure);
+    pub fn add_failed_machine(&mut self, index: u64, machine: MachineId, reported_at: Instant) {
+        if !self.tasks.contains_key(&index) {
+            return;
+        }
+        let failures = self.failures.entry(index).or_insert(Failures {
+            machines: Vec::new(),
+            last_reported_at: reported_at,
+        });
+        failures.last_reported_at = reported_at;
+        if !failures.machines.contains(&machine) {
+            failures.machines.push(machine);
         }
     }
 
@@ -207,12 +225,16 @@ impl TaskTable {
                 exclusion,
                 queued_at: now,
             };
-            match self.queue.back_mut() {
-                _ if task.class.is_urgent => self.queue.push_front(entry),
+            let queue = match task.class.is_rerun() {
+                true => &mut self.rerun_queue,
+                false => &mut self.queue,
+            };
+            match queue.back_mut() {
+                _ if task.class.is_urgent => queue.push_front(entry),
                 Some(last) if last.indexes.end == index && last.exclusion == exclusion => {
                     last.indexes.end += 1;
                 }
-                _ => self.queue.push_back(entry),
+                _ => queue.push_back(entry),
             }
         }
     }
@@ -221,23 +243,55 @@ impl TaskTable {
     /// With `is_urgent_only`, it gives up at the first task that is not urgent.
     pub fn take_run(
         &mut self,
-        requester: &Requester,
+        requester: &Requester<'_>,
+        machines: &MachineTable,
         max_count: u64,
         is_urgent_only: bool,
     ) -> Option<TaskRun> {
+        let may_rerun =
+            !self.rerun_queue.is_empty() && !machines.is_excluded_from_reruns(requester.machine);
+        let mut take_run_from = |is_rerun_queue| {
+            self.take_queued_run(
+                is_rerun_queue,
+                requester,
+                machines,
+                max_count,
+                is_urgent_only,
+            )
+        };
+        let rerun = may_rerun.then(|| take_run_from(true)).flatten();
+        rerun.or_else(|| take_run_from(false))
+    }
+
+    fn take_queued_run(
+        &mut self,
+        is_rerun_queue: bool,
+        requester: &Requester<'_>,
+        machines: &MachineTable,
+        max_count: u64,
+        is_urgent_only: bool,
+    ) -> Option<TaskRun> {
+        let queue = match is_rerun_queue {
+            true => &mut self.rerun_queue,
+            false => &mut self.queue,
+        };
         let mut position = 0;
-        while let Some(entry) = self.queue.get_mut(position) {
+        while let Some(entry) = queue.get_mut(position) {
             let mut tasks = self.tasks.range(entry.indexes.clone());
-            let Some((&start, first)) = tasks.find(|(_, task)| task.needs_lease()) else {
+            // A task that has become a rerun since has an entry in the other queue.
+            let is_due =
+                |task: &TaskState| task.needs_lease() && task.class.is_rerun() == is_rerun_queue;
+            let Some((&start, first)) = tasks.find(|(_, task)| is_due(task)) else {
                 self.queued_count -= entry.indexes.end - entry.indexes.start;
-                self.queue.remove(position);
+                queue.remove(position);
                 continue;
             };
             if is_urgent_only && !first.class.is_urgent {
                 return None;
             }
-            let last_failure = self.last_failures.get(&start);
-            if !requester.may_take(entry) || last_failure.is_some_and(|it| !requester.may_rerun(it))
+            let failures = self.failures.get(&start);
+            if !requester.may_take(entry)
+                || (is_rerun_queue && !requester.may_rerun(entry, first.class, failures, machines))
             {
                 position += 1;
                 continue;
@@ -266,7 +320,7 @@ impl TaskTable {
             self.queued_count -= end - entry.indexes.start;
             entry.indexes.start = end;
             if entry.indexes.is_empty() {
-                self.queue.remove(position);
+                queue.remove(position);
             }
             return Some(run);
         }

@@ -8,7 +8,7 @@ use syncsim_farm_protocol::message::{ExchangeResponse, Lease};
 use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch};
 use tokio::time::Instant;
 
-use super::state::{Scheduler, is_waiting};
+use super::state::{Scheduler, Worker, is_waiting};
 
 /// A longer gap between ticks means that the leader was stalled, not that the workers were silent.
 const MAX_TICK_GAP: Duration = Duration::from_secs(1);
@@ -69,11 +69,15 @@ impl Scheduler {
         attempts
     }
 
-    /// Hedges only while a worker other than the holder is idle, so it takes time from no other task.
+    /// Hedges only while a worker other than the holder is idle or shrinks, so it takes time from
+    /// no other execution.
     fn hedge_stragglers(&mut self, now: Instant) {
-        let idle_workers: Vec<WorkerId> = (self.waiting_workers.iter())
-            .map(|&(id, _)| id)
-            .filter(|id| self.workers[id].state.idle_job_count > 0)
+        let has_spare_slot = |worker: &&Worker| {
+            (worker.waiting_until.is_some() && worker.state.idle_job_count > 0)
+                || worker.list_shrink_leases().next().is_some()
+        };
+        let idle_workers: Vec<WorkerId> = (self.workers.values().filter(has_spare_slot))
+            .map(|worker| worker.state.id)
             .take(2)
             .collect();
         for (&id, worker) in &mut self.workers {

@@ -173,7 +173,7 @@ impl RequestContext<'_> {
         request.validate()?;
         let ExchangeRequest { batches, worker } = request;
         if !batches.is_empty() {
-            self.leadership.scheduler.record_failed_attempts(&batches);
+            self.leadership.scheduler.observe_batches(&batches);
             self.propose(Operation::SaveRecords(batches)).await?;
         }
         Ok(Response::Exchange(

@@ -78,9 +78,7 @@ fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
             cause: AttemptFailureCause::Killed,
             message: String::new(),
         }));
-        fixture
-            .scheduler
-            .record_failed_attempts(&batch, fixture.now);
+        fixture.scheduler.observe_batch(&batch, fixture.now);
         fixture.save_attempts(lease.campaign, batch.attempts);
     }
 }

@@ -33,6 +33,7 @@ pub fn create_worker(number: u64) -> WorkerState {
         machine: MachineId(number),
         job_count: 1,
         peer_address: Some(format!("worker-{number}:1")),
+        protocol_version: ProtocolVersion::CURRENT,
         ..WorkerState::default()
     }
 }
@@ -165,6 +166,8 @@ impl Fixture {
                 campaign, seeds, ..
             } = &mut held.lease;
             let execution_count = seeds.count.min(max_count);
+            let machines = &mut self.scheduler.campaigns.get_mut(campaign).unwrap().machines;
+            machines.record_result(worker.machine);
             for seed in (SeedRange {
                 first: seeds.first,
                 count: execution_count,

@@ -1,0 +1,91 @@
+//! Decides which machines may rerun a task, so that faulty machines do not use up its attempts.
+//!
+//! Each machine has a score in each campaign; lower is healthier. A machine leaves a rerun to any
+//! available machine with a lower score. The available one with the lowest score is never held
+//! back, so a task that fails everywhere still gets all its attempts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use syncsim_farm_protocol::id::MachineId;
+
+/// The score of a machine whose first lease has not ended. A result sets it to 0.
+const INITIAL_SCORE: u8 = 2;
+/// Each failure adds 1, up to this score. If every seed fails, all machines soon tie and work.
+const MAX_SCORE: u8 = 8;
+/// Added for a task that has already failed on the machine.
+const REPETITION_PENALTY: u8 = 2;
+
+/// The machines that have held a lease of one campaign.
+#[derive(Default)]
+pub(super) struct MachineTable {
+    /// The machines that have reported a result or failure.
+    scores: BTreeMap<MachineId, u8>,
+    /// The machines that hold a lease or have reported, by ascending score.
+    ranking: BTreeSet<(u8, MachineId)>,
+    lease_counts: BTreeMap<MachineId, u64>,
+}
+
+impl MachineTable {
+    pub fn add_lease(&mut self, machine: MachineId) {
+        *self.lease_counts.entry(machine).or_default() += 1;
+        self.ranking.insert((self.get_score(machine), machine));
+    }
+
+    pub fn remove_lease(&mut self, machine: MachineId) {
+        if let Some(lease_count @ 2..) = self.lease_counts.get_mut(&machine) {
+            *lease_count -= 1;
+            return;
+        }
+        self.lease_counts.remove(&machine);
+        if !self.scores.contains_key(&machine) {
+            self.ranking.remove(&(INITIAL_SCORE, machine));
+        }
+    }
+
+    pub fn record_result(&mut self, machine: MachineId) {
+        self.set_score(machine, 0);
+    }
+
+    pub fn record_failure(&mut self, machine: MachineId) {
+        self.set_score(machine, MAX_SCORE.min(self.get_score(machine) + 1));
+    }
+
+    /// Returns whether `machine` must leave a task that has failed on `failed_machines` to another.
+    /// A machine is available if it holds a lease, or if `is_awaited` says so.
+    pub fn has_healthier_machine(
+        &self,
+        machine: MachineId,
+        failed_machines: &[MachineId],
+        is_awaited: impl Fn(MachineId) -> bool,
+    ) -> bool {
+        let get_penalty = |machine| match failed_machines.contains(&machine) {
+            true => REPETITION_PENALTY,
+            false => 0,
+        };
+        // Of two machines without a report, the one that is already at work is tested first.
+        let score = self.scores.get(&machine).copied();
+        let own_score = score.unwrap_or(INITIAL_SCORE + 1) + get_penalty(machine);
+        (self.ranking.iter())
+            .take_while(|&&(score, _)| score < own_score)
+            .filter(|&&(score, other)| other != machine && score + get_penalty(other) < own_score)
+            .any(|&(_, other)| self.lease_counts.contains_key(&other) || is_awaited(other))
+    }
+
+    /// Returns whether `machine` must leave every rerun to another, whichever machines it failed on.
+    pub fn is_excluded_from_reruns(&self, machine: MachineId) -> bool {
+        let own_score = self.get_score(machine);
+        (self.ranking.iter())
+            .take_while(|&&(score, _)| score + REPETITION_PENALTY < own_score)
+            .any(|(_, other)| self.lease_counts.contains_key(other))
+    }
+
+    fn get_score(&self, machine: MachineId) -> u8 {
+        self.scores.get(&machine).copied().unwrap_or(INITIAL_SCORE)
+    }
+
+    fn set_score(&mut self, machine: MachineId, score: u8) {
+        self.ranking.remove(&(self.get_score(machine), machine));
+        self.ranking.insert((score, machine));
+        self.scores.insert(machine, score);
+    }
+}
