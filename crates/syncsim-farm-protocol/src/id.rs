@@ -68,10 +68,24 @@ pub fn generate_random_u64() -> u64 {
 /// A store node. A farm of `n` nodes has the IDs 1 to `n`.
 pub type StoreId = u64;
 
-/// A campaign. The store assigns ascending IDs and never reuses one.
+/// A campaign. The store assigns ascending IDs: a sequence number, then a random key of nine digits.
+///
+/// A restored or new farm repeats sequence numbers. Because of the key, an ID that a script, an
+/// output directory or a worker still holds then names no campaign instead of another one. A farm
+/// of protocol version 1 assigns the sequence number alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct CampaignId(pub u64);
+
+impl CampaignId {
+    /// The IDs of nine million campaigns stay below 2^53, so they are exact as JSON numbers.
+    const KEY_COUNT: u64 = 1_000_000_000;
+
+    /// Returns the ID of the next campaign, with a key that derives from `random_number`.
+    pub fn create_successor(self, random_number: u64) -> Self {
+        Self((self.0 / Self::KEY_COUNT + 1) * Self::KEY_COUNT + random_number % Self::KEY_COUNT)
+    }
+}
 
 impl fmt::Display for CampaignId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use syncsim_farm_simulation::{
-    Defect, LeaderFault, Race, measure_failover, run_race, run_seed, run_seeds,
+    Defect, FleetCampaign, LeaderFault, Race, measure_failover, measure_verdict_time, run_race,
+    run_seed, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -53,6 +54,37 @@ fn saving_resumes_within_three_virtual_seconds_of_a_leader_fault() {
         slow_failovers.extend(outages.filter(|&(_, _, outage)| outage > Duration::from_secs(3)));
     }
     assert_eq!(slow_failovers, []);
+}
+
+/// Returns how much later the last verdict is saved if the campaign's failures are shrunk.
+fn measure_shrink_delay(seed: u64, outage: Duration, has_successor: bool) -> Duration {
+    let [without_shrinks, with_shrinks] = [false, true].map(|shrinks_failures| {
+        let campaign = FleetCampaign {
+            worker_count: 50,
+            outage,
+            shrinks_failures,
+            has_successor,
+        };
+        measure_verdict_time(seed, campaign)
+    });
+    with_shrinks.saturating_sub(without_shrinks)
+}
+
+/// A heartbeat interval, and the early shrink tasks' one slot in 50.
+const MAX_SHRINK_DELAY: Duration = Duration::from_millis(2500);
+
+#[test]
+fn shrinking_does_not_delay_the_last_verdict_after_an_outage_of_all_nodes() {
+    for seed in 0..2 {
+        let delay = measure_shrink_delay(seed, Duration::from_secs(16), false);
+        assert!(delay <= MAX_SHRINK_DELAY, "seed {seed}: {delay:?}");
+    }
+}
+
+#[test]
+fn shrinking_does_not_delay_the_verdicts_of_a_later_campaign() {
+    let delay = measure_shrink_delay(0, Duration::ZERO, true);
+    assert!(delay <= MAX_SHRINK_DELAY, "{delay:?}");
 }
 
 fn assert_defect_is_found(defect: Defect, symptoms: &[&str]) {

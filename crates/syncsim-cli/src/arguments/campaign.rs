@@ -22,8 +22,8 @@ Examples:
 pub const CAMPAIGN_EXAMPLES: &str = "\
 Examples:
   syncsim campaign submit --farm client.toml --engine . --seed-count 50000
-  syncsim campaign status 7 --farm client.toml --watch
-  syncsim campaign export 7 --farm client.toml --output-directory nightly";
+  syncsim campaign status 7402913358 --farm client.toml --watch
+  syncsim campaign export 7402913358 --farm client.toml --output-directory nightly";
 
 /// What a campaign runs.
 #[derive(Args)]

@@ -1,12 +1,14 @@
 //! The client side of a campaign: its input, the connection to a farm, and its progress.
 
 mod connection;
+mod identity;
 mod input;
 mod progress;
 mod signal;
 mod status;
 
 pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT};
+pub use self::identity::{check_identity, find_campaign};
 pub use self::input::{CampaignInput, parse_document};
 pub use self::progress::{CampaignWatcher, describe_group};
 pub use self::signal::SignalListener;

@@ -7,11 +7,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_farm_protocol::client::FarmClient;
 use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::message::{CampaignCounts, CampaignStatus, FailureGroup};
+use syncsim_farm_protocol::message::{CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds, join_items,
 };
 
+use super::check_identity;
 use crate::error::CliResult;
 use crate::terminal::print_diagnostic;
 
@@ -25,6 +26,7 @@ const MAX_ANNOUNCED_GROUP_COUNT: usize = 20;
 pub struct CampaignWatcher {
     client: FarmClient,
     campaign: CampaignId,
+    spec: CampaignSpec,
     bar: ProgressBar,
     latest_line_time: Instant,
     verdict_rate: RateEstimator,
@@ -34,12 +36,13 @@ pub struct CampaignWatcher {
 }
 
 impl CampaignWatcher {
-    pub fn new(client: FarmClient, campaign: CampaignId) -> Self {
+    pub fn new(client: FarmClient, status: &CampaignStatus) -> Self {
         let style = ProgressStyle::with_template("{bar:14.cyan/dim} {wide_msg}")
             .expect("the template is valid");
         Self {
             client,
-            campaign,
+            campaign: status.overview.id,
+            spec: status.spec.clone(),
             bar: ProgressBar::no_length().with_style(style),
             latest_line_time: Instant::now(),
             verdict_rate: RateEstimator::default(),
@@ -55,6 +58,7 @@ impl CampaignWatcher {
             .client
             .wait_for_campaign(self.campaign, POLL_INTERVAL)
             .await?;
+        let status = check_identity(status, &self.spec)?;
         if status.overview.state.has_ended() {
             return Ok(status);
         }

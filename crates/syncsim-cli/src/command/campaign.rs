@@ -101,7 +101,7 @@ async fn wait_for_campaign(
         let status = latest_status.insert(client.get_campaign(target.campaign).await?);
         let client =
             client.with_retry_timeout(target.client.retry_timeout.unwrap_or(WAITING_RETRY_TIMEOUT));
-        let mut watcher = CampaignWatcher::new(client, target.campaign);
+        let mut watcher = CampaignWatcher::new(client, status);
         while !status.overview.state.has_ended() {
             for group in watcher.take_new_groups(status) {
                 watcher.print_message(&format!("Found {}", describe_group(group)));

@@ -2,15 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::message::{CampaignState, CampaignStatus, FarmError};
+use syncsim_farm_protocol::client::FarmClient;
+use syncsim_farm_protocol::message::{CampaignSpec, CampaignState, CampaignStatus};
 use syncsim_report::summary::Summary;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
 use crate::arguments::RunArguments;
 use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT,
-    describe_group,
+    describe_group, find_campaign,
 };
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::{LocalFarm, delete_local_farm};
@@ -61,7 +61,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         client,
     };
     let (summary, _directory) = match (
-        load_current_summary(&directory, remote_client.as_ref()).await?,
+        load_current_summary(&directory, &input.spec, remote_client.as_ref()).await?,
         remote_client,
     ) {
         (Some(summary), _) => {
@@ -104,6 +104,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
 async fn load_current_summary(
     directory: &OutputDirectory,
+    spec: &CampaignSpec,
     remote_client: Option<&FarmClient>,
 ) -> CliResult<Option<Summary>> {
     let results = SavedResults::load(&directory.path, &directory.record)
@@ -117,26 +118,25 @@ async fn load_current_summary(
         }
     };
     let status = match remote_client {
-        Some(client) => find_saved_campaign(client, directory).await?,
+        Some(client) => find_saved_campaign(client, directory, spec).await?,
         None => None,
     };
+    // A restored farm may have lost a revision that the summary has.
     Ok(status
-        .is_none_or(|status| status.overview.revision == summary.revision)
+        .is_none_or(|status| status.overview.revision <= summary.revision)
         .then_some(summary))
 }
 
-/// Returns `None` if the directory's campaign was never confirmed, or was deleted from the farm.
+/// Returns `None` if the directory's campaign was never confirmed, or the farm no longer has it.
 async fn find_saved_campaign(
     client: &FarmClient,
     directory: &OutputDirectory,
+    spec: &CampaignSpec,
 ) -> CliResult<Option<CampaignStatus>> {
     let Some(campaign) = directory.record.campaign_id else {
         return Ok(None);
     };
-    match client.get_campaign(campaign).await {
-        Err(ClientError::Farm(FarmError::NotFound(_))) => Ok(None),
-        result => Ok(Some(result?)),
-    }
+    find_campaign(client, campaign, spec).await
 }
 
 impl CampaignRun<'_> {
@@ -183,7 +183,7 @@ impl CampaignRun<'_> {
     async fn submit_or_resume(&mut self) -> CliResult<CampaignStatus> {
         let (input, directory) = (&self.input, &mut self.directory);
         directory.save_inputs(&input.build, &input.scenario)?;
-        let status = match find_saved_campaign(&self.client, directory).await? {
+        let status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
             Some(status) => status,
             None => {
                 input
@@ -199,7 +199,7 @@ impl CampaignRun<'_> {
     /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind.
     async fn follow_campaign(&self, mut status: CampaignStatus) -> CliResult<()> {
         let (client, campaign) = (&self.client, status.overview.id);
-        let mut watcher = CampaignWatcher::new(client.clone(), campaign);
+        let mut watcher = CampaignWatcher::new(client.clone(), &status);
         while !status.overview.state.has_ended() {
             for group in watcher.take_new_groups(&status) {
                 let seed = group.example_seed;

@@ -22,7 +22,7 @@ use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
 use super::groups::GroupAnalyzer;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::verdicts::{VerdictTally, write_verdicts};
-use crate::campaign::{CampaignInput, get_elapsed_seconds, parse_document};
+use crate::campaign::{CampaignInput, check_identity, get_elapsed_seconds, parse_document};
 use crate::error::{CliError, CliResult};
 
 /// How often the export starts again because a verdict was revised while it was read.
@@ -46,7 +46,7 @@ pub async fn export_campaign(
     directory: &OutputDirectory,
 ) -> CliResult<Summary> {
     for _ in 0..MAX_EXPORT_ROUND_COUNT {
-        let status = client.get_campaign(campaign).await?;
+        let status = check_identity(client.get_campaign(campaign).await?, &input.spec)?;
         let mut verdicts_file = AtomicFile::create(&directory.path.join(VERDICTS_FILE_NAME))?;
         let mut harness_errors_file =
             AtomicFile::create(&directory.path.join(HARNESS_ERRORS_FILE_NAME))?;

@@ -5,6 +5,7 @@ use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, HarnessErrorReason};
 use syncsim_core::runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
 
 use super::FarmError;
 use crate::document::Document;
@@ -88,6 +89,22 @@ impl CampaignSpec {
             return Ok(());
         };
         Err(FarmError::InvalidRequest(message))
+    }
+
+    /// Returns whether both campaigns execute and shrink the same seeds in the same way, whatever
+    /// their names and the versions that wrote them.
+    pub fn has_same_work(&self, other: &Self) -> bool {
+        let parse_scenario = |spec: &Self| spec.scenario.parse::<Scenario>().ok();
+        let has_same_scenario = self.scenario == other.scenario
+            || parse_scenario(self).is_some_and(|it| Some(it) == parse_scenario(other));
+        let restated = Self {
+            name: self.name.clone(),
+            engine: self.engine.clone(),
+            scenario: self.scenario.clone(),
+            protocol_version: self.protocol_version,
+            ..other.clone()
+        };
+        has_same_scenario && restated == *self
     }
 
     /// Returns the digest of everything but the seed that a result depends on. Campaigns with equal

@@ -10,7 +10,12 @@ use syncsim_farm_protocol::id::MachineId;
 
 /// The score of a machine whose first lease has not ended. A result sets it to 0.
 const INITIAL_SCORE: u8 = 2;
-/// Each failure adds 1, up to this score. If every seed fails, all machines soon tie and work.
+/// The score after a failure that follows a result.
+const FAILURE_SCORE: u8 = 4;
+/// The score after a failure without an earlier result. A machine without any report also asks for
+/// reruns with it, so that new machines leave them to one that is already being tested.
+const UNTESTED_SCORE: u8 = 5;
+/// Each further failure adds 1, up to this score. If every seed fails, all machines soon tie.
 const MAX_SCORE: u8 = 8;
 /// Added for a task that has already failed on the machine.
 const REPETITION_PENALTY: u8 = 2;
@@ -47,7 +52,11 @@ impl MachineTable {
     }
 
     pub fn record_failure(&mut self, machine: MachineId) {
-        self.set_score(machine, MAX_SCORE.min(self.get_score(machine) + 1));
+        let score = match self.scores.get(&machine) {
+            Some(score) => (score + 1).clamp(FAILURE_SCORE, MAX_SCORE),
+            None => UNTESTED_SCORE,
+        };
+        self.set_score(machine, score);
     }
 
     /// Returns whether `machine` must leave a task that has failed on `failed_machines` to another.
@@ -62,9 +71,8 @@ impl MachineTable {
             true => REPETITION_PENALTY,
             false => 0,
         };
-        // Of two machines without a report, the one that is already at work is tested first.
         let score = self.scores.get(&machine).copied();
-        let own_score = score.unwrap_or(INITIAL_SCORE + 1) + get_penalty(machine);
+        let own_score = score.unwrap_or(UNTESTED_SCORE) + get_penalty(machine);
         (self.ranking.iter())
             .take_while(|&&(score, _)| score < own_score)
             .filter(|&&(score, other)| other != machine && score + get_penalty(other) < own_score)

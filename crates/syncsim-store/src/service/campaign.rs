@@ -9,6 +9,7 @@ use syncsim_farm_protocol::message::{CampaignSpec, FarmError, Response};
 use tokio::time::timeout;
 
 use super::RequestContext;
+use super::version::enable_common_version;
 use crate::error::StoreError;
 use crate::state::admission::Submission;
 use crate::state::campaign::Campaign;
@@ -61,12 +62,16 @@ impl RequestContext<'_> {
                 "idempotency_key has {key_bytes} bytes, but must have 1 to {MAX_NAME_BYTES}"
             )));
         }
+        // The campaign's ID gets its key from version 2 on, whatever the client's version.
+        enable_common_version(self.node, self.leadership).await;
+        let spec = self.adopt_saved_spec(&idempotency_key, spec).await?;
         let submission = Submission {
             team: self.get_team()?,
             idempotency_key,
             spec,
             limits: self.node.admission,
             available_bytes: self.leadership.available_bytes.load(Ordering::Relaxed),
+            random_number: Some(self.node.draw_random()),
         };
         let (_, id) = self
             .propose(Operation::SubmitCampaign(Box::new(submission)))
@@ -76,6 +81,23 @@ impl RequestContext<'_> {
         }
         self.get_campaign(id.expect("a submission yields a campaign"))
             .await
+    }
+
+    /// Another version of syncsim writes the same specification differently. If one has submitted
+    /// it with this key, returns that form, so that the submission counts as a repetition.
+    async fn adopt_saved_spec(
+        &self,
+        idempotency_key: &str,
+        spec: CampaignSpec,
+    ) -> Result<CampaignSpec, FarmError> {
+        let team = self.get_team()?;
+        let idempotency_key = idempotency_key.to_owned();
+        let find = move |rows: &Rows| rows.find_submission(&team, &idempotency_key);
+        let (_, submission) = self.node.state.read(find).await?;
+        let saved_spec = submission.map(|(_, saved)| saved).filter(|saved| {
+            saved.protocol_version != spec.protocol_version && saved.has_same_work(&spec)
+        });
+        Ok(saved_spec.unwrap_or(spec))
     }
 
     pub(super) async fn list_campaigns(&self, first: CampaignId) -> Result<Response, FarmError> {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::result::Coverage;
 use syncsim_farm_protocol::config::AdmissionConfig;
+use syncsim_farm_protocol::encoding::since_version_2;
 use syncsim_farm_protocol::id::CampaignId;
 use syncsim_farm_protocol::identity::TeamName;
 use syncsim_farm_protocol::message::{CampaignSpec, FarmError};
@@ -10,6 +11,8 @@ use syncsim_farm_protocol::message::{CampaignSpec, FarmError};
 use super::campaign::{Campaign, Totals};
 use super::command::{RequestError, Transaction};
 use super::key::{self, CampaignData};
+use super::rows::Rows;
+use crate::error::StoreError;
 use crate::scheduler::{CampaignDefinition, SchedulerEvent};
 
 /// Twice what a pass takes in the state file.
@@ -26,6 +29,9 @@ pub(crate) struct Submission {
     /// The leader's limits and free disk space, so that every node decides alike.
     pub limits: AdmissionConfig,
     pub available_bytes: u64,
+    /// The source of the key in the campaign's ID.
+    #[serde(default, with = "since_version_2")]
+    pub random_number: Option<u64>,
 }
 
 fn compute_reserved_bytes(seed_count: u64) -> u64 {
@@ -69,6 +75,18 @@ fn check_admission(
     Ok(())
 }
 
+impl Rows {
+    /// Returns the ID and specification of the team's campaign with `idempotency_key`.
+    pub fn find_submission(
+        &self,
+        team: &TeamName,
+        idempotency_key: &str,
+    ) -> Result<Option<(CampaignId, CampaignSpec)>, StoreError> {
+        let id = self.get(&key::encode_idempotency_key(team, idempotency_key))?;
+        id.map(|id| Ok((id, self.get_spec(id)?))).transpose()
+    }
+}
+
 impl Transaction<'_> {
     pub(super) fn submit_campaign(
         &mut self,
@@ -76,8 +94,11 @@ impl Transaction<'_> {
     ) -> Result<CampaignId, RequestError> {
         let Submission { team, spec, .. } = &submission;
         let idempotency_row = key::encode_idempotency_key(team, &submission.idempotency_key);
-        if let Some(id) = self.rows.get(&idempotency_row)? {
-            if self.rows.get_spec(id)? == *spec {
+        if let Some((id, saved_spec)) = self
+            .rows
+            .find_submission(team, &submission.idempotency_key)?
+        {
+            if saved_spec == *spec {
                 return Ok(id);
             }
             return Err(FarmError::InvalidRequest(format!(
@@ -96,10 +117,14 @@ impl Transaction<'_> {
             .map_err(FarmError::Refused)?;
 
         let reserved_bytes = compute_reserved_bytes(spec.seeds.count);
-        totals.last_campaign_id += 1;
+        let last_id = CampaignId(totals.last_campaign_id);
+        let id = match submission.random_number {
+            Some(random_number) => last_id.create_successor(random_number),
+            None => CampaignId(last_id.0 + 1),
+        };
+        totals.last_campaign_id = id.0;
         totals.active_campaign_count += 1;
         totals.reserved_bytes += reserved_bytes;
-        let id = CampaignId(totals.last_campaign_id);
         self.use_build(team, spec.build)?;
         let rows = &mut *self.rows;
         rows.put(key::TOTALS.to_vec(), &totals);

@@ -47,5 +47,5 @@ async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
         }
         assert_eq!(actual, *expected, "{request:?}");
     }
-    assert_eq!(farm.submit_campaign("new", 0, 1).await, CampaignId(10));
+    assert!(farm.submit_campaign("new", 0, 1).await > CampaignId(9));
 }

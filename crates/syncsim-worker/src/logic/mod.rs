@@ -2,6 +2,7 @@
 //! deterministically under paused time. This file is the asynchronous shell.
 
 mod build_table;
+mod downgrade;
 mod outbox;
 mod state;
 

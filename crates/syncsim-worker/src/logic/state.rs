@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::WorkerOptions;
 use super::build_table::BuildTable;
+use super::downgrade::downgrade_outcome;
 use super::outbox::Outbox;
 use crate::backend::{Job, JobOutput};
 
@@ -204,12 +205,13 @@ impl WorkerLogic {
                     wall_micros: (now - started_at).as_micros() as u64,
                 });
         }
-        for (seed, outcome) in output.outcomes {
+        for (seed, mut outcome) in output.outcomes {
             assert_eq!(
                 local.lease.seeds.get_index(seed),
                 Some(0),
                 "a job runs its seeds in order"
             );
+            downgrade_outcome(&mut outcome, local.spec.protocol_version);
             self.outbox.add_outcome(&local.lease, seed, outcome);
             local.lease.seeds.first.0 = seed.0.wrapping_add(1);
             local.lease.seeds.count -= 1;

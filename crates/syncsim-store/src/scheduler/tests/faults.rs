@@ -7,6 +7,7 @@ use proptest::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm_protocol::id::{ExecutionId, SeedRange};
+use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm_protocol::message::{HeldLease, WorkerState};
 use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, TaskKind};
 
@@ -106,6 +107,70 @@ fn machine_that_fails_every_execution_exhausts_no_seed_beside_a_slow_one() {
         Some(1)
     );
     assert_eq!(fixture.count_pending_seeds(), 0);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn any_number_of_faulty_machines_exhausts_no_seed_beside_a_healthy_one(
+        faulty_count in 2..12u64,
+        execution_seconds in 1..12u64,
+        // When each faulty machine joins, and for how many seconds it works before it fails.
+        histories in prop::collection::vec((0..20u64, prop_oneof![Just(0), 0..3u64]), 12),
+        leader_change_second in 0..60u64,
+    ) {
+        let mut fixture = Fixture::new();
+        fixture.execution_duration = Duration::from_secs(execution_seconds);
+        fixture.add_seeds(40);
+        let mut healthy_worker = create_worker(0);
+        let mut faulty_workers: Vec<_> = (1..=faulty_count).map(create_worker).collect();
+        let mut failed_workers = BTreeSet::new();
+        fixture.take_leases(&mut healthy_worker);
+        for second in 1..=100 * execution_seconds {
+            if second == leader_change_second {
+                fixture.change_leader();
+            }
+            if second % execution_seconds == 0 {
+                fixture.save_results(&mut healthy_worker, 1);
+            }
+            fixture.take_leases(&mut healthy_worker);
+            for (worker, &(start, healthy_seconds)) in faulty_workers.iter_mut().zip(&histories) {
+                if second < start {
+                    continue;
+                }
+                fixture.take_leases(worker);
+                // A machine's very first failure cannot be told from one that the seed causes.
+                let has_last_attempt = (worker.leases.iter())
+                    .any(|held| usize::from(held.lease.attempt_count) + 1 == MAX_ATTEMPT_COUNT);
+                let has_just_succeeded = healthy_seconds > 0 && !failed_workers.contains(&worker.id);
+                if second < start + healthy_seconds || (has_last_attempt && has_just_succeeded) {
+                    fixture.save_results(worker, u64::MAX);
+                } else if !worker.leases.is_empty() {
+                    failed_workers.insert(worker.id);
+                    fail_leases(&mut fixture, worker);
+                }
+            }
+            fixture.advance_time(Duration::from_secs(1));
+        }
+        let max_attempt_count = fixture.saved_attempts.values().map(BTreeSet::len).max();
+        prop_assert!(max_attempt_count < Some(MAX_ATTEMPT_COUNT));
+        prop_assert_eq!(fixture.count_pending_seeds(), 0);
+    }
+}
+
+#[test]
+fn seed_that_fails_on_every_machine_gets_all_its_attempts() {
+    let mut fixture = Fixture::new();
+    let campaign = fixture.add_seeds(1);
+    let mut workers = [1, 2, 3, 4].map(create_worker);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        for worker in &mut workers {
+            fixture.take_leases(worker);
+            fail_leases(&mut fixture, worker);
+        }
+    }
+    assert!(fixture.saved_attempts[&(campaign, Seed(0))].len() >= MAX_ATTEMPT_COUNT);
 }
 
 #[test]

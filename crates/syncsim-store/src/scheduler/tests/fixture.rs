@@ -15,6 +15,11 @@ use tokio::time::Instant;
 use crate::scheduler::state::Scheduler;
 use crate::scheduler::*;
 
+pub const MANY_SEEDS: SeedRange = SeedRange {
+    first: Seed(0),
+    count: 1_000_000,
+};
+
 pub struct Fixture {
     pub scheduler: Scheduler,
     pub now: Instant,
@@ -108,7 +113,8 @@ impl Fixture {
                 definition: definition.into(),
             });
         }
-        for (campaign, seed) in self.results.clone().into_keys() {
+        let saved_seeds = self.results.keys().chain(self.saved_attempts.keys());
+        for (campaign, seed) in saved_seeds.copied().collect::<BTreeSet<_>>() {
             self.publish_seed(campaign, seed);
         }
     }

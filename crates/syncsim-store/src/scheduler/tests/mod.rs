@@ -1,3 +1,4 @@
 mod faults;
 mod fixture;
 mod policy;
+mod shrinking;

@@ -4,17 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::Oracle;
-use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange};
+use syncsim_farm_protocol::encoding::ProtocolVersion;
+use syncsim_farm_protocol::id::{MachineId, SeedRange};
 use syncsim_farm_protocol::message::{BuildKey, BuildState, HeldBuild, Task, WorkerState};
 
-use super::fixture::{Fixture, create_worker};
-use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent, SeedProgress};
-
-const MANY_SEEDS: SeedRange = SeedRange {
-    first: Seed(0),
-    count: 1_000_000,
-};
+use super::fixture::{Fixture, MANY_SEEDS, create_worker};
+use crate::scheduler::{AttemptCounts, SchedulerEvent, SeedProgress};
 
 fn create_workers(count: u64) -> Vec<WorkerState> {
     (0..count).map(create_worker).collect()
@@ -233,47 +228,22 @@ fn worker_that_rejects_the_build_gets_no_lease() {
     assert_eq!(status.rejection_reason.as_deref(), Some("no seccomp"));
 }
 
-fn add_failure(fixture: &mut Fixture, campaign: CampaignId, seed: u64, kind: &str) {
-    let (seed, attempts) = (Seed(seed), AttemptCounts::default());
-    let task = PendingShrink {
-        oracle: Oracle::Model,
-        kind: kind.to_owned(),
-        attempts,
-    };
-    fixture.apply_event(SchedulerEvent::SeedsDecided {
-        campaign,
-        seeds: SeedRange::from_seed(seed),
-    });
-    fixture.apply_event(SchedulerEvent::ShrinkPending {
-        campaign,
-        seed,
-        task,
-    });
-}
-
 #[test]
-fn first_failures_of_each_kind_are_shrunk_at_once_and_all_others_last() {
+fn older_worker_gets_only_campaigns_of_its_version() {
     let mut fixture = Fixture::new();
-    let campaign = fixture.add_seeds(12);
-    (0..10).for_each(|seed| add_failure(&mut fixture, campaign, seed, "frequent"));
-    add_failure(&mut fixture, campaign, 10, "rare");
-    fixture.advance_time(Duration::from_secs(2));
-    let leases = fixture.take_leases(&mut WorkerState {
-        job_count: 20,
+    let newer = fixture.add_seeds(10);
+    let mut worker = WorkerState {
+        protocol_version: ProtocolVersion::FIRST,
         ..create_worker(1)
-    });
-    let mut expected = vec![Task::Shrink { is_thorough: true }; 4];
-    expected.extend([true, false].map(|is_first| Task::Execute { is_first }));
-    expected.extend([Task::Shrink { is_thorough: false }; 7]);
-    assert_eq!(
-        leases.iter().map(|lease| lease.task).collect::<Vec<_>>(),
-        expected
-    );
-    assert!(
-        leases[..4]
-            .iter()
-            .any(|lease| lease.seeds.first == Seed(10))
-    );
+    };
+    assert!(fixture.send_request(&mut worker).is_empty());
+    let status = fixture.scheduler.get_scheduling_status(newer).unwrap();
+    assert!(status.rejection_reason.unwrap().contains("upgrade"));
+
+    let older = fixture.add_seeds(10);
+    let campaign = fixture.scheduler.campaigns.get_mut(&older).unwrap();
+    campaign.definition.spec.protocol_version = ProtocolVersion::FIRST;
+    assert_eq!(fixture.take_leases(&mut worker)[0].campaign, older);
 }
 
 #[test]

@@ -1,0 +1,174 @@
+//! Shrink tasks use the job slots that no execution needs.
+
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
+use syncsim_farm_protocol::id::{CampaignId, SeedRange};
+use syncsim_farm_protocol::message::{Lease, Task, WorkerState};
+use syncsim_farm_protocol::record::TaskKind;
+
+use super::fixture::{Fixture, MANY_SEEDS, create_worker};
+use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent};
+
+const THOROUGH_SHRINK: Task = Task::Shrink { is_thorough: true };
+
+fn add_failure(fixture: &mut Fixture, campaign: CampaignId, seed: u64, kind: &str) {
+    let seed = Seed(seed);
+    let task = PendingShrink {
+        oracle: Oracle::Model,
+        kind: kind.to_owned(),
+        attempts: AttemptCounts::default(),
+    };
+    fixture.apply_event(SchedulerEvent::SeedsDecided {
+        campaign,
+        seeds: SeedRange::from_seed(seed),
+    });
+    fixture.apply_event(SchedulerEvent::ShrinkPending {
+        campaign,
+        seed,
+        task,
+    });
+}
+
+/// Adds a campaign of `seed_count` seeds whose last 10 have failed.
+fn add_failing_campaign(fixture: &mut Fixture, seed_count: u64) -> CampaignId {
+    let campaign = fixture.add_seeds(seed_count);
+    for seed in seed_count - 10..seed_count {
+        add_failure(fixture, campaign, seed, "frequent");
+    }
+    fixture.advance_time(Duration::from_secs(2));
+    campaign
+}
+
+fn create_large_worker(job_count: u32) -> WorkerState {
+    WorkerState {
+        job_count,
+        ..create_worker(1)
+    }
+}
+
+fn count_shrink_leases(worker: &WorkerState) -> usize {
+    let tasks = worker.leases.iter().map(|held| held.lease.task);
+    tasks
+        .filter(|task| task.get_kind() == TaskKind::Shrink)
+        .count()
+}
+
+fn list_tasks(leases: &[Lease]) -> Vec<Task> {
+    leases.iter().map(|lease| lease.task).collect()
+}
+
+#[test]
+fn first_failures_of_each_kind_are_shrunk_first_and_only_one_before_the_executions() {
+    let mut fixture = Fixture::new();
+    let campaign = add_failing_campaign(&mut fixture, 12);
+    add_failure(&mut fixture, campaign, 1, "rare");
+    let leases = fixture.take_leases(&mut create_large_worker(20));
+    let mut expected = vec![THOROUGH_SHRINK];
+    expected.extend([true, false].map(|is_first| Task::Execute { is_first }));
+    expected.extend([THOROUGH_SHRINK; 3]);
+    expected.extend([Task::Shrink { is_thorough: false }; 7]);
+    assert_eq!(list_tasks(&leases), expected);
+    assert_eq!(leases[0].seeds.first, Seed(1));
+}
+
+#[test]
+fn early_shrinks_take_a_bounded_share_of_the_slots_and_keep_it() {
+    for (job_count, expected_count) in [(1, 0), (2, 1), (99, 1), (200, 3)] {
+        let mut fixture = Fixture::new();
+        add_failing_campaign(&mut fixture, 1_000_000);
+        let mut worker = create_large_worker(job_count);
+        fixture.take_leases(&mut worker);
+        assert_eq!(count_shrink_leases(&worker), expected_count);
+        assert!(fixture.send_request(&mut worker).is_empty());
+    }
+}
+
+#[test]
+fn later_campaign_takes_the_slots_of_its_teams_shrinks_and_returns_them() {
+    let mut fixture = Fixture::new();
+    add_failing_campaign(&mut fixture, 10);
+    let mut worker = create_large_worker(4);
+    fixture.take_leases(&mut worker);
+    assert_eq!(count_shrink_leases(&worker), 4);
+    let later = fixture.add_campaign("notes", "later build", MANY_SEEDS);
+    assert_eq!(fixture.take_leases(&mut worker).len(), 4);
+    assert_eq!(count_shrink_leases(&worker), 0);
+
+    fixture.apply_event(SchedulerEvent::CampaignRemoved { campaign: later });
+    fixture.take_leases(&mut worker);
+    worker.job_count = 20;
+    fixture.take_leases(&mut worker);
+    assert_eq!(count_shrink_leases(&worker), 10);
+}
+
+#[test]
+fn other_team_takes_its_fair_share_of_the_shrinking_slots() {
+    let mut fixture = Fixture::new();
+    add_failing_campaign(&mut fixture, 10);
+    let mut worker = create_large_worker(8);
+    fixture.take_leases(&mut worker);
+    fixture.add_campaign("other", "other build", MANY_SEEDS);
+    for _ in 0..3 {
+        fixture.take_leases(&mut worker);
+        assert_eq!(count_shrink_leases(&worker), 4);
+    }
+}
+
+/// Returns a worker that holds one of the two last executions, and one that shrinks.
+fn start_last_execution(fixture: &mut Fixture) -> [WorkerState; 2] {
+    let campaign = fixture.add_seeds(11);
+    let mut workers = [create_worker(1), create_worker(2)];
+    for worker in &mut workers {
+        fixture.take_leases(worker);
+    }
+    (1..11).for_each(|seed| add_failure(fixture, campaign, seed, "frequent"));
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.send_request(&mut workers[0]);
+    fixture.save_results(&mut workers[1], 1);
+    assert_eq!(
+        list_tasks(&fixture.take_leases(&mut workers[1])),
+        [THOROUGH_SHRINK]
+    );
+    workers
+}
+
+#[test]
+fn seed_of_a_lost_worker_takes_the_slot_of_a_shrink() {
+    let mut fixture = Fixture::new();
+    fixture.execution_duration = Duration::from_secs(10);
+    let [_lost_worker, mut worker] = start_last_execution(&mut fixture);
+    fixture.scheduler.config.lease_timeout = Duration::from_secs(1);
+    fixture.advance_time(Duration::from_millis(600));
+    assert!(fixture.send_request(&mut worker).is_empty());
+    fixture.advance_time(Duration::from_millis(600));
+    assert_eq!(fixture.take_leases(&mut worker)[0].seeds.first, Seed(0));
+    assert_eq!(count_shrink_leases(&worker), 0);
+}
+
+#[test]
+fn straggler_is_hedged_on_a_worker_that_shrinks() {
+    let mut fixture = Fixture::new();
+    let [_straggler, mut worker] = start_last_execution(&mut fixture);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.take_leases(&mut worker)[0].seeds.first, Seed(0));
+    assert_eq!(fixture.scheduler.get_fleet_status().hedged_lease_count, 1);
+}
+
+#[test]
+fn no_execution_is_prefetched_behind_a_shrink() {
+    let mut fixture = Fixture::new();
+    add_failing_campaign(&mut fixture, 1_000_000);
+    let mut worker = create_worker(1);
+    let mut other = create_worker(2);
+    fixture.take_leases(&mut worker);
+    fixture.save_results(&mut worker, 1);
+    fixture.take_leases(&mut worker);
+    other.prefetch_count = 1;
+    assert_eq!(
+        list_tasks(&fixture.take_leases(&mut other)),
+        [THOROUGH_SHRINK]
+    );
+    assert_eq!(fixture.take_leases(&mut other), []);
+}
