@@ -1,6 +1,7 @@
 //! Tests that run the real `syncsim` executable, with real farm processes on loopback.
 
 mod bad_input;
+mod campaign_identity;
 mod farm;
 mod fault_tolerance;
 mod init;
@@ -12,5 +13,6 @@ mod released_data;
 mod replay;
 mod run;
 mod trace;
+mod upgrade;
 mod workers;
 mod workspace;

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -16,8 +17,10 @@ pub const RUN: &str = "run --scenario small.toml --jobs 2";
 /// A campaign with a few failures, in the output directory `out`.
 pub const FAILING_RUN: &str = "run --scenario small.toml --jobs 2 --seed-count 6 --engine-option bug=duplicate_applied --output-directory out";
 
+#[derive(Clone)]
 pub struct Workspace {
-    directory: TempDir,
+    directory: Arc<TempDir>,
+    program: PathBuf,
 }
 
 pub struct CommandOutput {
@@ -40,7 +43,18 @@ impl Workspace {
             .unwrap();
         let scenario = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/small.toml");
         fs::copy(scenario, directory.path().join("small.toml")).unwrap();
-        Self { directory }
+        Self {
+            directory: Arc::new(directory),
+            program: env!("CARGO_BIN_EXE_syncsim").into(),
+        }
+    }
+
+    /// Returns a handle of the same directory that runs `program` as `syncsim`.
+    pub fn with_program(&self, program: PathBuf) -> Self {
+        Self {
+            directory: self.directory.clone(),
+            program,
+        }
     }
 
     pub fn get_path(&self, path: &str) -> PathBuf {
@@ -49,7 +63,7 @@ impl Workspace {
 
     /// `arguments` are split as a shell would split them.
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_syncsim"));
+        let mut command = Command::new(&self.program);
         command
             .args(shlex::split(arguments).unwrap())
             .current_dir(self.directory.path());

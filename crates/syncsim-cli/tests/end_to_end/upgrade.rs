@@ -1,0 +1,193 @@
+//! The programs of the first release and of this one work together.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use crate::workspace::{BackgroundCommand, Workspace, assert_contains, wait_until};
+
+const STORE_COUNT: usize = 3;
+const FAILING_SPEC: &str = "--scenario small.toml --engine-option bug=ack_before_sync";
+const SMALL_SEED_COUNT: usize = 100;
+
+/// Returns a handle of the same directory that runs the released `syncsim`.
+fn use_released_program(workspace: &Workspace) -> Workspace {
+    let program = std::env::var_os("SYNCSIM_RELEASED_PROGRAM").expect(
+        "SYNCSIM_RELEASED_PROGRAM must be the path of release 0.1.0's `syncsim`; \
+         scripts/test.d/upgrade.sh builds it and runs this test",
+    );
+    workspace.with_program(PathBuf::from(program))
+}
+
+/// Returns the build of the output directory `directory`.
+fn get_saved_build(workspace: &Workspace, directory: &str) -> String {
+    let names = workspace.list_directory(&format!("{directory}/builds"));
+    format!("{directory}/builds/{}", names[0])
+}
+
+/// A released farm, and a campaign that is too large to end.
+struct LoadedFarm {
+    released: Workspace,
+    stores: Vec<Option<BackgroundCommand>>,
+    workers: Vec<BackgroundCommand>,
+    campaign: String,
+    result_count: u64,
+}
+
+impl LoadedFarm {
+    fn start(released: Workspace) -> Self {
+        released.run_command(&format!("farm init farm --store-count {STORE_COUNT}"), 0);
+        let stores = (1..=STORE_COUNT).map(|id| Some(start_store(&released, id)));
+        let stores = stores.collect();
+        let workers = vec![start_worker(&released), start_worker(&released)];
+        let submit = format!(
+            "campaign submit --farm farm --retry-timeout 5m {FAILING_SPEC} --seed-count 200000 \
+             --max-shrink-count 5"
+        );
+        let campaign = released.run_command(&submit, 0).stdout.trim().to_owned();
+        let mut farm = Self {
+            released,
+            stores,
+            workers,
+            campaign,
+            result_count: 0,
+        };
+        farm.wait_for_progress();
+        farm
+    }
+
+    /// Waits until all nodes have recovered and more results are saved. None may have been lost.
+    fn wait_for_progress(&mut self) {
+        wait_until(|| {
+            let status = self.released.query_json("farm status farm");
+            let is_running =
+                |store: &Value| store["role"] == "leader" || store["role"] == "follower";
+            status["stores"]
+                .as_array()?
+                .iter()
+                .all(is_running)
+                .then_some(())
+        });
+        let status = format!("campaign status {} --farm farm", self.campaign);
+        let count_results = || self.released.query_json(&status)["result_count"].as_u64();
+        let first_count = wait_until(count_results);
+        assert!(first_count >= self.result_count);
+        self.result_count = wait_until(|| count_results().filter(|&count| count > first_count));
+    }
+
+    fn get_leader(&self) -> usize {
+        wait_until(|| self.released.query_json("farm status farm")["leader"].as_u64()) as usize
+    }
+
+    fn kill_store(&mut self, id: usize) {
+        self.stores[id - 1] = None;
+    }
+
+    fn restart_store(&mut self, id: usize, program: &Workspace) {
+        self.kill_store(id);
+        self.stores[id - 1] = Some(start_store(program, id));
+        self.wait_for_progress();
+    }
+
+    /// Returns the verdicts so far, by seed.
+    fn export_verdicts(&self, program: &Workspace) -> Vec<Value> {
+        let export = format!(
+            "campaign export {} --farm farm --output-directory load",
+            self.campaign
+        );
+        program.run_command(&export, 4);
+        program.read_verdicts("load")
+    }
+}
+
+fn start_store(program: &Workspace, id: usize) -> BackgroundCommand {
+    program.start_command(&format!("store --config farm/store-{id}/store.toml"))
+}
+
+fn start_worker(program: &Workspace) -> BackgroundCommand {
+    program.start_command("worker --config farm/worker/worker.toml --jobs 1")
+}
+
+#[test]
+#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
+fn released_farm_upgrades_node_by_node_under_load() {
+    let current = Workspace::new();
+    let released = use_released_program(&current);
+    let small_spec = format!("{FAILING_SPEC} --seed-count {SMALL_SEED_COUNT}");
+    released.run_command(
+        &format!("run {small_spec} --jobs 2 --output-directory expected"),
+        1,
+    );
+    let expected = released.read_verdicts("expected");
+    let mut farm = LoadedFarm::start(released.clone());
+    // This campaign waits behind the large one, and its client stays connected throughout.
+    let queued_run = format!("run --farm farm {small_spec} --output-directory queued");
+    let mut released_client = released.start_command(&queued_run);
+    let repeated_options = "--farm farm --scenario small.toml --seed-count 1 --idempotency-key key";
+    let submit = format!("campaign submit {repeated_options} --engine-option bug=ack_before_sync");
+    let repeated_campaign = released.run_command(&submit, 0).stdout;
+    let early_verdicts = farm.export_verdicts(&current);
+
+    // A released node leads upgraded ones. Then it follows one, and copies all data from them.
+    let last_id = farm.get_leader();
+    for id in (1..=STORE_COUNT).filter(|&id| id != last_id) {
+        farm.restart_store(id, &current);
+    }
+    while farm.get_leader() == last_id {
+        farm.restart_store(last_id, &released);
+    }
+    let new_submit = "campaign submit --farm farm --scenario small.toml --seed-count 5";
+    let refusal = current.run_command(&format!("{new_submit} --retry-timeout 3s"), 4);
+    assert_contains(&refusal.stderr, "upgrade");
+    farm.kill_store(last_id);
+    fs::remove_dir_all(current.get_path(&format!("farm/store-{last_id}/data"))).unwrap();
+    farm.restart_store(last_id, &released);
+
+    farm.restart_store(last_id, &current);
+    let new_campaign = current.run_command(new_submit, 0).stdout.trim().to_owned();
+    let build = get_saved_build(&current, "expected");
+    let submit = format!("campaign submit {repeated_options} --engine {build}");
+    assert_eq!(current.run_command(&submit, 0).stdout, repeated_campaign);
+    farm.restart_store(farm.get_leader(), &current);
+    farm.workers[0] = start_worker(&current);
+    farm.wait_for_progress();
+
+    released.run_command(&format!("campaign cancel {} --farm farm", farm.campaign), 0);
+    released_client.wait_for_exit(Some(1));
+    assert_eq!(released.read_verdicts("queued"), expected);
+    current.run_command(&format!("campaign wait {new_campaign} --farm farm"), 0);
+    let verdicts = farm.export_verdicts(&released);
+    assert!(verdicts.iter().all(|it| it["verdict"] != "harness_error"));
+    for (earlier, later) in early_verdicts.iter().zip(&verdicts) {
+        assert!(
+            earlier["verdict"] == "pending" || earlier == later,
+            "{earlier} {later}"
+        );
+    }
+
+    farm.kill_store(last_id);
+    let refusal = start_store(&released, last_id).wait_for_exit(Some(2));
+    assert_contains(&refusal, "format version 2");
+}
+
+#[test]
+#[ignore = "needs the released program, which scripts/test.d/upgrade.sh builds"]
+fn interrupted_run_of_the_released_program_resumes() {
+    let current = Workspace::new();
+    let released = use_released_program(&current);
+    let options = "--scenario small.toml --jobs 2 --seed-count 1000 --max-shrink-count 2";
+    let run = format!("run {options} --engine-option bug=ack_before_sync --output-directory");
+    released.run_command(&format!("{run} expected"), 1);
+    let interrupted = released.run_json_command(&format!("{run} out --timeout 1ms"), 4);
+
+    let build = get_saved_build(&current, "out");
+    let resume = format!("run {options} --engine {build} --output-directory out");
+    let summary = current.run_json_command(&resume, 1);
+    assert_eq!(summary["campaign_id"], interrupted["campaign_id"]);
+    assert_eq!(summary["shrunk_count"], json!(2));
+    assert_eq!(
+        current.read_verdicts("out"),
+        current.read_verdicts("expected")
+    );
+}
