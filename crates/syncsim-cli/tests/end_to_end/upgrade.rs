@@ -138,7 +138,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
         farm.restart_store(last_id, &released);
     }
     let new_submit = "campaign submit --farm farm --scenario small.toml --seed-count 5";
-    let refusal = current.run_command(&format!("{new_submit} --retry-timeout 3s"), 4);
+    let refusal = current.run_command(new_submit, 4);
     assert_contains(&refusal.stderr, "upgrade");
     farm.kill_store(last_id);
     fs::remove_dir_all(current.get_path(&format!("farm/store-{last_id}/data"))).unwrap();

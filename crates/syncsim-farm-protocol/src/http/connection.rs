@@ -21,7 +21,7 @@ use crate::encoding::ProtocolVersion;
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::limits::MAX_MESSAGE_BYTES;
-use crate::message::{Reply, Request, format_rpc_path};
+use crate::message::{FarmError, Reply, Request, format_rpc_path};
 
 /// Short enough that a healed network is noticed despite the kernel's exponential SYN backoff.
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -92,10 +92,19 @@ impl Connection {
                 });
             }
         }
-        Err(TransportError(format!(
-            "{address}: the node's version of syncsim is too old for this request; upgrade the \
-             store nodes first"
-        )))
+        // One older node keeps the whole farm at its version, so no other node would accept it.
+        let message = format!(
+            "the store node at {address} has an older version of syncsim; upgrade all store nodes \
+             before the clients"
+        );
+        let status_reply = Box::pin(self.send_request(&Request::GetNodeStatus));
+        match min_version {
+            ProtocolVersion::FIRST => Err(TransportError(message)),
+            _ => Ok(Reply {
+                result: Err(FarmError::Refused(message)),
+                ..status_reply.await?
+            }),
+        }
     }
 
     /// Starts to connect in the background, unless the connection is open or being opened.

@@ -144,10 +144,9 @@ impl Peers {
         &self.peer_ids
     }
 
-    /// Returns the highest version that `peer` knew in its latest message, or the first version.
-    pub fn get_version(&self, peer: StoreId) -> ProtocolVersion {
-        let versions = self.versions.lock().unwrap();
-        versions.get(&peer).copied().unwrap_or_default()
+    /// Returns the highest version that `peer` knew in its latest message, if it has sent one.
+    pub fn get_version(&self, peer: StoreId) -> Option<ProtocolVersion> {
+        self.versions.lock().unwrap().get(&peer).copied()
     }
 
     pub fn get_boot_id(&self) -> BootId {

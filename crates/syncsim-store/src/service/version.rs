@@ -4,6 +4,7 @@
 use std::fmt::Display;
 
 use syncsim_farm_protocol::encoding::ProtocolVersion;
+use syncsim_farm_protocol::id::StoreId;
 use syncsim_farm_protocol::message::FarmError;
 
 use super::RequestContext;
@@ -15,7 +16,7 @@ use crate::state::command::Operation;
 /// next call or leader tries again.
 pub(super) async fn enable_common_version(node: &Node, leadership: &Leadership) {
     let peer_ids = node.peers.get_peer_ids().iter();
-    let versions = peer_ids.map(|&id| node.peers.get_version(id));
+    let versions = peer_ids.map(|&id| node.peers.get_version(id).unwrap_or_default());
     let version = versions.fold(ProtocolVersion::CURRENT, Ord::min);
     let operation = Operation::EnableVersion(version);
     if version > node.state.get_enabled_version()
@@ -27,11 +28,12 @@ pub(super) async fn enable_common_version(node: &Node, leadership: &Leadership) 
 
 pub(super) fn describe_pending_upgrade(node: &Node, problem: impl Display) -> FarmError {
     let peer_ids = node.peers.get_peer_ids().iter();
-    let old_ids: Vec<_> = peer_ids
-        .filter(|&&id| node.peers.get_version(id) < ProtocolVersion::CURRENT)
+    let silent_ids: Vec<_> = peer_ids
+        .filter(|&&id| node.peers.get_version(id).is_none())
         .collect();
     FarmError::Unavailable(format!(
-        "{problem}; upgrade or start the store nodes {old_ids:?}"
+        "{problem}, which is enabled once all store nodes have reported it; no version is known \
+         of the nodes {silent_ids:?}"
     ))
 }
 
@@ -42,9 +44,14 @@ impl RequestContext<'_> {
             return Ok(());
         }
         let problem = format!("the request needs protocol version {version}");
-        if version > ProtocolVersion::CURRENT {
-            let message = format!("{problem}; upgrade the store nodes");
-            return Err(FarmError::InvalidRequest(message));
+        let peers = &self.node.peers;
+        let is_older = |&id: &StoreId| peers.get_version(id).is_some_and(|it| it < version);
+        let own_id = (ProtocolVersion::CURRENT < version).then_some(peers.node_id);
+        if let Some(id) = own_id.or_else(|| peers.get_peer_ids().iter().copied().find(is_older)) {
+            return Err(FarmError::Refused(format!(
+                "{problem}, but store node {id} has an older one; upgrade all store nodes before \
+                 the clients"
+            )));
         }
         Box::pin(enable_common_version(self.node, self.leadership)).await;
         if version > self.node.state.get_enabled_version() {
