@@ -24,6 +24,10 @@ pub struct Contract {
     pub conflict_policy: ConflictPolicy,
     /// The longest time from the last fault until all clients agree.
     pub max_convergence_time: VirtualDuration,
+    /// How often a minute one timer may send or write once the engine has converged, for each
+    /// notebook of a client and each membership of the backend. A timer that no edit has started
+    /// and that leads to no write may do so ten times as often.
+    pub idle_budget: u32,
     /// The faults that the engine claims to survive. No other fault is generated.
     pub survived_faults: BTreeSet<FaultKind>,
     /// The names passed to `Context::assert_sometimes`, so that unreached ones can be listed.
@@ -44,6 +48,7 @@ impl Default for Contract {
             rejects_edits: false,
             conflict_policy: ConflictPolicy::default(),
             max_convergence_time: VirtualDuration::from_secs(600),
+            idle_budget: 90,
             survived_faults: FaultKind::ALL.into(),
             sometimes_assertions: BTreeSet::new(),
             fault_points: BTreeSet::new(),

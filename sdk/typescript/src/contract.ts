@@ -40,7 +40,10 @@ export interface ConflictPolicy {
 export interface Contract<EditKind extends string = string> {
   /** The default is `ordered`, which `WebSocket` and `fetch` require. */
   transportMode?: "ordered" | "unordered";
-  /** The time after which a silently broken connection closes. The default is `"60s"`. */
+  /**
+   * The time after which a keepalive closes a silently broken connection. It counts towards
+   * `maxConvergenceTime`. The default is `"60s"`.
+   */
   transportTimeout?: Duration;
   /** The edit kinds that the engine implements. The default is all of a built-in model's. */
   editKinds?: readonly EditKind[];
@@ -51,6 +54,11 @@ export interface Contract<EditKind extends string = string> {
   conflictPolicy?: ConflictPolicy;
   /** The longest time from the last fault until all clients agree. The default is `"10m"`. */
   maxConvergenceTime?: Duration;
+  /**
+   * How often a minute one timer may send or write once the engine has converged, for each notebook.
+   * The default is 90.
+   */
+  idleBudget?: number;
   /** The faults that the engine claims to survive. The default is `ALL_FAULTS`. */
   survivedFaults?: readonly FaultKind[];
   /** The names passed to `assertSometimes`, so that the report can list unreached ones. */

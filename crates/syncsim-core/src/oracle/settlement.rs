@@ -1,4 +1,5 @@
-//! The `settlement` oracle: after the timeout the state is constant, and messages come to an end.
+//! The `settlement` oracle: after the timeout the state is constant, messages come to an end, and
+//! timers stay within the idle budget.
 
 use super::difference::attach_difference;
 use super::digest::Observation;
@@ -6,7 +7,7 @@ use crate::id::NodeId;
 use crate::ledger::Ledger;
 use crate::model::Model;
 use crate::result::{Oracle, Violation};
-use crate::time::VirtualTime;
+use crate::time::{VirtualDuration, VirtualTime};
 
 /// One kind for both limits, because shrinking changes which of them a loop reaches first.
 const ENDLESS_MESSAGES: &str = "endless_messages";
@@ -65,6 +66,50 @@ pub(crate) fn report_endless_chain(
     );
     let mut violation = Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message);
     if let NodeId::Client(client) = node {
+        violation.witness.clients = vec![client];
+    }
+    violation
+}
+
+/// A timer that sent or wrote more often in one window than the idle budget admits.
+pub(crate) struct Overload {
+    pub node: NodeId,
+    pub timer_name: &'static str,
+    pub firing_count: u64,
+    pub admitted_count: u64,
+    pub window: VirtualDuration,
+}
+
+/// The limit that activity above the idle budget has exceeded.
+#[derive(Clone, Copy)]
+pub(crate) enum ActivityEnd {
+    Timeout(VirtualDuration),
+    EventCount(u64),
+}
+
+pub(crate) fn report_endless_activity(
+    overload: &Overload,
+    time: VirtualTime,
+    end: ActivityEnd,
+) -> Box<Violation> {
+    let Overload {
+        node,
+        timer_name,
+        firing_count,
+        admitted_count,
+        window,
+    } = overload;
+    let length = match end {
+        ActivityEnd::Timeout(timeout) => format!("more than {timeout}"),
+        ActivityEnd::EventCount(event_count) => format!("{event_count} events"),
+    };
+    let message = format!(
+        "{node} is still active at {time}, after {length} without an edit or fault: its timer \
+         `{timer_name}` sent or wrote {firing_count} times in {window}, and the contract's \
+         `idle_budget` admits {admitted_count}"
+    );
+    let mut violation = Violation::new(Oracle::Settlement, "endless_activity", message);
+    if let NodeId::Client(client) = *node {
         violation.witness.clients = vec![client];
     }
     violation

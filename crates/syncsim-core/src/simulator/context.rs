@@ -90,6 +90,7 @@ impl Context<'_> {
             token,
             node,
             start_count,
+            delay_magnitude: (u64::BITS - delay.0.leading_zeros()) as u8,
         });
         let mut cause = world.derive_choice(Choice::Timer);
         if delay != VirtualDuration::ZERO {
@@ -134,6 +135,9 @@ impl Context<'_> {
             return ConnectionId(u32::MAX);
         }
         let connection = self.world.create_connection(node, peer.to_number());
+        let is_link_working =
+            self.world.is_reachable(node) && self.world.is_reachable(peer.to_number());
+        self.world.handler.output.peer_count += u32::from(is_link_working);
         let cause = self.world.derive_choice(Choice::Connect);
         self.world.emit_effect(Effect::Connect(connection), cause);
         connection
@@ -147,16 +151,18 @@ impl Context<'_> {
             .world
             .connections
             .get_mut(connection.0 as usize)
-            .map(|state| state.get_ends(node))
+            .map(|state| (state.is_broken, state.get_ends(node)))
         {
-            Some((end, peer_end)) if end.node == node && end.state == EndState::Open => {
+            Some((is_broken, (end, peer_end)))
+                if end.node == node && end.state == EndState::Open =>
+            {
                 let peer = peer_end.node;
-                let cause = self.world.derive_message_cause(peer);
+                let cause = self.world.derive_message_cause(peer, !is_broken);
                 let payload = self.world.payloads.insert(payload);
                 self.world
                     .emit_effect(Effect::Send(connection, payload), cause);
             }
-            Some((end, _)) if end.node == node && end.state == EndState::Closed => {}
+            Some((_, (end, _))) if end.node == node && end.state == EndState::Closed => {}
             _ => self.report_misuse(
                 "send_before_open",
                 format_args!("sent on {connection:?} before its `ConnectionOpened` event"),
@@ -167,7 +173,7 @@ impl Context<'_> {
     /// Does nothing for a connection that is closed.
     pub fn close(&mut self, connection: ConnectionId) {
         if let Some(peer) = self.world.close_end(self.world.handler.node, connection) {
-            let cause = self.world.derive_message_cause(peer.to_number());
+            let cause = self.world.derive_message_cause(peer.to_number(), false);
             self.world.emit_effect(Effect::Close(connection), cause);
         }
     }
@@ -303,6 +309,7 @@ impl Context<'_> {
 
     fn emit_sync(&mut self, scope: SyncScope, sync_number: Option<u32>) {
         if !matches!(scope, SyncScope::File(file) if !self.check_file(file, 0)) {
+            self.world.handler.output.has_used_disk |= self.get_disk_mut().take_has_new_changes();
             let cause = self.world.derive_choice(Choice::Sync);
             self.world
                 .emit_effect(Effect::StartSync { scope, sync_number }, cause);
@@ -346,6 +353,7 @@ impl Context<'_> {
         length: usize,
         content_hash: u64,
     ) {
+        self.world.handler.output.has_used_disk = true;
         let effect = StorageEffect {
             operation,
             file,

@@ -67,7 +67,7 @@ impl World {
         let cause = Cause::from_key(self.seed_key.derive_named("step").derive(step.id.0.into()));
         let node = find_node(&step.action).unwrap_or_default();
         self.queue.push_with_priority(
-            step.at,
+            step.at + self.plan_delay,
             Pending {
                 node,
                 cause,
@@ -111,7 +111,13 @@ impl World {
         let state = &mut self.nodes[node as usize];
         let mut end_delay = None;
         match step.action {
-            Action::Edit(_) => state.inbox.push_back((Input::Edit(index), cause)),
+            Action::Edit(_) => {
+                let cause = Cause {
+                    is_from_edit: true,
+                    ..cause
+                };
+                state.inbox.push_back((Input::Edit(index), cause));
+            }
             Action::Offline {
                 duration, silent, ..
             } => {

@@ -11,6 +11,7 @@ mod edits;
 mod effect;
 mod evaluation;
 mod faults;
+mod idle;
 mod network;
 mod node;
 mod pending;

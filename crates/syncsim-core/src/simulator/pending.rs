@@ -11,11 +11,16 @@ pub(super) struct Cause {
     pub(super) key: RandomKey,
     /// The length of the causal path back to a step or a timer with a delay.
     pub(super) depth: u32,
+    /// Whether the causal path starts at an edit.
+    pub(super) is_from_edit: bool,
 }
 
 impl Cause {
     pub(super) fn from_key(key: RandomKey) -> Self {
-        Self { key, depth: 0 }
+        Self {
+            key,
+            ..Self::default()
+        }
     }
 
     #[inline]
@@ -23,6 +28,7 @@ impl Cause {
         Self {
             key: self.key.derive(id),
             depth: self.depth + 1,
+            ..self
         }
     }
 }
@@ -41,6 +47,8 @@ pub(super) enum PendingKind {
     Internal(Internal),
     /// Ends a phase of the execution.
     Deadline,
+    /// Compares the timers' activity with the idle budget.
+    IdleCheck,
 }
 
 impl PendingKind {

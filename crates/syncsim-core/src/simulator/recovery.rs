@@ -55,6 +55,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn begin_recovery_stage(&mut self) {
         self.begin_phase("recovery");
+        self.begin_idle_period(self.world.now);
         self.resume_timers();
     }
 

@@ -35,11 +35,8 @@ impl<E: Engine> Simulation<'_, E> {
     /// Stops the faults and settles. Returns the final state of all clients.
     pub(super) fn settle(&mut self) -> Result<Observation<E::Model>, Abort> {
         self.begin_phase("barrier");
-        let last_fault_time = self.world.stop_faults(self.plan);
-        for node in 0..self.world.nodes.len() as u32 {
-            self.advance_node(node)?;
-        }
-        self.run_until(last_fault_time + self.get_settlement_timeout())?;
+        let timeout = self.end_faults()?;
+        self.run_until(timeout)?;
         let all_clients: Vec<_> = self.plan.clients.iter().map(|client| client.id).collect();
         let at_timeout = self.observe_clients(&all_clients)?;
         if self.is_idle() {
@@ -47,6 +44,7 @@ impl<E: Engine> Simulation<'_, E> {
         }
 
         self.begin_phase("quiescence");
+        self.begin_idle_period(timeout);
         let baseline = self.measure_activity();
         let (start, period) = (self.world.now, self.plan.settlement.quiescence_period);
         let sampled_clients = self.sample_clients();
@@ -58,10 +56,21 @@ impl<E: Engine> Simulation<'_, E> {
             self.check_unchanged(&at_timeout, &sample, start, &baseline)?;
         }
         self.run_until(start + period)?;
+        self.wait_until_idle(timeout)?;
         self.drain_events()?;
         let after_drain = self.observe_clients(&all_clients)?;
         self.check_unchanged(&at_timeout, &after_drain, start, &baseline)?;
         Ok(after_drain)
+    }
+
+    /// Ends every fault. Returns the time by which the clients must have converged.
+    pub(super) fn end_faults(&mut self) -> Result<VirtualTime, Abort> {
+        let last_fault_time = self.world.stop_faults(self.plan);
+        self.begin_idle_period(last_fault_time);
+        for node in 0..self.world.nodes.len() as u32 {
+            self.advance_node(node)?;
+        }
+        Ok(last_fault_time + self.get_settlement_timeout())
     }
 
     pub(super) fn get_settlement_timeout(&self) -> VirtualDuration {

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::context::Context;
+use super::idle::IdleState;
 use super::network::{EndState, PayloadId};
 use super::pending::{Cause, Input, Pending, PendingKind};
 use super::timers::Timer;
@@ -59,6 +60,7 @@ pub(super) struct Simulation<'a, E: Engine> {
     /// Whether any client has shown any item.
     pub(super) has_visible_edit: bool,
     pub(super) event_limit: u64,
+    pub(super) idle: IdleState,
     max_causal_depth: u32,
 }
 
@@ -94,6 +96,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             executed_edit_count: 0,
             has_visible_edit: false,
             event_limit: plan.event_limit,
+            idle: IdleState::default(),
             max_causal_depth: MAX_CAUSAL_DEPTH.max(planned_edit_count * MAX_CAUSAL_DEPTH_PER_EDIT),
         }
     }
@@ -129,6 +132,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                         .handle_internal_event(self.plan, node, event, cause);
                     self.advance_node(node)?;
                 }
+                PendingKind::IdleCheck => self.check_timer_activity()?,
                 PendingKind::Deadline => break,
             }
         }
@@ -295,14 +299,16 @@ impl<'a, E: Engine> Simulation<'a, E> {
         let world = &mut self.world;
         let start_count = world.nodes[node as usize].start_count;
         let removed = world.timers.remove(timer, node);
-        let Some(Timer { name, token, .. }) =
+        let Some(fired @ Timer { name, token, .. }) =
             removed.filter(|fired| fired.start_count == start_count)
         else {
             return Ok(());
         };
         let is_backend = NodeId::from_number(node) == NodeId::Backend;
         let had_delay = cause.depth == 0;
-        if is_backend && !had_delay && world.backend_pause.consume_skipped_timer(name) {
+        let is_overdue =
+            is_backend && !had_delay && world.backend_pause.consume_skipped_timer(name);
+        if is_overdue {
             cause.depth = 0;
         }
         world.counters.count_timer(name);
@@ -311,6 +317,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
             name: Cow::Borrowed(name),
         });
         self.call_handler(node, Event::Timer { timer, name, token })?;
+        if !is_overdue {
+            self.world.meter_timer(&fired);
+        }
         if is_backend && had_delay {
             self.world.pause_backend_if_idle(name);
         }

@@ -9,6 +9,8 @@ pub(super) struct Timer {
     pub(super) node: u32,
     /// The start of the node that set the timer.
     pub(super) start_count: u32,
+    /// The number of bits of the delay in microseconds.
+    pub(super) delay_magnitude: u8,
 }
 
 /// A `TimerId` holds a slot's generation in its high half and the slot's index in its low half.

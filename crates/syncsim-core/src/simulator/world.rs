@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::backend_pause::BackendPause;
 use super::counters::Counters;
+use super::idle::{HandlerOutput, TimerMeter};
 use super::network::{Conditions, Connection, Payloads};
 use super::node::NodeState;
 use super::pending::{Cause, Input, Internal, Pending, PendingKind};
@@ -39,11 +40,14 @@ pub(super) struct RunningHandler {
     pub(super) cause: Cause,
     /// No crash is triggered during a read, because its edit has already been recorded.
     pub(super) is_read: bool,
+    pub(super) output: HandlerOutput,
     choice_counts: [u32; 5],
 }
 
 pub(super) struct World {
     pub(super) now: VirtualTime,
+    /// The total length of the idle probes, by which every later step is delayed.
+    pub(super) plan_delay: VirtualDuration,
     pub(super) seed_key: RandomKey,
     /// The number of handlers entered.
     pub(super) event_count: u64,
@@ -54,6 +58,7 @@ pub(super) struct World {
     pub(super) timers: Timers,
     /// While timers are stopped, the pending timers and transport timeouts.
     pub(super) stopped_timers: Option<Vec<(VirtualTime, Pending)>>,
+    pub(super) timer_meter: TimerMeter,
     pub(super) backend_pause: BackendPause,
     pub(super) connections: Vec<Connection>,
     pub(super) payloads: Payloads,
@@ -86,6 +91,7 @@ impl World {
     ) -> Self {
         Self {
             now: VirtualTime(0),
+            plan_delay: VirtualDuration::ZERO,
             seed_key: RandomKey::from_seed(plan.seed).derive_named("execution"),
             event_count: 0,
             handler: RunningHandler::default(),
@@ -93,6 +99,7 @@ impl World {
             nodes: (0..node_count).map(|_| NodeState::new()).collect(),
             timers: Timers::default(),
             stopped_timers: None,
+            timer_meter: TimerMeter::new(plan, contract, node_count),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Vec::new(),
             payloads: Payloads::default(),
@@ -115,6 +122,11 @@ impl World {
             frame_target: None,
             scratch_buffer: Vec::new(),
         }
+    }
+
+    /// Returns the current time as the plan's steps count it.
+    pub(super) fn get_plan_time(&self) -> VirtualTime {
+        VirtualTime(self.now.0 - self.plan_delay.0)
     }
 
     #[inline(always)]
@@ -186,6 +198,7 @@ impl World {
             node,
             cause,
             is_read: handler == Handler::Read,
+            output: HandlerOutput::default(),
             choice_counts: [0; 5],
         };
         self.nodes[node as usize].handled_event_count += 1;
@@ -232,7 +245,7 @@ impl World {
     /// Returns the cause of the running handler's next message to `peer`. Messages to other nodes
     /// do not change it.
     #[inline]
-    pub(super) fn derive_message_cause(&mut self, peer: u32) -> Cause {
+    pub(super) fn derive_message_cause(&mut self, peer: u32, is_link_working: bool) -> Cause {
         let (event_count, message_count) = &mut self.nodes[peer as usize].latest_sender;
         *message_count = if *event_count == self.event_count {
             *message_count + 1
@@ -240,6 +253,7 @@ impl World {
             0
         };
         *event_count = self.event_count;
+        self.handler.output.peer_count += u32::from(is_link_working && *message_count == 0);
         self.handler
             .cause
             .derive(1 << 62 | u64::from(peer) << 32 | u64::from(*message_count))

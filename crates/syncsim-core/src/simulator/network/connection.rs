@@ -50,7 +50,7 @@ pub(in crate::simulator) struct Connection {
     /// The connecting end, then the accepting end.
     pub(in crate::simulator) ends: [End; 2],
     /// Messages sent from now on are lost. Those in flight still reach an open end.
-    pub(super) is_broken: bool,
+    pub(in crate::simulator) is_broken: bool,
 }
 
 impl Connection {
@@ -275,7 +275,7 @@ impl World {
         );
     }
 
-    fn is_reachable(&self, node: u32) -> bool {
+    pub(in crate::simulator) fn is_reachable(&self, node: u32) -> bool {
         let node = &self.nodes[node as usize];
         node.is_running && node.offline_count == 0 && node.suspension_count == 0
     }

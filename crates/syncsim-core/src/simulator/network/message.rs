@@ -73,9 +73,10 @@ impl World {
             self.time_out_send(node, connection, cause.derive(3));
             return self.drop_message((node, peer), message, payload, DropCause::Disconnected);
         }
+        let plan_time = self.get_plan_time();
         let delivery = self
             .conditions
-            .decide_delivery((node, peer), cause.key, self.now);
+            .decide_delivery((node, peer), cause.key, plan_time);
         if self.interest.fired_faults {
             self.report_faults(node, connection, message, delivery);
         }
@@ -165,7 +166,7 @@ impl World {
         key: MessageKey,
         delivery: Delivery,
     ) {
-        let time = self.now;
+        let time = self.get_plan_time();
         let peer_end = self.get_ends(connection, node).1;
         if std::mem::replace(&mut peer_end.last_send_time, time) != time {
             peer_end.simultaneous_send_count = 0;

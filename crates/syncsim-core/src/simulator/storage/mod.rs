@@ -66,6 +66,8 @@ pub(super) struct Disk {
     /// A superset of the files with unsynced changes.
     dirty_files: Vec<FileId>,
     key_value_index: KeyValueIndex,
+    /// `change_count` at the latest call of [`Disk::take_has_new_changes`].
+    reported_change_count: u64,
     /// The number of changes made.
     pub(super) change_count: u64,
     /// The number of changes whose effects have happened. The others follow a blocking sync or a
@@ -81,6 +83,7 @@ impl Disk {
             directory_changes: Vec::new(),
             dirty_files: Vec::new(),
             key_value_index: KeyValueIndex::default(),
+            reported_change_count: 0,
             change_count: 0,
             issued_count: 0,
         };
@@ -161,6 +164,11 @@ impl Disk {
         self.write_file(KEY_VALUE_FILE, offset, buffer);
         self.key_value_index
             .insert_batch(&self.inodes[KEY_VALUE_FILE.0 as usize].file.content, offset);
+    }
+
+    /// Returns whether the disk has changed since the previous call.
+    pub(super) fn take_has_new_changes(&mut self) -> bool {
+        std::mem::replace(&mut self.reported_change_count, self.change_count) != self.change_count
     }
 
     /// Makes the changes in `scope` before `end_sequence` durable.

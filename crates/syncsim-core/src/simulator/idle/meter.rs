@@ -1,0 +1,197 @@
+//! Counting how often each timer of each node sends or writes.
+//!
+//! All endless activity passes through a timer, so timers are counted instead of messages. A poll is
+//! then one firing, however many round trips, notebooks and peers it involves.
+
+use crate::contract::Contract;
+use crate::id::NodeId;
+use crate::oracle::settlement::Overload;
+use crate::plan::Plan;
+use crate::simulator::timers::Timer;
+use crate::simulator::world::{RunningHandler, World};
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// Only a window of this length can show that the activity is within the budget.
+pub(super) const MIN_WINDOW: VirtualDuration = VirtualDuration::from_secs(30);
+const MINUTE: VirtualDuration = VirtualDuration::from_secs(60);
+/// Polling that no edit has started and that writes nothing gets this multiple of the budget.
+const POLLING_FACTOR: u64 = 10;
+/// A timer with a delay below about 8 ms only yields, often several times for one poll.
+const MAX_YIELD_MAGNITUDE: u8 = 13;
+/// The firings in one window that are admitted beyond the budget.
+const SLACK_COUNT: u64 = 5;
+const FIRINGS_PER_EDIT: u64 = 4;
+
+/// What the running handler has done that counts as activity.
+#[derive(Clone, Copy, Default)]
+pub(in crate::simulator) struct HandlerOutput {
+    /// The peers that it has sent to, or connected to, over a working link.
+    pub(in crate::simulator) peer_count: u32,
+    /// Whether it has written, or synced unsynced writes.
+    pub(in crate::simulator) has_used_disk: bool,
+}
+
+impl HandlerOutput {
+    #[inline]
+    pub(super) fn is_active(self) -> bool {
+        self.peer_count > 0 || self.has_used_disk
+    }
+}
+
+/// The timers of one node with one name and similar delays.
+struct TimerLoad {
+    name: &'static str,
+    delay_magnitude: u8,
+    firing_count: u64,
+    /// The firings whose causal path starts at an edit.
+    edit_firing_count: u64,
+}
+
+#[derive(Default)]
+struct NodeLoad {
+    timers: Vec<TimerLoad>,
+    /// For the backend, the sum over all clients.
+    notebook_count: u64,
+    /// The other members of a client's notebooks, counted once for each notebook.
+    peer_count: u64,
+    /// The disk's number of changes at the start of the window.
+    initial_change_count: u64,
+}
+
+/// The activity in the current window.
+pub(in crate::simulator) struct TimerMeter {
+    pub(super) next_check_event_count: u64,
+    firings_per_minute: u64,
+    window_start: VirtualTime,
+    initial_edit_count: usize,
+    /// Indexed by node number.
+    nodes: Vec<NodeLoad>,
+}
+
+impl TimerMeter {
+    pub(in crate::simulator) fn new(plan: &Plan, contract: &Contract, node_count: u32) -> Self {
+        let mut member_counts = std::collections::BTreeMap::<_, u64>::new();
+        for &notebook in plan.clients.iter().flat_map(|client| &client.notebooks) {
+            *member_counts.entry(notebook).or_default() += 1;
+        }
+        let mut nodes: Vec<_> = (0..node_count).map(|_| NodeLoad::default()).collect();
+        nodes[0].notebook_count = member_counts.values().sum();
+        for client in &plan.clients {
+            let load = &mut nodes[NodeId::Client(client.id).to_number() as usize];
+            let notebooks = client.notebooks.iter();
+            load.notebook_count = notebooks.len() as u64;
+            load.peer_count = notebooks.map(|notebook| member_counts[notebook] - 1).sum();
+        }
+        if let Some(client) = plan.find_implicit_member() {
+            let load = &mut nodes[NodeId::Client(client).to_number() as usize];
+            load.notebook_count = member_counts.len() as u64;
+        }
+        Self {
+            next_check_event_count: 0,
+            firings_per_minute: contract.idle_budget.into(),
+            window_start: VirtualTime::default(),
+            initial_edit_count: 0,
+            nodes,
+        }
+    }
+
+    /// The backend's budget is for each membership, so its firing counts once for each peer.
+    #[inline]
+    pub(super) fn record_timer(&mut self, timer: &Timer, handler: &RunningHandler) {
+        let count = match NodeId::from_number(timer.node) {
+            NodeId::Backend => handler.output.peer_count.max(1).into(),
+            NodeId::Client(_) => 1,
+        };
+        let loads = &mut self.nodes[timer.node as usize].timers;
+        let is_same = |load: &TimerLoad| {
+            load.delay_magnitude == timer.delay_magnitude
+                && (std::ptr::eq(load.name, timer.name) || load.name == timer.name)
+        };
+        let index = loads.iter().position(is_same).unwrap_or_else(|| {
+            loads.push(TimerLoad {
+                name: timer.name,
+                delay_magnitude: timer.delay_magnitude,
+                firing_count: 0,
+                edit_firing_count: 0,
+            });
+            loads.len() - 1
+        });
+        loads[index].firing_count += count;
+        loads[index].edit_firing_count += count * u64::from(handler.cause.is_from_edit);
+    }
+}
+
+impl TimerLoad {
+    /// Returns pairs of a count of firings and the multiple of the budget that it may reach.
+    /// `change_count` is the number of changes of this node's and of the backend's disk.
+    fn list_limits(&self, node: &NodeLoad, change_count: u64) -> [(u64, u64); 2] {
+        let strict_multiple = node.notebook_count.max(1);
+        let polling_multiple = POLLING_FACTOR * strict_multiple;
+        if self.delay_magnitude <= MAX_YIELD_MAGNITUDE {
+            return [(self.firing_count, polling_multiple); 2];
+        }
+        // A client may store what each of its peers gossips.
+        let multiple = match 2 * change_count >= self.firing_count {
+            true => node.peer_count.clamp(strict_multiple, polling_multiple),
+            false => polling_multiple,
+        };
+        [
+            (self.edit_firing_count, strict_multiple),
+            (self.firing_count, multiple),
+        ]
+    }
+}
+
+impl World {
+    pub(super) fn is_meter_window_complete(&self) -> bool {
+        self.now - self.timer_meter.window_start >= MIN_WINDOW
+    }
+
+    pub(super) fn restart_meter_window(&mut self) {
+        let meter = &mut self.timer_meter;
+        meter.window_start = self.now;
+        meter.initial_edit_count = self.ledger.get_records().len();
+        for (load, node) in meter.nodes.iter_mut().zip(&self.nodes) {
+            load.timers.clear();
+            load.initial_change_count = node.disk.change_count;
+        }
+    }
+
+    /// Returns the timer that is furthest above its budget in the current window.
+    pub(super) fn find_overload(&self) -> Option<Overload> {
+        let meter = &self.timer_meter;
+        let window = self.now - meter.window_start;
+        let budget = u128::from(meter.firings_per_minute) * u128::from(window.0);
+        let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);
+        let edit_count = (self.ledger.get_records().len() - meter.initial_edit_count) as u64;
+        let count_changes = |node: usize| {
+            let change_count = self.nodes[node].disk.change_count;
+            change_count.saturating_sub(meter.nodes[node].initial_change_count)
+        };
+        let mut overloads = Vec::new();
+        for (node, load) in meter.nodes.iter().enumerate() {
+            let is_backend = node == 0;
+            let edit_multiple = if is_backend {
+                self.nodes.len() as u64
+            } else {
+                1
+            };
+            let slack = (SLACK_COUNT + FIRINGS_PER_EDIT * edit_count) * edit_multiple;
+            for timer in &load.timers {
+                let change_count = count_changes(0) + u64::from(!is_backend) * count_changes(node);
+                for (firing_count, multiple) in timer.list_limits(load, change_count) {
+                    let admitted_count = budget.saturating_mul(multiple).saturating_add(slack);
+                    overloads.extend((firing_count > admitted_count).then_some(Overload {
+                        node: NodeId::from_number(node as u32),
+                        timer_name: timer.name,
+                        firing_count,
+                        admitted_count,
+                        window,
+                    }));
+                }
+            }
+        }
+        (overloads.into_iter())
+            .max_by_key(|overload| overload.firing_count - overload.admitted_count)
+    }
+}

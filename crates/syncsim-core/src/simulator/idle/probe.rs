@@ -1,0 +1,71 @@
+//! Interrupting a plan to see whether activity above the idle budget ends without edits and faults.
+//!
+//! A probe is an early barrier. A livelock fails there, before it has filled the memory. Any other
+//! engine becomes idle, and the plan continues, delayed by the length of the probe.
+
+use std::mem::take;
+
+use crate::engine::Engine;
+use crate::plan::{Action, Plan};
+use crate::simulator::pending::{Internal, PendingKind};
+use crate::simulator::simulation::{Abort, Simulation};
+
+impl<E: Engine> Simulation<'_, E> {
+    pub(super) fn probe_idleness(&mut self) -> Result<(), Abort> {
+        self.begin_phase("idle_probe");
+        self.idle.probe_count += 1;
+        let world = &mut self.world;
+        let start = world.now;
+        let mut postponed_events = Vec::new();
+        for (time, pending) in world.queue.take_all(start) {
+            if is_postponed(self.plan, pending.kind) {
+                postponed_events.push((time, pending));
+            } else {
+                world.queue.push(time, pending);
+            }
+        }
+        let conditions = take(&mut world.conditions);
+        let sync_latency = take(&mut world.sync_latency);
+        let fault_points = take(&mut world.fault_points);
+        let armed_crashes: Vec<_> = (world.nodes.iter_mut())
+            .map(|node| take(&mut node.armed_crashes))
+            .collect();
+
+        let overload = self.idle.overload.take();
+        let timeout = self.end_faults()?;
+        self.idle.overload = overload;
+        self.wait_until_idle(timeout)?;
+
+        self.begin_phase("plan");
+        self.restart_idle_measurement(None);
+        let world = &mut self.world;
+        world.conditions = conditions;
+        world.sync_latency = sync_latency;
+        world.fault_points = fault_points;
+        for (node, crashes) in world.nodes.iter_mut().zip(armed_crashes) {
+            node.armed_crashes = crashes;
+        }
+        let delay = world.now - start;
+        world.plan_delay = world.plan_delay + delay;
+        for (time, pending) in postponed_events {
+            match pending.kind {
+                PendingKind::Internal(Internal::Step(_)) => {
+                    world.queue.push_with_priority(time + delay, pending)
+                }
+                _ => world.queue.push(time + delay, pending),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns true for the next step, the barrier and the ends of network conditions.
+fn is_postponed(plan: &Plan, kind: PendingKind) -> bool {
+    match kind {
+        PendingKind::Deadline | PendingKind::Internal(Internal::Step(_)) => true,
+        PendingKind::Internal(Internal::EndFault(index)) => {
+            matches!(plan.steps[index as usize].action, Action::Network { .. })
+        }
+        PendingKind::Internal(_) | PendingKind::Input(_) | PendingKind::IdleCheck => false,
+    }
+}
