@@ -22,7 +22,9 @@ impl NotesBackend {
     pub fn start(context: &mut Context<'_>, defect: Defect) -> EngineResult<Self> {
         let (journal, operations) = Journal::open::<Operation>(context)?;
         // If only the process crashed, unsynced records are readable but not yet safe to serve.
-        context.sync_blocking(SyncScope::All);
+        if defect != Defect::RecoveredLogNotSynced {
+            context.sync_blocking(SyncScope::All);
+        }
         let mut backend = Self {
             defect,
             journal,

@@ -15,6 +15,7 @@ use crate::defect::Defect;
 use crate::journal::Journal;
 use crate::merge::Notes;
 use crate::protocol::{Operation, Request, Response, send_message};
+use crate::receipts::{RECEIPT_TIMER, Receipts};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(15);
 
@@ -47,6 +48,7 @@ pub struct NotesClient {
     journal: Journal,
     replicas: BTreeMap<NotebookId, Replica>,
     connection: ConnectionState,
+    receipts: Receipts,
 }
 
 impl NotesClient {
@@ -67,6 +69,7 @@ impl NotesClient {
             journal,
             replicas,
             connection: ConnectionState::Disconnected,
+            receipts: Receipts::default(),
         };
         for record in records {
             client.apply_record(record);
@@ -142,7 +145,9 @@ impl NotesClient {
         operation: Operation,
     ) -> EngineResult<()> {
         let outbox = &self.get_replica(operation.notebook).outbox;
-        if outbox.iter().any(|pending| pending.id == operation.id) {
+        let is_own_edit = outbox.iter().any(|pending| pending.id == operation.id);
+        (self.receipts).schedule_receipt(context, &operation, is_own_edit, self.defect);
+        if is_own_edit {
             context.acknowledge_edit(operation.id, AcknowledgementLevel::Backend);
         }
         // No sync is needed: a crash also sets the cursor back, so the backend sends this again.
@@ -159,6 +164,16 @@ impl Node for NotesClient {
             Event::ConnectionClosed { .. } => {
                 self.connection = ConnectionState::Disconnected;
                 context.set_timer("reconnect", 0, RECONNECT_DELAY);
+            }
+            Event::Timer {
+                name: RECEIPT_TIMER,
+                token,
+                ..
+            } => {
+                if let ConnectionState::Connected(connection) = self.connection {
+                    let receipt = self.receipts.create_receipt(context, token);
+                    send_message(context, connection, &Request::Push(receipt))?;
+                }
             }
             Event::Timer { .. } | Event::ConnectivityChanged { .. } => {
                 self.connect_to_backend(context)

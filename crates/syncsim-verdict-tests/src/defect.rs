@@ -20,7 +20,16 @@ pub enum Defect {
 
     //
     // Storage, crashes and settlement.
-
+    /// The backend serves the records that a process crash left in the page cache without a sync.
+    RecoveredLogNotSynced,
+    /// There is no heartbeat, and the transport reports a dead connection only after 300 days.
+    NoKeepalive,
+    /// A client answers each of its own operations with another one after 20 ms.
+    FastEcho,
+    /// The same after 500 ms.
+    SlowEcho,
+    /// A client answers every operation with another one after 20 ms.
+    EchoOfEveryOperation,
     //
     // Hangs.
 }

@@ -8,6 +8,7 @@ mod journal;
 mod merge;
 #[path = "../../syncsim-cli/templates/rust/src/protocol.rs"]
 mod protocol;
+mod receipts;
 
 use syncsim::model::notebook::NotebookModel;
 use syncsim::{
@@ -44,6 +45,10 @@ impl Engine for NotesEngine {
         Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
+            transport_timeout: match self.defect {
+                Defect::NoKeepalive => syncsim::VirtualDuration::from_secs(300 * 86_400),
+                _ => Contract::default().transport_timeout,
+            },
             edit_kinds: [
                 EditKind::CreateNote,
                 EditKind::DeleteNote,

@@ -2,8 +2,10 @@
 
 mod crashes;
 mod devices;
+mod idle;
 mod network;
 mod oracles;
 mod plans;
+mod random_keys;
 mod scripted_engine;
 mod settlement;

@@ -272,6 +272,7 @@ pub fn create_contract(transport_mode: TransportMode) -> Contract {
 #[derive(Default)]
 pub struct Recording {
     pub records: Vec<TraceRecord<'static>>,
+    pub frames: Vec<HandlerFrame>,
     pub fired_faults: Vec<FiredFault>,
 }
 
@@ -285,7 +286,8 @@ impl Observer for Recorder {
         }
     }
 
-    fn enter_handler(&mut self, _: &HandlerFrame) {
+    fn enter_handler(&mut self, frame: &HandlerFrame) {
+        self.0.borrow_mut().frames.push(*frame);
         IS_IN_MODEL.set(Some(false));
     }
 

@@ -6,3 +6,5 @@ mod harness;
 mod conflicts;
 
 mod correct_engine;
+
+mod environment;

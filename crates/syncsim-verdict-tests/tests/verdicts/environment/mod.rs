@@ -1,0 +1,118 @@
+//! Defects that only the right crashes, pairs of faults, absences or settlement reveal.
+
+mod set_engine;
+
+use syncsim::{Engine, Seed};
+use syncsim_core::plan::{Action, Plan, generate_plan};
+use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
+use syncsim_core::scenario::Scenario;
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::NullObserver;
+
+use self::set_engine::SetEngine;
+use crate::harness::{QUICK, RELEASE, Seeds, assert_defect_is_reported, execute_seeds};
+
+fn generate_plans(engine: SetEngine, seeds: Seeds) -> impl Iterator<Item = Plan> {
+    let scenario = Scenario::get_preset(seeds.scenario).unwrap();
+    (0..seeds.seed_count)
+        .map(move |seed| generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap())
+}
+
+fn execute_in_process(engine: SetEngine, plan: &Plan) -> ExecutionResult {
+    execute_plan(&engine, plan, Box::new(NullObserver))
+}
+
+fn is_failing(engine: SetEngine, plan: &Plan) -> bool {
+    matches!(execute_in_process(engine, plan).outcome, Outcome::Fail(_))
+}
+
+/// Returns the first `quick` plan that fails, and checks that the correct engine passes it.
+fn find_failing_plan(engine: SetEngine) -> Plan {
+    let list_failing_plans =
+        || generate_plans(engine, QUICK).filter(|plan| is_failing(engine, plan));
+    if std::env::var_os("PRINT_FAILURE_RATES").is_some() {
+        println!("{engine:?}: {} failures", list_failing_plans().count());
+    }
+    let plan = list_failing_plans().next().expect("no seed fails");
+    assert_eq!(
+        execute_in_process(SetEngine::Correct, &plan).outcome,
+        Outcome::Pass
+    );
+    plan
+}
+
+#[test]
+fn backend_that_does_not_sync_what_it_recovered_fails() {
+    let defect = "recovered_log_not_synced";
+    assert_defect_is_reported(defect, QUICK, Oracle::Convergence, "different_states");
+}
+
+#[test]
+fn answer_before_sync_fails_although_the_author_sends_its_edits_again() {
+    let engine = SetEngine::AnswerBeforeSync;
+    let mut plan = find_failing_plan(engine);
+    plan.steps
+        .retain(|step| !matches!(step.action, Action::Wipe { .. } | Action::Restore { .. }));
+    assert!(!is_failing(engine, &plan), "one fault is enough");
+}
+
+#[test]
+fn truncation_of_what_a_wiped_client_needs_fails() {
+    find_failing_plan(SetEngine::TruncatingWithWipes);
+}
+
+#[test]
+fn truncation_after_every_member_has_confirmed_passes_without_wipes() {
+    let engine = SetEngine::TruncatingWithoutWipes;
+    for plan in generate_plans(engine, QUICK.limit_seeds(200)) {
+        let result = execute_in_process(engine, &plan);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed.0);
+        assert!(result.coverage.sometimes_counts["truncated"] > 0);
+    }
+}
+
+#[test]
+fn tombstones_that_are_purged_after_90_days_fail() {
+    find_failing_plan(SetEngine::TombstonesPurged);
+}
+
+#[test]
+fn client_without_heartbeat_or_keepalive_fails() {
+    assert_defect_is_reported(
+        "no_keepalive",
+        QUICK,
+        Oracle::Convergence,
+        "different_states",
+    );
+}
+
+/// Every seed must fail, and long before a limit of memory or events.
+fn assert_livelock_fails_cheaply(defect: &str, seeds: Seeds, max_event_count: u64) {
+    for (seed, result) in execute_seeds(defect, seeds) {
+        let context = format!("seed {}: {:?}", seed.0, result.outcome);
+        let Outcome::Fail(violation) = &result.outcome else {
+            panic!("{context}");
+        };
+        assert_eq!(violation.kind, "endless_activity", "{context}");
+        assert!(
+            result.event_count < max_event_count,
+            "{} events in {context}",
+            result.event_count
+        );
+    }
+}
+
+#[test]
+fn echo_through_a_fast_timer_fails_cheaply() {
+    assert_livelock_fails_cheaply("fast_echo", RELEASE.limit_seeds(3), 5_000_000);
+}
+
+#[test]
+fn echo_through_a_slow_timer_fails() {
+    assert_defect_is_reported("slow_echo", QUICK, Oracle::Settlement, "endless_activity");
+}
+
+#[test]
+fn echo_that_multiplies_fails_cheaply() {
+    assert_livelock_fails_cheaply("echo_of_every_operation", QUICK.limit_seeds(3), 5_000_000);
+}
