@@ -13,7 +13,7 @@ use super::world::World;
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::{EditId, NodeId};
-use crate::plan::EffectKind;
+use crate::plan::{EffectKind, UnsyncedWrites};
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
@@ -300,7 +300,11 @@ impl World {
                 || expected == EffectKind::Storage && is_storage
             {
                 trigger.count = trigger.count.saturating_sub(1);
-                if trigger.count == 0 {
+                // A power loss that coincides with a process crash waits for the next process.
+                let follows_process_crash = crash.unsynced_writes != UnsyncedWrites::Keep
+                    && (state.triggered_crash)
+                        .is_some_and(|first| first.unsynced_writes == UnsyncedWrites::Keep);
+                if trigger.count == 0 && !follows_process_crash {
                     state.triggered_crash.get_or_insert(*crash);
                     return false;
                 }

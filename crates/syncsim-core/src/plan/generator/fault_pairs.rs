@@ -45,6 +45,17 @@ impl Generator<'_> {
     /// Adds the pairs, and returns the faults that remain to be added one by one.
     pub(super) fn add_fault_pairs(&mut self) -> FaultKeys {
         let mut keys = self.draw_pairable_faults();
+        for (is_backend, crash_keys) in [
+            (true, &mut keys.backend_crashes),
+            (false, &mut keys.client_crashes),
+        ] {
+            let max_count = crash_keys.len() / 2;
+            let pair_count = self.draw_pair_count(&crash_keys[crash_keys.len() - max_count..]);
+            let first_keys = take_keys(crash_keys, pair_count);
+            for (first_key, second_key) in first_keys.zip(take_keys(crash_keys, pair_count)) {
+                self.add_power_loss_after_crash(is_backend, first_key, second_key);
+            }
+        }
         for (fault, author_keys) in [
             (AuthorFault::Wipe, &mut keys.wipes),
             (AuthorFault::Restore, &mut keys.restores),
@@ -55,17 +66,6 @@ impl Generator<'_> {
             let backend_keys = take_keys(&mut keys.backend_crashes, pair_count);
             for (backend_key, author_key) in backend_keys.zip(take_keys(author_keys, pair_count)) {
                 self.add_loss_of_both_copies(fault, backend_key, author_key);
-            }
-        }
-        for (is_backend, crash_keys) in [
-            (true, &mut keys.backend_crashes),
-            (false, &mut keys.client_crashes),
-        ] {
-            let max_count = crash_keys.len() / 2;
-            let pair_count = self.draw_pair_count(&crash_keys[crash_keys.len() - max_count..]);
-            let first_keys = take_keys(crash_keys, pair_count);
-            for (first_key, second_key) in first_keys.zip(take_keys(crash_keys, pair_count)) {
-                self.add_power_loss_after_crash(is_backend, first_key, second_key);
             }
         }
         keys

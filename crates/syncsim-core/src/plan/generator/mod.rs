@@ -127,8 +127,8 @@ impl Generator<'_> {
         self.add_loss_bursts();
         self.add_message_faults();
         self.add_clock_jumps();
-        self.insert_session_pauses(duration);
-        self.add_absences();
+        let longest_pause = self.insert_session_pauses(duration);
+        self.add_absences(longest_pause);
         self.add_phases();
     }
 

@@ -3,6 +3,8 @@
 //! Heartbeats make the cost of an execution proportional to the time for which devices run. A long
 //! scenario therefore gets a bounded session time, split by pauses in which all devices are suspended.
 
+use std::ops::Range;
+
 use super::Generator;
 use crate::contract::FaultKind;
 use crate::plan::Action;
@@ -54,11 +56,15 @@ pub(crate) fn compute_latest_barrier(
 
 impl Generator<'_> {
     /// Stretches the plan to `duration`. Without suspension it keeps its session time instead.
-    pub(super) fn insert_session_pauses(&mut self, duration: VirtualDuration) {
+    /// Returns the longest pause.
+    pub(super) fn insert_session_pauses(
+        &mut self,
+        duration: VirtualDuration,
+    ) -> Option<Range<VirtualTime>> {
         let key = self.key.derive_named("sessions");
         let total_pause = VirtualTime::from(duration) - self.end;
         if total_pause.0 == 0 || !self.features.is_fault_allowed(FaultKind::Suspension) {
-            return;
+            return None;
         }
         let pause_count = self
             .scenario
@@ -78,10 +84,7 @@ impl Generator<'_> {
         let starts = draw_sorted_points("starts", self.end.0);
         // `shifts[i]` is the total length of the first `i` pauses.
         let mut shifts = draw_sorted_points("lengths", total_pause.0);
-        let Some(first_shift) = shifts.first_mut() else {
-            return;
-        };
-        *first_shift = 0;
+        *shifts.first_mut()? = 0;
         shifts.push(total_pause.0);
         let stretch = |time: VirtualTime| {
             VirtualTime(time.0 + shifts[starts.partition_point(|&start| start < time.0)])
@@ -95,10 +98,15 @@ impl Generator<'_> {
             }
         }
         self.end = duration.into();
+        let mut pauses = Vec::new();
         for (index, start) in starts.iter().enumerate() {
             let [start, end] = [index, index + 1].map(|index| VirtualTime(start + shifts[index]));
             self.suspend_all_clients(start, end, key.derive(index as u64));
+            pauses.push(start..end);
         }
+        pauses
+            .into_iter()
+            .max_by_key(|pause| pause.end - pause.start)
     }
 
     fn suspend_all_clients(&mut self, start: VirtualTime, end: VirtualTime, key: RandomKey) {
