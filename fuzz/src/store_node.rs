@@ -96,7 +96,7 @@ pub async fn open_node(
     }
     let options = NodeOptions {
         identity,
-        store_addresses: Vec::new(),
+        generation: 1,
         admission: Default::default(),
         scheduler: Default::default(),
         settings: Settings {

@@ -12,11 +12,31 @@ use crate::id::StoreId;
 
 const DOMAIN_SUFFIX: &str = ".syncsim.invalid";
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// The holder of a certificate. It is serialized as its DNS name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub enum Identity {
     Store(StoreId),
     Worker,
     Client { team: TeamName },
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the DNS name {0:?} names no farm role")]
+pub struct InvalidIdentity(String);
+
+impl TryFrom<String> for Identity {
+    type Error = InvalidIdentity;
+
+    fn try_from(dns_name: String) -> Result<Self, Self::Error> {
+        Self::from_dns_name(&dns_name).ok_or(InvalidIdentity(dns_name))
+    }
+}
+
+impl From<Identity> for String {
+    fn from(identity: Identity) -> Self {
+        identity.to_dns_name()
+    }
 }
 
 impl Identity {

@@ -2,6 +2,7 @@
 //!
 //! docs/farm-protocol.md describes the protocol for readers who do not use this crate.
 
+pub mod authority;
 pub mod client;
 pub mod config;
 pub mod document;
@@ -12,4 +13,5 @@ pub mod identity;
 pub mod limits;
 pub mod message;
 pub mod record;
+pub mod registry;
 pub mod verdict;

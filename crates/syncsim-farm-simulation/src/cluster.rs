@@ -1,18 +1,26 @@
 //! The store machines: each has a disk and a supervisor that restarts its node.
 
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use syncsim_farm_protocol::config::{AdmissionConfig, SchedulerConfig};
 use syncsim_farm_protocol::id::StoreId;
 use syncsim_farm_protocol::message::NodeRole;
+use syncsim_farm_protocol::registry::FIRST_GENERATION;
 use syncsim_store::{Node, NodeIdentity, NodeOptions, Settings, StoreError, initialize_disk};
 use tokio::time::{Instant, sleep};
 
+use crate::Defect;
 use crate::disk::{DiskImage, DiskState, MemoryDisk};
 use crate::network::{PeerEndpoint, Server};
 use crate::process::{Host, Process};
+use crate::registry::StoreKey;
 use crate::world::{CLUSTER_ID, World};
+
+/// How long a service manager waits before it starts a replaced machine's node again.
+const REPLACED_RESTART_DELAY: Duration = Duration::from_secs(2);
+const REJOIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What happens to a machine's disk between the end of its process and the next start.
 #[derive(Clone, Debug, Default)]
@@ -36,11 +44,14 @@ pub struct MachineState {
     has_flipped_bit: bool,
     /// Whether another machine has taken over the store ID.
     pub is_replaced: bool,
+    /// The machine with the next generation. This one is still restarted.
+    successor: Option<Arc<Machine>>,
     pub clock_offset_millis: i64,
 }
 
 pub struct Machine {
     pub store_id: StoreId,
+    pub generation: u64,
     pub host: Host,
     pub disk: Arc<Mutex<DiskState>>,
     state: Mutex<MachineState>,
@@ -49,8 +60,52 @@ pub struct Machine {
 impl Machine {
     /// Starts a machine on a new host. Without an image, it is a node of a new farm.
     pub fn start(world: &World, store_id: StoreId, image: Option<DiskImage>) -> Arc<Self> {
+        Self::start_generation(world, store_id, FIRST_GENERATION, image)
+    }
+
+    /// Starts a machine with a copy of this one's key, at the same address.
+    pub fn start_copy(&self, world: &World, image: DiskImage) -> Arc<Self> {
+        let copy = Self::start_generation(world, self.store_id, self.generation, Some(image));
+        world
+            .network
+            .lock_state()
+            .registry
+            .exchange_between(self.host, copy.host);
+        copy
+    }
+
+    /// Does what `syncsim farm replace-node` and the operator do. The command reaches only some hosts.
+    pub fn replace_at_new_address(&self, world: &World) -> Arc<Self> {
+        let key = world
+            .network
+            .lock_state()
+            .registry
+            .replace_store(self.store_id);
+        let successor = Self::start_generation(
+            world,
+            key.store_id,
+            key.generation,
+            Some(DiskImage::default()),
+        );
+        self.lock_state().successor = Some(successor.clone());
+        let mut network = world.network.lock_state();
+        let mut hosts: Vec<_> = network.servers.keys().copied().collect();
+        hosts.retain(|&host| host != self.host && world.random.draw_bool(50));
+        for host in hosts.into_iter().chain([successor.host]) {
+            network.registry.publish_to(host);
+        }
+        successor
+    }
+
+    fn start_generation(
+        world: &World,
+        store_id: StoreId,
+        generation: u64,
+        image: Option<DiskImage>,
+    ) -> Arc<Self> {
         let machine = Arc::new(Self {
             store_id,
+            generation,
             host: world.allocate_host(),
             disk: Arc::default(),
             state: Mutex::default(),
@@ -158,11 +213,16 @@ impl Machine {
             let elapsed_millis = (Instant::now() - start).as_millis() as u64;
             ((1 << 40) + elapsed_millis).strict_add_signed(machine.lock_state().clock_offset_millis)
         };
+        let key = StoreKey {
+            store_id: self.store_id,
+            generation: self.generation,
+        };
         let options = NodeOptions {
             identity: self.get_identity(world),
-            store_addresses: (1..=world.store_count)
-                .map(|id| format!("store{id}:1"))
-                .collect(),
+            generation: match world.defect {
+                Some(Defect::SkipGenerationCheck) => FIRST_GENERATION,
+                _ => self.generation,
+            },
             admission: AdmissionConfig::default(),
             scheduler: SchedulerConfig::default(),
             settings: draw_settings(world),
@@ -170,22 +230,42 @@ impl Machine {
             transport: Arc::new(PeerEndpoint {
                 network: world.network.clone(),
                 process: process.clone(),
-                store_id: self.store_id,
+                key,
             }),
             wall_clock: Arc::new(read_wall_clock),
             random_seed: world.random.draw_u64(),
         };
         let node = Node::open(options).await?;
         let server = Server {
-            store_id: self.store_id,
+            key,
             process: process.clone(),
             node: node.clone(),
         };
         world.network.lock_state().servers.insert(self.host, server);
         self.lock_state().node = Some(node.clone());
-        let result = node.run(process.wait_for_end()).await;
+        let result = tokio::select! {
+            biased;
+            result = node.run(process.wait_for_end()) => result,
+            never = self.watch_for_rejoin(world) => match never {},
+        };
         (world.history).add_to_count("snapshot_download", node.count_snapshot_downloads());
         result
+    }
+
+    /// Reports a violation if the node completes a recovery that began after that of its successor.
+    async fn watch_for_rejoin(&self, world: &World) -> Infallible {
+        let successor = self.lock_state().successor.clone();
+        if successor.is_some_and(|successor| successor.get_role() != NodeRole::Recovering) {
+            world.history.count_event("replaced_machine_start");
+            while self.get_role() == NodeRole::Recovering {
+                sleep(REJOIN_CHECK_INTERVAL).await;
+            }
+            let store_id = self.store_id;
+            (world.history).report_violation(format!(
+                "the replaced machine of store node {store_id} has rejoined"
+            ));
+        }
+        std::future::pending().await
     }
 
     /// Does what the error message asks an operator to do, if the error has an injected cause.
@@ -194,6 +274,10 @@ impl Machine {
         let disk = self.disk.lock().unwrap();
         let event = match error {
             StoreError::Superseded { .. } => "superseded_stop",
+            StoreError::Replaced { .. } if state.successor.is_some() || state.is_replaced => {
+                state.downtime = REPLACED_RESTART_DELAY;
+                "replaced_stop"
+            }
             StoreError::DiskFull(_) | StoreError::DiskFailed(_)
                 if disk.scheduled_fault.is_some() =>
             {

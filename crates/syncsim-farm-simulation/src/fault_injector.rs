@@ -30,12 +30,16 @@ enum Fault {
     OneWayPartition,
     /// A node is cut off and replaced, but keeps running.
     Replacement,
+    /// A node is replaced at a new address. Its old machine keeps running, or returns later.
+    NewAddress,
+    /// The same, while another node loses power and so has to recover.
+    NewAddressDuringRecovery,
     MessageLoss,
     WorkerKill,
     WorkerPause,
 }
 
-const FAULTS: [Fault; 17] = [
+const FAULTS: [Fault; 19] = [
     Fault::Kill,
     Fault::PowerLoss,
     Fault::PowerLossInWrite,
@@ -50,6 +54,8 @@ const FAULTS: [Fault; 17] = [
     Fault::Partition,
     Fault::OneWayPartition,
     Fault::Replacement,
+    Fault::NewAddress,
+    Fault::NewAddressDuringRecovery,
     Fault::MessageLoss,
     Fault::WorkerKill,
     Fault::WorkerPause,
@@ -158,7 +164,12 @@ impl FaultInjector {
         let (machine, random) = (self.choose_machine(), self.world.random.clone());
         let loses_disk = matches!(
             fault,
-            Fault::EmptyDisk | Fault::OldDisk | Fault::FlippedBit | Fault::Replacement
+            Fault::EmptyDisk
+                | Fault::OldDisk
+                | Fault::FlippedBit
+                | Fault::Replacement
+                | Fault::NewAddress
+                | Fault::NewAddressDuringRecovery
         );
         if loses_disk && !self.may_lose_disk(&machine) {
             return;
@@ -207,6 +218,22 @@ impl FaultInjector {
             // Two processes that both recover under one ID would take turns losing a disk.
             Fault::Replacement if machine.get_role() == NodeRole::Recovering => {}
             Fault::Replacement => self.replace_machine(machine),
+            Fault::NewAddress => {
+                match random.draw_bool(50) {
+                    true => machine.stop_node(DiskChange::PowerLoss, 2 * duration),
+                    false => self.partition_network(false),
+                }
+                self.replace_at_new_address(machine);
+            }
+            Fault::NewAddressDuringRecovery => {
+                let mut others = self.machines.clone();
+                others.retain(|other| other.host != machine.host);
+                random
+                    .choose(&others)
+                    .stop_node(DiskChange::PowerLoss, Duration::ZERO);
+                machine.stop_node(DiskChange::PowerLoss, duration);
+                self.replace_at_new_address(machine);
+            }
             Fault::MessageLoss => {
                 self.world.network.lock_state().loss_percent = random.choose(&[2, 10, 25])
             }
@@ -247,10 +274,15 @@ impl FaultInjector {
         }
     }
 
+    fn replace_at_new_address(&mut self, machine: Arc<Machine>) {
+        self.machines[machine.store_id as usize - 1] = machine.replace_at_new_address(&self.world);
+        self.replaced_machines.push(machine);
+    }
+
     fn replace_machine(&mut self, machine: Arc<Machine>) {
         machine.lock_state().is_replaced = true;
         let image = self.choose_backup(&machine);
-        let replacement = Machine::start(&self.world, machine.store_id, Some(image));
+        let replacement = machine.start_copy(&self.world, image);
         self.machines[machine.store_id as usize - 1] = replacement;
         self.replaced_machines.push(machine);
         self.partition_network(false);

@@ -15,6 +15,7 @@ mod network;
 mod process;
 mod race;
 mod random;
+mod registry;
 mod verdict_time;
 mod worker;
 mod world;
@@ -52,6 +53,8 @@ pub enum Defect {
     SkipSecondRound,
     /// A leader answers a read without asking a majority.
     SkipReadQuorum,
+    /// Neither boot IDs nor connections tell a replaced machine from its replacement.
+    SkipGenerationCheck,
 }
 
 impl Defect {
@@ -61,7 +64,7 @@ impl Defect {
             Self::SkipDuplicateCheck => Some(syncsim_store::Defect::SkipDuplicateCheck),
             Self::SkipSecondRound => Some(syncsim_store::Defect::SkipSecondRound),
             Self::SkipReadQuorum => Some(syncsim_store::Defect::SkipReadQuorum),
-            Self::SkipFsync => None,
+            Self::SkipFsync | Self::SkipGenerationCheck => None,
         }
     }
 }
@@ -154,7 +157,7 @@ pub fn measure_verdict_time(seed: u64, campaign: FleetCampaign) -> Duration {
 pub fn run_race(seed: u64, race: Race, defect: Option<Defect>) -> Option<String> {
     run_in_world(
         seed,
-        race::STORE_COUNT,
+        race.get_store_count(),
         defect,
         async |world| match timeout(COMPLETION_TIMEOUT, race::run_race(world, race)).await {
             Ok(Ok(())) => world.history.get_report().violation,

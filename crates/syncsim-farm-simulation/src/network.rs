@@ -17,13 +17,14 @@ use tokio::time::sleep;
 use crate::history::History;
 use crate::process::{Host, Process};
 use crate::random::Random;
+use crate::registry::{RegistryModel, StoreKey};
 
 /// When a real connection's keep-alive reports a silent peer.
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(7);
 
 #[derive(Clone)]
 pub struct Server {
-    pub store_id: StoreId,
+    pub key: StoreKey,
     pub process: Process,
     pub node: Arc<Node>,
 }
@@ -38,6 +39,7 @@ pub struct NetworkState {
     pub loss_percent: u64,
     /// Two hosts have the same store ID while a replaced node still runs.
     pub servers: BTreeMap<Host, Server>,
+    pub registry: RegistryModel,
 }
 
 #[derive(Clone)]
@@ -56,11 +58,12 @@ impl Network {
         self.state.lock().unwrap()
     }
 
-    /// Returns the newest host with this ID that `sender` can reach, or else the newest.
+    /// Returns the newest host at the address that `sender` knows and can reach, or else the newest.
     fn find_server(&self, sender: Host, store_id: StoreId) -> Option<Server> {
         let state = self.lock_state();
+        let key = state.registry.find_key(sender, store_id);
         let servers = state.servers.iter();
-        (servers.filter(|(_, server)| server.store_id == store_id))
+        (servers.filter(|(_, server)| server.key == key))
             .max_by_key(|&(&host, _)| (!state.blocked_links.contains(&(sender, host)), host))
             .map(|(_, server)| server.clone())
     }
@@ -87,6 +90,7 @@ impl Network {
     async fn call_server<R, F>(
         &self,
         sender: &Process,
+        sender_key: Option<StoreKey>,
         store_id: StoreId,
         handle_request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
     ) -> Result<R, String>
@@ -110,6 +114,15 @@ impl Network {
                     .deliver_message(&sender, &process)
                     .await
                     .then_some(())?;
+                let is_refused = |key| {
+                    network
+                        .lock_state()
+                        .registry
+                        .is_refused(process.get_host(), key)
+                };
+                if sender_key.is_some_and(is_refused) {
+                    return None;
+                }
                 let response = process.run_task(handle(node)).await?;
                 network
                     .deliver_message(&process, &sender)
@@ -122,6 +135,11 @@ impl Network {
         }
         let exchange = start_exchange();
         if let Ok(Some(response)) = exchange.await {
+            // The exchange of registries is another request, which may be lost too.
+            if !self.draw_fault() {
+                let registry = &mut self.lock_state().registry;
+                registry.exchange_between(sender.get_host(), server.process.get_host());
+            }
             return Ok(response);
         }
         if self.random.draw_bool(50) {
@@ -136,7 +154,7 @@ impl Network {
 pub struct PeerEndpoint {
     pub network: Network,
     pub process: Process,
-    pub store_id: StoreId,
+    pub key: StoreKey,
 }
 
 impl PeerTransport for PeerEndpoint {
@@ -146,11 +164,11 @@ impl PeerTransport for PeerEndpoint {
         _: PeerChannel,
         request: Bytes,
     ) -> BoxFuture<'_, Result<Bytes, String>> {
-        let sender = self.store_id;
+        let sender = self.key.store_id;
         let handle =
             move |node: Arc<Node>| async move { node.handle_peer_request(sender, &request).await };
         self.network
-            .call_server(&self.process, target, handle)
+            .call_server(&self.process, Some(self.key), target, handle)
             .boxed()
     }
 }
@@ -160,7 +178,18 @@ pub struct ClientEndpoint {
     pub network: Network,
     pub process: Process,
     pub identity: Identity,
+    pub store_count: u64,
     pub history: History,
+}
+
+impl ClientEndpoint {
+    /// Does what the operator must do for a machine that knows no current address.
+    fn copy_registry_if_needed(&self) {
+        let registry = &mut self.network.lock_state().registry;
+        if registry.has_no_current_address(self.process.get_host(), self.store_count) {
+            registry.publish_to(self.process.get_host());
+        }
+    }
 }
 
 impl Transport for ClientEndpoint {
@@ -173,8 +202,12 @@ impl Transport for ClientEndpoint {
         let handle =
             move |node: Arc<Node>| async move { node.handle_request(identity, sent).await };
         let call = async move {
+            self.copy_registry_if_needed();
             let start = self.history.record_request(request);
-            let reply = self.network.call_server(&self.process, store, handle).await;
+            let reply = self
+                .network
+                .call_server(&self.process, None, store, handle)
+                .await;
             let reply = reply.map_err(TransportError)?;
             self.history.record_reply(start, request, &reply);
             Ok(reply)

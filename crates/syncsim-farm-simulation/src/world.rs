@@ -30,11 +30,14 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, store_count: u64, defect: Option<Defect>) -> Self {
         let random = Random::new(seed);
+        let network = Network::new(random.clone());
+        network.lock_state().registry.is_enforced =
+            random.draw_bool(50) && defect != Some(Defect::SkipGenerationCheck);
         Self {
             store_count,
             defect,
             start: Instant::now(),
-            network: Network::new(random.clone()),
+            network,
             random,
             history: History::new(),
             host_count: Arc::default(),
@@ -54,6 +57,7 @@ impl World {
             network: self.network.clone(),
             process,
             identity,
+            store_count: self.store_count,
             history: self.history.clone(),
         };
         FarmClient::new(Arc::new(endpoint), CLUSTER_ID, self.store_count)

@@ -22,11 +22,15 @@ fn no_seed_has_a_violation() {
     assert_eq!(violations, []);
     for event in [
         "EmptyDisk",
+        "NewAddress",
+        "NewAddressDuringRecovery",
         "OldDisk",
         "PowerLossOfAll",
         "corruption_stop",
         "deleted_campaign",
         "full_disk_stop",
+        "replaced_machine_start",
+        "replaced_stop",
         "revision",
         "snapshot_download",
         "superseded_stop",
@@ -139,4 +143,16 @@ fn skipping_the_quorum_check_gives_a_stale_read() {
 #[test]
 fn skipping_the_second_recovery_round_loses_confirmed_data() {
     assert_race_needs_safeguard(Race::LateStatus, Defect::SkipSecondRound);
+}
+
+#[test]
+fn replaced_machine_rejoins_only_without_the_generation_check() {
+    assert_eq!(list_race_violations(Race::ReturningMachine, None), []);
+    let violations =
+        list_race_violations(Race::ReturningMachine, Some(Defect::SkipGenerationCheck));
+    assert!(
+        violations.iter().any(|(_, it)| it.contains("has rejoined")),
+        "{violations:?}"
+    );
+    assert_defect_is_found(Defect::SkipGenerationCheck, &["has rejoined"]);
 }

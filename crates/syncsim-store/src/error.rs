@@ -37,6 +37,11 @@ pub enum StoreError {
         "another process has started as store node {node_id}; run only one process for each node ID"
     )]
     Superseded { node_id: u64 },
+    #[error(
+        "this machine's key for store node {node_id} has been revoked or replaced; do not start it \
+         again, and use the directory that `syncsim farm replace-node` writes"
+    )]
+    Replaced { node_id: u64 },
     #[error("Raft stopped: {0}")]
     Raft(String),
     #[error("internal error: {0}")]

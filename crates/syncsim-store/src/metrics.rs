@@ -7,6 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use syncsim_farm_protocol::http::TlsContext;
 use syncsim_farm_protocol::message::{FarmError, NodeRole, Response};
 
 use crate::error::StoreError;
@@ -98,15 +99,34 @@ fn register_labeled_gauge(
     registry.register(name, help, family);
 }
 
+fn register_certificate_metrics(registry: &mut Registry, tls: &TlsContext) {
+    let help = "The version of the certificate registry that this node enforces";
+    register_gauges(
+        registry,
+        [("registry_version", help, tls.get_registry_version())],
+    );
+    let expiries = tls.list_expiries().into_iter();
+    register_labeled_gauge(
+        registry,
+        (
+            "certificate_expiry_timestamp_seconds",
+            "When a certificate expires",
+            "holder",
+        ),
+        expiries.map(|expiry| (expiry.identity.to_dns_name(), expiry.get_unix_seconds())),
+    );
+}
+
 impl Node {
     pub fn count_snapshot_downloads(&self) -> u64 {
         self.metrics.snapshot_downloads.get()
     }
 
     /// Returns the node's metrics in the OpenMetrics text format.
-    pub async fn render_metrics(&self) -> Result<String, StoreError> {
+    pub(crate) async fn render_metrics(&self, tls: &TlsContext) -> Result<String, StoreError> {
         let mut registry = Registry::with_prefix("syncsim_store");
         self.metrics.register(&mut registry);
+        register_certificate_metrics(&mut registry, tls);
         let role = self.get_node_status().role;
         let available_bytes = self
             .disk

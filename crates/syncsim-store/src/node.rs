@@ -35,8 +35,8 @@ pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 pub struct NodeOptions {
     pub identity: NodeIdentity,
-    /// The address of each node, for status reports.
-    pub store_addresses: Vec<String>,
+    /// The generation of the node's key. A higher one supersedes every run of a lower one.
+    pub generation: u64,
     pub admission: AdmissionConfig,
     pub scheduler: SchedulerConfig,
     pub settings: Settings,
@@ -50,7 +50,6 @@ pub struct NodeOptions {
 /// A store node. It uses only `tokio::time` and what [`NodeOptions`] gives it.
 pub struct Node {
     pub(crate) identity: NodeIdentity,
-    pub(crate) store_addresses: Vec<String>,
     pub(crate) admission: AdmissionConfig,
     pub(crate) scheduler: SchedulerConfig,
     pub(crate) settings: Settings,
@@ -87,15 +86,10 @@ impl Node {
         )?;
         disk.run(|disk| Ok(disk.sync_directory()?)).await?;
         let mut random = fastrand::Rng::with_seed(options.random_seed);
-        // The clock only makes it likely that the first boot ID is already the greatest.
-        let boot_id = BootId {
-            sequence: (options.wall_clock)(),
-            nonce: random.u64(..),
-        };
+        let boot_id = BootId::new(options.generation, (options.wall_clock)(), random.u64(..));
         let (transport, error) = (options.transport, fatal_error.clone());
         let node = Arc::new(Self {
             identity,
-            store_addresses: options.store_addresses,
             admission: options.admission,
             scheduler: options.scheduler,
             settings,
@@ -107,7 +101,7 @@ impl Node {
                 transport,
                 log.clone(),
                 error,
-            ),
+            )?,
             disk,
             log,
             state,

@@ -1,12 +1,14 @@
 //! Arguments of `farm`, `store` and `worker`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
-use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm_protocol::identity::{Identity, TeamName};
 use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
 
-use super::value::parse_store_count;
+use super::value::{parse_duration, parse_store_count, parse_validity};
 
 pub const FARM_EXAMPLES: &str = "\
 Examples:
@@ -14,6 +16,9 @@ Examples:
   syncsim farm init farm --store-address a.example:7400,b.example:7400,c.example:7400 --team notes
   syncsim farm up farm --jobs 8
   syncsim farm status farm
+  syncsim farm renew farm
+  syncsim farm revoke farm --team notes
+  syncsim farm replace-node farm --node 2 --address d.example:7400
   syncsim farm down farm";
 
 #[derive(Subcommand)]
@@ -27,6 +32,8 @@ pub enum FarmCommand {
         /// Lowercase letters, digits and hyphens
         team: TeamName,
     },
+    #[command(flatten)]
+    Authority(AuthorityCommand),
     /// Start, in the background, this machine's store nodes and workers that are not running
     Up(FarmUpArguments),
     /// Print the leader, replication lag, workers, queue and local process IDs
@@ -40,6 +47,9 @@ pub enum FarmCommand {
         /// The same as the positional argument
         #[arg(long, value_name = "CLIENT_CONFIG", env = "SYNCSIM_FARM")]
         farm: Option<PathBuf>,
+        /// Wait up to this long for a leader, and for every store node to catch up
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        wait: Option<Duration>,
         /// Print the status as JSON
         #[arg(long)]
         json: bool,
@@ -49,6 +59,83 @@ pub enum FarmCommand {
         /// A directory made by `farm init`
         directory: PathBuf,
     },
+}
+
+/// The commands that change or send the registry.
+#[derive(Subcommand)]
+pub enum AuthorityCommand {
+    /// Extend certificates on the running farm; all of them, unless a holder is given
+    Renew {
+        /// A directory made by `farm init`
+        directory: PathBuf,
+        #[command(flatten)]
+        holder: HolderArguments,
+        /// How long the certificates are valid from now on [default: as given to `farm init`]
+        #[arg(long, value_name = "DURATION", value_parser = parse_validity)]
+        valid_for: Option<Duration>,
+        /// Issue another key; the earlier ones work until `farm revoke --old-keys`
+        #[arg(long, requires = "holder", conflicts_with = "node")]
+        new_key: bool,
+    },
+    /// Revoke the certificates of a team, the workers or a store node, and end their connections
+    #[command(mut_group("holder", |group| group.required(true)))]
+    Revoke {
+        /// A directory made by `farm init`
+        directory: PathBuf,
+        #[command(flatten)]
+        holder: HolderArguments,
+        /// Keep the newest key, and revoke the earlier ones
+        #[arg(long, conflicts_with = "node")]
+        old_keys: bool,
+        /// Revoke a team that this directory has no record of
+        #[arg(long)]
+        force: bool,
+    },
+    /// Revoke a store node, and write the directory of its replacement
+    ReplaceNode {
+        /// A directory made by `farm init`
+        directory: PathBuf,
+        /// The store node to replace
+        #[arg(long, value_name = "NUMBER")]
+        node: StoreId,
+        /// Where the replacement runs; it may be the old address
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+        /// Replace the node although confirmed data may then be lost
+        #[arg(long)]
+        force: bool,
+    },
+    /// Replace the authority's key, so that the old key can certify nothing
+    RotateAuthority {
+        /// A directory made by `farm init`
+        directory: PathBuf,
+    },
+    /// Send the revocations, renewals and replacements in authority/ to the store nodes again
+    Publish {
+        /// A directory made by `farm init`
+        directory: PathBuf,
+    },
+}
+
+#[derive(Args)]
+#[group(id = "holder", multiple = false)]
+pub struct HolderArguments {
+    /// The clients of this team
+    #[arg(long, value_name = "NAME")]
+    pub team: Option<TeamName>,
+    /// All workers, which share their keys
+    #[arg(long)]
+    pub workers: bool,
+    /// This store node
+    #[arg(long, value_name = "NUMBER")]
+    pub node: Option<StoreId>,
+}
+
+impl HolderArguments {
+    pub fn get_identity(&self) -> Option<Identity> {
+        let client = self.team.clone().map(|team| Identity::Client { team });
+        (client.or(self.node.map(Identity::Store))).or(self.workers.then_some(Identity::Worker))
+    }
 }
 
 #[derive(Args)]
@@ -77,6 +164,9 @@ pub struct FarmInitArguments {
     /// The port on which workers serve builds to each other, and metrics; 0 picks a free port
     #[arg(long, value_name = "PORT", default_value_t = 0)]
     pub worker_port: u16,
+    /// How long certificates are valid after they are issued or renewed [default: 365d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_validity)]
+    pub valid_for: Option<Duration>,
 }
 
 #[derive(Args)]

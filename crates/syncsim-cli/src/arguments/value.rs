@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use syncsim_core::id::{ClientId, NodeId, Seed};
+use syncsim_farm_protocol::authority::MAX_VALIDITY;
 
 /// The longest accepted duration. It keeps deadlines far from overflow.
 const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
@@ -21,14 +22,25 @@ pub fn parse_seed(text: &str) -> Result<Seed, String> {
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    parse_bounded_duration(text, Duration::from_millis(1)..=MAX_DURATION, "1ms to 365d")
+}
+
+/// Parses how long a certificate is valid.
+pub fn parse_validity(text: &str) -> Result<Duration, String> {
+    parse_bounded_duration(text, Duration::from_secs(1)..=MAX_VALIDITY, "1s to 36500d")
+}
+
+fn parse_bounded_duration(
+    text: &str,
+    range: RangeInclusive<Duration>,
+    range_text: &str,
+) -> Result<Duration, String> {
     if let Some(message) = syncsim_core::time::describe_month_unit(text) {
         return Err(message);
     }
     match syncsim_core::time::parse_duration(text) {
-        Ok(duration) if (Duration::from_millis(1)..=MAX_DURATION).contains(&duration) => {
-            Ok(duration)
-        }
-        Ok(_) => Err("expected a duration from 1ms to 365d".to_owned()),
+        Ok(duration) if range.contains(&duration) => Ok(duration),
+        Ok(_) => Err(format!("expected a duration from {range_text}")),
         Err(error) => Err(format!("{error}; expected a duration such as 90s or 8h")),
     }
 }

@@ -7,7 +7,7 @@ mod progress;
 mod signal;
 mod status;
 
-pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT};
+pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT, renew_local_farm};
 pub use self::identity::{check_identity, find_campaign};
 pub use self::input::{CampaignInput, parse_document};
 pub use self::progress::{CampaignWatcher, describe_group};

@@ -172,7 +172,7 @@ async fn export_results(
     path: Option<&Path>,
     should_overwrite: bool,
 ) -> CliResult<ExitStatus> {
-    let FarmConnection { client, config } = connect(&target.client)?;
+    let FarmConnection { client, config, .. } = connect(&target.client)?;
     SignalListener::install()?.exit_on_signal("during the export");
     let status = client.get_campaign(target.campaign).await?;
     let input = CampaignInput::download(&client, status.spec).await?;

@@ -6,20 +6,23 @@ use std::process::Child;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use syncsim_farm_protocol::authority::{Authority, DEFAULT_VALIDITY};
 use syncsim_farm_protocol::client::FarmClient;
 use syncsim_farm_protocol::config::{
-    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig,
+    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
 };
 use syncsim_farm_protocol::id::generate_random_u64;
 
-use super::farm_status::print_farm_status;
+use super::farm_authority::run_authority_command;
+use super::farm_status::{find_status_config, is_revoked, print_farm_status};
 use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments};
+use crate::campaign::renew_local_farm;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::{
     LocalNode, NodeProcess, create_farm, list_node_processes, list_worker_nodes,
 };
 use crate::output::sync_tree;
-use crate::terminal::{print_line, quote_path};
+use crate::terminal::{print_line, print_warning, quote_path};
 
 const DEFAULT_STORE_COUNT: u64 = 3;
 const MAX_STORE_COUNT: u64 = 5;
@@ -39,9 +42,15 @@ pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
             sync_tree(&directory.join("clients"))?;
             print_line(config_path.display())?
         }
+        FarmCommand::Authority(command) => return run_authority_command(command).await,
         FarmCommand::Up(arguments) => start_farm(&arguments).await?,
-        FarmCommand::Status { path, farm, json } => {
-            return print_farm_status(&path.or(farm).unwrap_or_default(), json).await;
+        FarmCommand::Status {
+            path,
+            farm,
+            wait,
+            json,
+        } => {
+            return print_farm_status(&path.or(farm).unwrap_or_default(), wait, json).await;
         }
         FarmCommand::Down { directory } => stop_farm(&directory).await?,
     }
@@ -55,6 +64,7 @@ fn initialize_farm(arguments: FarmInitArguments) -> CliResult<()> {
         mut store_addresses,
         teams,
         worker_port,
+        valid_for,
     } = arguments;
     crate::input::check_directory_is_empty(&directory)?;
     if store_addresses.is_empty() {
@@ -65,7 +75,7 @@ fn initialize_farm(arguments: FarmInitArguments) -> CliResult<()> {
         teams,
         worker_port,
     };
-    create_farm(&directory, &options)?;
+    create_farm(&directory, &options, valid_for.unwrap_or(DEFAULT_VALIDITY))?;
     let farm = FarmDirectory::new(&directory);
     let mut lines = vec![format!("Created a farm in {}", directory.display())];
     for (store, address) in (1..).zip(&options.store_addresses) {
@@ -114,16 +124,27 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
     let directory = &std::path::absolute(&arguments.directory)
         .map_err(CliError::from_io("resolve", &arguments.directory))?;
     let farm = FarmDirectory::new(directory);
+    // A node whose directory was restored from a backup gets the current registry.
+    if Authority::exists(&farm)
+        && farm.is_generated()
+        && let Err(error) = Authority::open(&farm).and_then(|mut authority| authority.save())
+    {
+        print_warning(format_args!(
+            "cannot update the nodes' copies of the registry: {error}"
+        ));
+    }
+    renew_local_farm(&farm)?;
     let mut nodes = list_local_store_nodes(directory)?;
-    let client_config = farm
-        .list_teams()
-        .first()
-        .map(|team| ClientConfig::load(&farm.get_client_config_path(team)))
+    let client_config = find_status_config(&farm)
+        .map(|path| ClientConfig::load(&path))
         .transpose()?;
     let client_config =
         client_config.filter(|config| config.farm.store_addresses.len() == nodes.len());
     if !arguments.no_workers && farm.get_worker_config_path().exists() {
-        nodes.extend(list_worker_nodes(directory, &arguments.workers));
+        match is_revoked(&WorkerConfig::load(&farm.get_worker_config_path())?.farm) {
+            true => print_line("No worker is started: the workers' key is revoked")?,
+            false => nodes.extend(list_worker_nodes(directory, &arguments.workers)),
+        }
     }
     if nodes.is_empty() {
         let message = format!(
@@ -175,7 +196,11 @@ fn list_local_store_nodes(directory: &Path) -> CliResult<Vec<LocalNode>> {
         }
         let config = StoreConfig::load(&path)?;
         let address = &config.farm.store_addresses[config.node_id as usize - 1];
-        if address
+        if is_revoked(&config.farm) {
+            print_line(format_args!(
+                "store-{store} is not started: its key is revoked"
+            ))?;
+        } else if address
             .to_socket_addrs()
             .into_iter()
             .flatten()
@@ -221,20 +246,26 @@ async fn stop_farm(directory: &Path) -> CliResult<()> {
         .read_dir()
         .map_err(CliError::from_io("read", directory))?;
     let processes = list_node_processes(directory);
+    stop_processes(directory, &processes).await?;
+    let names: Vec<&str> = processes
+        .iter()
+        .map(|process| process.name.as_str())
+        .collect();
+    print_line(if names.is_empty() {
+        "No node is running".to_owned()
+    } else {
+        format!("Stopped {}", names.join(", "))
+    })
+}
+
+/// Returns when `processes`, which are nodes of `directory`, have ended.
+pub(super) async fn stop_processes(directory: &Path, processes: &[NodeProcess]) -> CliResult<()> {
     for signal in [Signal::TERM, Signal::KILL] {
         processes
             .iter()
             .for_each(|process| process.send_signal(signal));
         if wait_until(|| !processes.iter().any(NodeProcess::is_running)).await {
-            let names: Vec<&str> = processes
-                .iter()
-                .map(|process| process.name.as_str())
-                .collect();
-            return print_line(if names.is_empty() {
-                "No node is running".to_owned()
-            } else {
-                format!("Stopped {}", names.join(", "))
-            });
+            return Ok(());
         }
     }
     Err(CliError::Incomplete(format!(

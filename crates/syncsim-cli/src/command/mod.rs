@@ -4,6 +4,7 @@ mod build;
 mod campaign;
 mod check;
 mod farm;
+mod farm_authority;
 mod farm_status;
 mod init;
 mod node;

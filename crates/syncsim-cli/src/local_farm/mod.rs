@@ -7,6 +7,7 @@ mod process;
 mod supervisor;
 
 use std::path::Path;
+use std::time::Duration;
 
 use syncsim_farm_protocol::config::{ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
 
@@ -20,9 +21,9 @@ use crate::error::CliResult;
 use crate::output::sync_tree;
 
 /// Generates the certificates and configuration files of a farm, and bootstraps its store nodes.
-pub fn create_farm(directory: &Path, options: &FarmOptions) -> CliResult<()> {
+pub fn create_farm(directory: &Path, options: &FarmOptions, validity: Duration) -> CliResult<()> {
     let farm = FarmDirectory::new(directory);
-    farm.generate(options)?;
+    farm.generate_with_validity(options, validity)?;
     for store in 1..=options.store_addresses.len() as u64 {
         syncsim_store::initialize_store(&StoreConfig::load(&farm.get_store_config_path(store))?)?;
     }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_executor::{Build, delete_abandoned_extractions};
+use syncsim_farm_protocol::authority::MAX_VALIDITY;
 use syncsim_farm_protocol::client::FarmClient;
 use syncsim_farm_protocol::config::{
     ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
@@ -79,6 +80,8 @@ impl LocalFarm {
                     teams: vec![TeamName::default()],
                     worker_port: 0,
                 },
+                // No key leaves the directory, and no operator would renew one.
+                MAX_VALIDITY,
             )?;
             write_file_atomically(&initialized_path, b"")?;
         }

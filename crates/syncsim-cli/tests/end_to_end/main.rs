@@ -2,10 +2,13 @@
 
 mod bad_input;
 mod campaign_identity;
+mod certificates;
 mod farm;
 mod fault_tolerance;
 mod init;
 mod nondeterminism;
+#[cfg(target_os = "linux")]
+mod operations_page;
 mod output_directory;
 mod overload;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]

@@ -88,15 +88,20 @@ struct SharedState {
 impl FarmClient {
     /// Reads the credentials. Connections are opened by the first calls.
     pub fn from_config(config: &ClientConfig) -> Result<Self, ConfigError> {
+        Ok(Self::from_tls(config, &TlsContext::load(&config.farm)?))
+    }
+
+    /// Like [`Self::from_config`], with credentials that have been read.
+    pub fn from_tls(config: &ClientConfig, tls: &TlsContext) -> Self {
         let farm = &config.farm;
-        let transport = HttpTransport::new(farm, &TlsContext::load(farm)?);
+        let transport = HttpTransport::new(farm, tls);
         let watermark = Watermark::load(farm.cluster_id, config.state_file.clone());
-        Ok(Self::create(
+        Self::create(
             transport,
             farm.cluster_id,
             farm.store_addresses.len() as u64,
             watermark,
-        ))
+        )
     }
 
     pub fn new(transport: Arc<dyn Transport>, cluster_id: ClusterId, store_count: u64) -> Self {

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::registry::Certificate;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error("cannot {operation} {}: {error}", path.display())]
@@ -24,6 +26,8 @@ pub enum ConfigError {
     ExposedKey { path: PathBuf, mode: u32 },
     #[error("cannot create a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
+    #[error(transparent)]
+    Authority(#[from] crate::authority::AuthorityError),
 }
 
 impl ConfigError {
@@ -69,19 +73,41 @@ pub trait ConfigFile: Serialize + DeserializeOwned {
     }
 }
 
-pub(super) const PUBLIC_MODE: u32 = 0o644;
-pub(super) const PRIVATE_MODE: u32 = 0o600;
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
+pub(crate) const PRIVATE_MODE: u32 = 0o600;
 
-pub(super) fn read_text(path: &Path) -> Result<String, ConfigError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
     std::fs::read_to_string(path).map_err(ConfigError::from_io("read", path))
 }
 
-pub(super) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+pub(crate) fn read_certificate(path: &Path) -> Result<Certificate, ConfigError> {
+    Certificate::try_from(read_text(path)?).map_err(|error| ConfigError::from_message(path, error))
+}
+
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     toml::from_str(&read_text(path)?).map_err(|error| ConfigError::from_message(path, error))
 }
 
 /// Replaces the file atomically. No other user can open it before it has its `mode`.
-pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+    replace_file(path, text, mode, Durability::Deferred)
+}
+
+/// When a written file survives a power loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Immediate,
+    /// The caller syncs all files together.
+    Deferred,
+}
+
+/// Like [`write_file`], with a choice of `durability`.
+pub(crate) fn replace_file(
+    path: &Path,
+    text: &str,
+    mode: u32,
+    durability: Durability,
+) -> Result<(), ConfigError> {
     let write = || {
         let directory = path.parent().unwrap_or(path);
         std::fs::create_dir_all(directory)?;
@@ -89,7 +115,13 @@ pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), Confi
         file.write_all(text.as_bytes())?;
         file.as_file()
             .set_permissions(PermissionsExt::from_mode(mode))?;
+        if durability == Durability::Immediate {
+            file.as_file().sync_all()?;
+        }
         file.persist(path)?;
+        if durability == Durability::Immediate {
+            std::fs::File::open(directory)?.sync_all()?;
+        }
         Ok(())
     };
     write().map_err(ConfigError::from_io("write", path))

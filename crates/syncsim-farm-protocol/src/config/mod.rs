@@ -3,7 +3,7 @@
 //! A relative path in a file is relative to the file's directory, so a generated directory can be
 //! copied to another machine.
 
-mod file;
+pub(crate) mod file;
 mod generate;
 
 use std::path::{Path, PathBuf};
@@ -13,18 +13,23 @@ use serde::{Deserialize, Deserializer, Serialize};
 use syncsim_core::time::VirtualDuration;
 
 pub use self::file::{ConfigError, ConfigFile};
+pub(crate) use self::generate::choose_listen_address;
 pub use self::generate::{FarmDirectory, FarmOptions};
 use crate::id::{ClusterId, StoreId};
 use crate::limits::MAX_JOB_COUNT;
 
 pub const CONFIG_VERSION: u32 = 1;
+pub(crate) const AUTHORITY_CERTIFICATE_FILE_NAME: &str = "ca.pem";
+pub(crate) const CERTIFICATE_FILE_NAME: &str = "certificate.pem";
+pub(crate) const PRIVATE_KEY_FILE_NAME: &str = "private.key";
 
 /// Which farm to connect to, and as whom. Every configuration file has this table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FarmAccess {
     pub cluster_id: ClusterId,
-    /// The `host:port` of each store node. The node with ID `i` is at index `i - 1`.
+    /// The `host:port` of each store node. The node with ID `i` is at index `i - 1`. The
+    /// registry overrides the address of a node that has been replaced.
     pub store_addresses: Vec<String>,
     pub authority_certificate_file: PathBuf,
     pub certificate_file: PathBuf,
@@ -32,6 +37,22 @@ pub struct FarmAccess {
 }
 
 impl FarmAccess {
+    /// Returns the access of a generated configuration, whose files are beside it.
+    pub(crate) fn new(cluster_id: ClusterId, store_addresses: Vec<String>) -> Self {
+        Self {
+            cluster_id,
+            store_addresses,
+            authority_certificate_file: AUTHORITY_CERTIFICATE_FILE_NAME.into(),
+            certificate_file: CERTIFICATE_FILE_NAME.into(),
+            private_key_file: PRIVATE_KEY_FILE_NAME.into(),
+        }
+    }
+
+    /// Returns whether every store node has a loopback address.
+    pub fn is_local(&self) -> bool {
+        (self.store_addresses.iter()).all(|address| generate::is_loopback(address))
+    }
+
     /// Returns the ID and address of each store node.
     pub fn list_stores(&self) -> impl Iterator<Item = (StoreId, &str)> {
         (1..).zip(self.store_addresses.iter().map(String::as_str))
@@ -143,7 +164,7 @@ pub struct ClientConfig {
     pub farm: FarmAccess,
 }
 
-fn validate_access(version: u32, farm: &FarmAccess) -> Result<(), String> {
+pub(crate) fn validate_access(version: u32, farm: &FarmAccess) -> Result<(), String> {
     let store_count = farm.store_addresses.len();
     if version != CONFIG_VERSION {
         return Err(format!(

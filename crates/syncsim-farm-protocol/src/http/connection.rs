@@ -8,13 +8,16 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http2::{self, SendRequest};
-use hyper::{StatusCode, header};
+use hyper::{Response, StatusCode, header};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use super::{POSTCARD_CONTENT_TYPE, TlsContext, WINDOW_BYTES};
+use super::registry_exchange::ExchangedTags;
+use super::{
+    BoxError, POSTCARD_CONTENT_TYPE, REGISTRY_HEADER, REVOKED_HEADER, TlsContext, WINDOW_BYTES,
+};
 use crate::client::{Transport, TransportError};
 use crate::config::FarmAccess;
 use crate::encoding::ProtocolVersion;
@@ -36,50 +39,73 @@ type Handshake = Shared<BoxFuture<'static, Result<Sender, TransportError>>>;
 
 /// A connection to one node. Concurrent requests share it. Callers apply their own timeouts.
 pub struct Connection {
-    address: String,
+    configured_address: String,
     peer: Identity,
-    tls: TlsContext,
-    /// The latest handshake. It runs in its own task, so a canceled request does not restart it.
-    handshake: Mutex<Option<Handshake>>,
+    pub(super) tls: TlsContext,
+    /// The latest handshake and its address. It runs in its own task, so a canceled request does
+    /// not restart it.
+    handshake: Mutex<Option<(String, Handshake)>>,
+    pub(super) exchanged_tags: ExchangedTags,
 }
 
 impl Connection {
-    /// The node at `address` must present a certificate for `peer`.
+    /// The node at `address` must present a certificate for `peer`. The registry overrides the
+    /// address of a store node that has been replaced.
     pub fn new(tls: &TlsContext, address: &str, peer: Identity) -> Self {
         Self {
-            address: address.to_owned(),
+            configured_address: address.to_owned(),
             peer,
             tls: tls.clone(),
             handshake: Mutex::new(None),
+            exchanged_tags: ExchangedTags::default(),
         }
     }
 
-    /// Sends a postcard body to `path` and returns the response's status and body.
+    /// Returns the address at which the node is now.
+    pub fn get_address(&self) -> String {
+        let address = self.tls.find_address(&self.peer);
+        address.unwrap_or_else(|| self.configured_address.clone())
+    }
+
+    /// Sends a postcard body to `path` and returns the response's status and body. If the node has
+    /// another registry than this process, both have the newer one when this returns.
     pub async fn post(
         &self,
         path: &str,
         body: Bytes,
     ) -> Result<(StatusCode, Bytes), TransportError> {
+        let response = self.post_once(path, POSTCARD_CONTENT_TYPE, body).await?;
+        if let Some(tag) = response.headers().get(REGISTRY_HEADER) {
+            self.reconcile_registries(tag).await;
+        }
+        Ok((response.status(), response.into_body()))
+    }
+
+    pub(super) async fn post_once(
+        &self,
+        path: &str,
+        content_type: &'static str,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, TransportError> {
         let mut sender = self.get_handshake().await?;
         let exchange = async {
             let request = hyper::Request::post(format!("https://syncsim.invalid{path}"))
-                .header(header::CONTENT_TYPE, POSTCARD_CONTENT_TYPE)
+                .header(header::CONTENT_TYPE, content_type)
                 .body(Full::new(body))?;
-            let response = sender.send_request(request).await?;
-            let status = response.status();
-            let body = Limited::new(response.into_body(), MAX_MESSAGE_BYTES)
-                .collect()
-                .await?;
-            Ok((status, body.to_bytes()))
+            let (head, body) = sender.send_request(request).await?.into_parts();
+            if head.headers.contains_key(REVOKED_HEADER) && self.peer != Identity::Worker {
+                self.tls.report_own_revocation();
+            }
+            let body = Limited::new(body, MAX_MESSAGE_BYTES).collect().await?;
+            Ok(Response::from_parts(head, body.to_bytes()))
         };
         exchange
             .await
-            .map_err(|error| describe_error(&self.address, error))
+            .map_err(|error| describe_error(&self.get_address(), error))
     }
 
-    /// Sends `request` in the highest version that the node knows.
     pub async fn send_request(&self, request: &Request) -> Result<Reply, TransportError> {
-        let address = &self.address;
+        let address = self.get_address();
         let min_version = request.get_min_version();
         for version in ProtocolVersion::list_known().filter(|&it| it >= min_version) {
             let Ok(body) = version.encode(request) else {
@@ -119,33 +145,41 @@ impl Connection {
 
     fn get_handshake(&self) -> Handshake {
         let mut latest = self.handshake.lock().expect("no holder of the lock panics");
-        if let Some(handshake) = &*latest {
+        let address = self.get_address();
+        if let Some((_, handshake)) = latest.as_ref().filter(|(it, _)| *it == address) {
             match handshake.peek() {
                 None => return handshake.clone(),
                 Some(Ok(sender)) if !sender.is_closed() => return handshake.clone(),
                 Some(_) => {}
             }
         }
-        let (tls, address, peer) = (self.tls.clone(), self.address.clone(), self.peer.clone());
-        let handshake = async move {
-            connect(tls, &address, peer)
-                .await
-                .map_err(|error| describe_error(&address, error))
-        };
+        let handshake = open_connection(self.tls.clone(), address.clone(), self.peer.clone());
         let handshake = handshake.boxed().shared();
         tokio::spawn(handshake.clone());
-        latest.insert(handshake).clone()
+        latest.insert((address, handshake)).1.clone()
     }
 }
 
-type BoxError = Box<dyn std::error::Error + Send + Sync>;
+async fn open_connection(
+    tls: TlsContext,
+    address: String,
+    peer: Identity,
+) -> Result<Sender, TransportError> {
+    let result = connect(&tls, &address, peer).await;
+    if result.is_err() {
+        // If no known address answers, only a new file can tell where the farm is.
+        tls.reload_registry().await;
+    }
+    result.map_err(|error| describe_error(&address, error))
+}
 
-async fn connect(tls: TlsContext, address: &str, peer: Identity) -> Result<Sender, BoxError> {
+async fn connect(tls: &TlsContext, address: &str, peer: Identity) -> Result<Sender, BoxError> {
     let stream = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     stream.set_nodelay(true)?;
     let server_name = ServerName::try_from(peer.to_dns_name())?;
-    let tls_handshake = TlsConnector::from(tls.client).connect(server_name, stream);
+    let tls_handshake = TlsConnector::from(tls.get_client_config()).connect(server_name, stream);
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls_handshake).await??;
+    let mut server = tls.admit_peer(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
     let (sender, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
@@ -154,7 +188,13 @@ async fn connect(tls: TlsContext, address: &str, peer: Identity) -> Result<Sende
         .initial_connection_window_size(WINDOW_BYTES)
         .handshake(TokioIo::new(stream))
         .await?;
-    tokio::spawn(connection);
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            _ = server.wait_for_rejection() => {}
+            _ = connection => {}
+        }
+    });
     Ok(sender)
 }
 

@@ -7,6 +7,7 @@ use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Router};
+use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -14,9 +15,13 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
-use super::tls::read_identity;
-use super::{JSON_CONTENT_TYPE, POSTCARD_CONTENT_TYPE, TlsContext, WINDOW_BYTES};
+use super::registry_exchange::create_registry_router;
+use super::{
+    BoxError, JSON_CONTENT_TYPE, POSTCARD_CONTENT_TYPE, REGISTRY_HEADER, REVOKED_HEADER, Rejection,
+    TlsContext, WINDOW_BYTES,
+};
 use crate::encoding::ProtocolVersion;
 use crate::id::ClusterId;
 use crate::identity::Identity;
@@ -27,6 +32,8 @@ use crate::message::{FarmError, Reply, Request, format_rpc_path};
 const LISTEN_BACKLOG: u32 = 16_384;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a client whose certificate is revoked or expired may stay connected to be told so.
+const REJECTION_PERIOD: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Binds to `host:port`, also while connections of an earlier process are still closing.
@@ -44,15 +51,16 @@ pub async fn bind_listener(address: &str) -> io::Result<TcpListener> {
 }
 
 /// Serves `router` until the future is dropped, which closes every connection. Each request has the
-/// peer's verified [`Identity`] as an extension.
+/// peer's verified [`Identity`] as an extension. A connection is closed as soon as the peer's
+/// certificate expires or is revoked.
 pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router) {
-    let acceptor = TlsAcceptor::from(tls.server);
+    let router = router.merge(create_registry_router(tls.clone()));
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((stream, peer_address)) => {
-                let connection = serve_connection(stream, acceptor.clone(), router.clone());
+                let connection = serve_connection(stream, tls.clone(), router.clone());
                 connections.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%peer_address, %error, "connection ended");
@@ -69,23 +77,52 @@ pub async fn serve_router(listener: TcpListener, tls: TlsContext, router: Router
 
 async fn serve_connection(
     stream: TcpStream,
-    acceptor: TlsAcceptor,
+    tls: TlsContext,
     router: Router,
-) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
+    let acceptor = TlsAcceptor::from(tls.get_server_config());
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-    let certificate = stream
-        .get_ref()
-        .1
-        .peer_certificates()
-        .and_then(<[_]>::first);
-    let identity = certificate
-        .and_then(read_identity)
-        .ok_or("the certificate names no role")?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    match tls.admit_peer(chain) {
+        Ok(mut peer) => {
+            let identity = peer.get_identity().clone();
+            tokio::select! {
+                biased;
+                rejection = peer.wait_for_rejection() => Err(rejection.into()),
+                result = serve_requests(stream, tls, router, Some(identity)) => result,
+            }
+        }
+        Err(rejection) => {
+            let router = create_rejection_router(tls.get_cluster_id(), &rejection);
+            _ = tokio::time::timeout(REJECTION_PERIOD, serve_requests(stream, tls, router, None))
+                .await;
+            Err(rejection.into())
+        }
+    }
+}
+
+/// `identity` is `None` for a peer that is rejected.
+async fn serve_requests(
+    stream: TlsStream<TcpStream>,
+    tls: TlsContext,
+    router: Router,
+    identity: Option<Identity>,
+) -> Result<(), BoxError> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(identity.clone());
-        router.call(request)
+        let admitted_tls = identity.clone().map(|identity| {
+            request.extensions_mut().insert(identity);
+            tls.clone()
+        });
+        router.call(request).map_ok(move |mut response| {
+            if let Some(tls) = admitted_tls {
+                response
+                    .headers_mut()
+                    .insert(REGISTRY_HEADER, tls.get_registry_tag());
+            }
+            response
+        })
     });
     auto::Builder::new(TokioExecutor::new())
         .http2()
@@ -97,6 +134,38 @@ async fn serve_connection(
         .await
 }
 
+/// Answers every request with `rejection`. Only a revocation is final: an expired certificate may
+/// be renewed, and this node's clock may be wrong.
+fn create_rejection_router(cluster_id: ClusterId, rejection: &Rejection) -> Router {
+    let is_revoked = matches!(rejection, Rejection::Revoked(_));
+    let message = rejection.to_string();
+    let error = match is_revoked {
+        true => FarmError::PermissionDenied(message.clone()),
+        false => FarmError::Unavailable(message.clone()),
+    };
+    let revoked_header = is_revoked.then_some([(REVOKED_HEADER, "true")]);
+    let router = Router::new()
+        .fallback(move || async move { (StatusCode::FORBIDDEN, revoked_header, message) });
+    ProtocolVersion::list_known().fold(router, |router, version| {
+        let reply = Reply {
+            cluster_id,
+            log_id: None,
+            result: Err(error.clone()),
+        };
+        let handler = move |headers: HeaderMap| async move {
+            (
+                revoked_header,
+                encode_reply(reply, version, is_json_request(&headers)),
+            )
+        };
+        router.route(&format_rpc_path(version), axum::routing::post(handler))
+    })
+}
+
+fn is_json_request(headers: &HeaderMap) -> bool {
+    (headers.get(header::CONTENT_TYPE)).is_none_or(|value| value != POSTCARD_CONTENT_TYPE)
+}
+
 /// Returns a router for every version. It bounds and decodes each request and checks the sender's
 /// role before it calls `handle_request`. The reply has the encoding of the request.
 pub fn create_rpc_router<H, F>(cluster_id: ClusterId, handle_request: H) -> Router
@@ -105,10 +174,7 @@ where
     F: Future<Output = Reply> + Send,
 {
     let handler = move |Extension(identity), Extension(version), headers: HeaderMap, body: Body| async move {
-        let content_type = headers
-            .get(header::CONTENT_TYPE)
-            .map(|value| value.as_bytes());
-        let is_json = content_type != Some(POSTCARD_CONTENT_TYPE.as_bytes());
+        let is_json = is_json_request(&headers);
         let reply = match read_request(&identity, body, version, is_json).await {
             Ok(request) => handle_request(identity, request).await,
             Err(error) => Reply {

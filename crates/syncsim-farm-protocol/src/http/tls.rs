@@ -1,102 +1,358 @@
-//! Mutual TLS 1.3 with the farm's certificate authority as the only root.
+//! The credentials of a process, and the newest registry that it has seen.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use hyper::header::HeaderValue;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
+use tokio::sync::{SetOnce, watch};
 
+use super::admitted_peer::AdmittedPeer;
+use super::policy::{Policy, Rejection};
+use super::registry_files::RegistryFiles;
+use super::verifier::create_configs;
+use crate::config::file::read_certificate;
 use crate::config::{ConfigError, FarmAccess};
+use crate::id::ClusterId;
 use crate::identity::Identity;
+use crate::registry::{Certificate, Expiry, REGISTRY_FILE_NAME, SignedRegistry};
 
-/// A node's credentials, ready for both ends of a connection.
+const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+/// A node's credentials, ready for both ends of a connection. Clones share the registry.
 #[derive(Clone)]
-pub struct TlsContext {
-    pub(super) client: Arc<ClientConfig>,
-    pub(super) server: Arc<ServerConfig>,
+pub struct TlsContext(Arc<SharedContext>);
+
+struct SharedContext {
+    cluster_id: ClusterId,
     identity: Identity,
+    key: PrivateKeyDer<'static>,
+    state: watch::Sender<Arc<TlsState>>,
+    /// The lock orders the changes of `state`.
+    files: Mutex<RegistryFiles>,
+    own_revocation: SetOnce<()>,
+}
+
+/// All that depends on the registry.
+pub(super) struct TlsState {
+    pub policy: Arc<Policy>,
+    tag: HeaderValue,
+    /// The newest certificate of this process's key.
+    certificate: Certificate,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl TlsState {
+    fn new(
+        policy: Policy,
+        own: &Certificate,
+        key: &PrivateKeyDer<'static>,
+    ) -> Result<Arc<Self>, rustls::Error> {
+        let registry = policy.get_registry();
+        let listed = registry.and_then(|registry| registry.find_certificate(own));
+        let certificate = listed
+            .filter(|listed| listed.issuance >= own.issuance)
+            .unwrap_or(own)
+            .clone();
+        // A peer that still trusts an earlier authority needs the certificates of its successors.
+        let successors = registry
+            .iter()
+            .flat_map(|registry| registry.authorities[1..].iter().rev());
+        let chain = std::iter::once(&certificate)
+            .chain(successors)
+            .map(|it| it.der.clone())
+            .collect();
+        let tag = policy
+            .registry
+            .as_ref()
+            .map_or("none".to_owned(), SignedRegistry::compute_tag);
+        let policy = Arc::new(policy);
+        let (client, server) = create_configs(policy.clone(), chain, key)?;
+        Ok(Arc::new(Self {
+            policy,
+            tag: HeaderValue::try_from(tag).expect("a tag is ASCII"),
+            certificate,
+            client: Arc::new(client),
+            server: Arc::new(server),
+        }))
+    }
 }
 
 impl TlsContext {
-    /// Reads the certificates and the key. It refuses a key that other users can access.
+    /// Reads the certificates, the key, and the registry beside the certificate. It refuses a key
+    /// that other users can access.
     pub fn load(farm: &FarmAccess) -> Result<Self, ConfigError> {
-        let authority: CertificateDer = read_pem(&farm.authority_certificate_file)?;
-        let certificate: CertificateDer = read_pem(&farm.certificate_file)?;
-        check_key_is_private(&farm.private_key_file)?;
-        let key = read_pem(&farm.private_key_file)?;
-        let identity = read_identity(&certificate).ok_or_else(|| {
-            ConfigError::from_message(&farm.certificate_file, "the certificate names no farm role")
-        })?;
-        let (client, server) = create_configs(authority, certificate, key)
-            .map_err(|error| ConfigError::from_message(&farm.certificate_file, error))?;
-        Ok(Self {
-            client: Arc::new(client),
-            server: Arc::new(server),
-            identity,
-        })
+        Self::load_files(farm, None)
+    }
+
+    /// Like [`Self::load`], with a second copy of the registry in `state_directory`. A node needs
+    /// it because the directory of its certificate may be read-only, or be deployed again.
+    pub fn load_with_state(farm: &FarmAccess, state_directory: &Path) -> Result<Self, ConfigError> {
+        Self::load_files(farm, Some(state_directory))
+    }
+
+    fn load_files(farm: &FarmAccess, state_directory: Option<&Path>) -> Result<Self, ConfigError> {
+        let mut policy = Policy {
+            authority: read_certificate(&farm.authority_certificate_file)?,
+            registry: None,
+        };
+        let certificate = read_certificate(&farm.certificate_file)?;
+        let key = read_private_key(&farm.private_key_file)?;
+        if certificate.identity.is_none() {
+            let message = "the certificate names no farm role";
+            return Err(ConfigError::from_message(&farm.certificate_file, message));
+        }
+        let directories = farm
+            .certificate_file
+            .parent()
+            .into_iter()
+            .chain(state_directory);
+        let files = RegistryFiles::new(directories.map(|it| it.join(REGISTRY_FILE_NAME)).collect());
+        for registry in files.load()? {
+            if policy.is_replaced_by(farm.cluster_id, &registry) {
+                policy = Policy::from_registry(registry);
+            }
+        }
+        Self::new(farm.cluster_id, policy, certificate, key, files)
+            .map_err(|error| ConfigError::from_message(&farm.certificate_file, error))
+    }
+
+    /// Returns a context that reads and writes no file.
+    pub(crate) fn from_memory(
+        registry: SignedRegistry,
+        certificate: Certificate,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, rustls::Error> {
+        let cluster_id = registry.content.cluster_id;
+        Self::new(
+            cluster_id,
+            Policy::from_registry(registry),
+            certificate,
+            key,
+            RegistryFiles::default(),
+        )
+    }
+
+    fn new(
+        cluster_id: ClusterId,
+        policy: Policy,
+        certificate: Certificate,
+        key: PrivateKeyDer<'static>,
+        files: RegistryFiles,
+    ) -> Result<Self, rustls::Error> {
+        let context = Self(Arc::new(SharedContext {
+            cluster_id,
+            state: watch::Sender::new(TlsState::new(policy, &certificate, &key)?),
+            identity: certificate
+                .identity
+                .expect("the callers pass a holder's certificate"),
+            key,
+            files: Mutex::new(files),
+            own_revocation: SetOnce::new(),
+        }));
+        context.check_own_revocation();
+        Ok(context)
     }
 
     /// Returns the identity in this node's own certificate.
     pub fn get_identity(&self) -> &Identity {
-        &self.identity
+        &self.0.identity
+    }
+
+    /// Returns the generation of this node's own key.
+    pub fn get_generation(&self) -> u64 {
+        self.get_state().certificate.issuance.generation
+    }
+
+    /// Returns the registry's version, which is 0 if this process has none.
+    pub fn get_registry_version(&self) -> u64 {
+        self.get_state()
+            .policy
+            .get_registry()
+            .map_or(0, |it| it.version)
+    }
+
+    /// Returns the address of `peer`, if it is a store node that has been replaced.
+    pub fn find_address(&self, peer: &Identity) -> Option<String> {
+        self.0
+            .state
+            .borrow()
+            .policy
+            .get_registry()?
+            .holders
+            .get(peer)?
+            .address
+            .clone()
+    }
+
+    pub fn get_own_expiry(&self) -> Expiry {
+        Expiry {
+            identity: self.0.identity.clone(),
+            time: self.get_state().certificate.expiry_time,
+        }
+    }
+
+    /// Returns the expiry of this process's certificate, and of the other holders in the registry.
+    pub fn list_expiries(&self) -> Vec<Expiry> {
+        let state = self.get_state();
+        let listed = state
+            .policy
+            .get_registry()
+            .into_iter()
+            .flat_map(|it| it.list_expiries());
+        let others = listed.filter(|expiry| expiry.identity != self.0.identity);
+        std::iter::once(self.get_own_expiry())
+            .chain(others)
+            .collect()
+    }
+
+    /// Logs the certificates that expire soon, now and every few hours. A store node logs those of
+    /// all holders.
+    pub async fn run_expiry_warnings(self) {
+        loop {
+            let expiries = match self.0.identity {
+                Identity::Store(_) => self.list_expiries(),
+                _ => vec![self.get_own_expiry()],
+            };
+            for expiry in expiries.iter().filter(|expiry| expiry.is_near()) {
+                tracing::warn!("{expiry}");
+            }
+            // A change of the registry may have shortened a validity.
+            let mut changes = self.0.state.subscribe();
+            _ = tokio::time::timeout(EXPIRY_WARNING_INTERVAL, changes.changed()).await;
+        }
+    }
+
+    /// Returns whether the registry or a store node has said that this process's key is revoked.
+    pub fn is_revoked(&self) -> bool {
+        self.0.own_revocation.initialized()
+    }
+
+    /// Completes once [`Self::is_revoked`] is true.
+    pub async fn wait_until_revoked(&self) {
+        self.0.own_revocation.wait().await;
+    }
+
+    pub(super) fn report_own_revocation(&self) {
+        _ = self.0.own_revocation.set(());
+    }
+
+    fn check_own_revocation(&self) {
+        let state = self.get_state();
+        let registry = state.policy.get_registry();
+        if registry.is_some_and(|it| it.is_revoked(&self.0.identity, self.get_generation())) {
+            self.report_own_revocation();
+        }
+    }
+
+    fn get_state(&self) -> Arc<TlsState> {
+        self.0.state.borrow().clone()
+    }
+
+    pub(super) fn get_cluster_id(&self) -> ClusterId {
+        self.0.cluster_id
+    }
+
+    pub(super) fn get_client_config(&self) -> Arc<ClientConfig> {
+        self.get_state().client.clone()
+    }
+
+    pub(super) fn get_server_config(&self) -> Arc<ServerConfig> {
+        self.get_state().server.clone()
+    }
+
+    pub(super) fn get_registry_tag(&self) -> HeaderValue {
+        self.0.state.borrow().tag.clone()
+    }
+
+    /// Returns the content of `registry.json`, which is empty if this process has no registry.
+    pub(super) fn get_registry_text(&self) -> String {
+        let state = self.get_state();
+        state
+            .policy
+            .registry
+            .as_ref()
+            .map_or("", SignedRegistry::as_str)
+            .to_owned()
+    }
+
+    /// Enforces `registry` if it replaces the known one, and saves the one that is then in force.
+    pub(super) async fn accept_registry(
+        &self,
+        registry: SignedRegistry,
+    ) -> Result<(), ConfigError> {
+        let context = self.clone();
+        let accept = move || {
+            let files = context
+                .0
+                .files
+                .lock()
+                .expect("no holder of the lock panics");
+            context.enforce_registry(registry);
+            let state = context.get_state();
+            (state.policy.registry.as_ref()).map_or(Ok(()), |newest| files.save(newest))
+        };
+        (tokio::task::spawn_blocking(accept).await).unwrap_or(Ok(()))
+    }
+
+    /// Enforces a newer registry that another process or the operator has put into the files.
+    pub(super) async fn reload_registry(&self) {
+        let context = self.clone();
+        let reload = move || {
+            let mut files = context
+                .0
+                .files
+                .lock()
+                .expect("no holder of the lock panics");
+            for registry in files.load_changed() {
+                context.enforce_registry(registry);
+            }
+        };
+        _ = tokio::task::spawn_blocking(reload).await;
+    }
+
+    /// The caller holds the lock of the files.
+    fn enforce_registry(&self, registry: SignedRegistry) {
+        let state = self.get_state();
+        if !state.policy.is_replaced_by(self.0.cluster_id, &registry) {
+            return;
+        }
+        let version = registry.content.version;
+        match TlsState::new(
+            Policy::from_registry(registry),
+            &state.certificate,
+            &self.0.key,
+        ) {
+            Ok(state) => {
+                self.0.state.send_replace(state);
+                tracing::info!("version {version} of the registry is in force");
+                self.check_own_revocation();
+            }
+            Err(error) => tracing::error!(%error, "cannot use version {version} of the registry"),
+        }
+    }
+
+    /// Checks the certificates that a peer has presented in a handshake.
+    pub(super) fn admit_peer(
+        &self,
+        chain: &[CertificateDer<'static>],
+    ) -> Result<AdmittedPeer, Rejection> {
+        AdmittedPeer::admit(chain, self.0.state.subscribe())
     }
 }
 
-fn create_configs(
-    authority: CertificateDer<'static>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
-    // ring lacks post-quantum key exchange, but builds with nothing more than a C compiler.
-    #[allow(deprecated)]
-    let mut provider = rustls::crypto::ring::default_provider();
-    // The default prefers P-384, whose key exchange costs more than the rest of a handshake.
-    provider
-        .kx_groups
-        .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
-    let provider = Arc::new(provider);
-    let mut roots = RootCertStore::empty();
-    roots.add(authority)?;
-    let roots = Arc::new(roots);
-
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots.clone())
-        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-    client.alpn_protocols = vec![b"h2".to_vec()];
-
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-    let mut server = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![certificate], key)?;
-    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    // Connections are long-lived, and a reconnect usually follows a restart that voids the ticket.
-    server.send_tls13_tickets = 0;
-    Ok((client, server))
-}
-
-/// Returns the identity that a certificate states. It does not verify the certificate.
-pub(super) fn read_identity(certificate: &CertificateDer<'_>) -> Option<Identity> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    Identity::from_dns_name(certificate.valid_dns_names().next()?)
-}
-
-fn read_pem<T: PemObject>(path: &Path) -> Result<T, ConfigError> {
-    let content = std::fs::read(path).map_err(ConfigError::from_io("read", path))?;
-    T::from_pem_slice(&content).map_err(|error| ConfigError::from_message(path, error))
-}
-
-fn check_key_is_private(path: &Path) -> Result<(), ConfigError> {
+fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, ConfigError> {
     let metadata = std::fs::metadata(path).map_err(ConfigError::from_io("read", path))?;
-    match metadata.permissions().mode() & 0o777 {
-        mode if mode & 0o077 == 0 => Ok(()),
-        mode => Err(ConfigError::ExposedKey {
-            path: path.to_owned(),
-            mode,
-        }),
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let path = path.to_owned();
+        return Err(ConfigError::ExposedKey { path, mode });
     }
+    let content = std::fs::read(path).map_err(ConfigError::from_io("read", path))?;
+    PrivateKeyDer::from_pem_slice(&content).map_err(|error| ConfigError::from_message(path, error))
 }

@@ -2,6 +2,7 @@
 //! the settings and the leader.
 
 mod late_status;
+mod returning_machine;
 mod stale_read;
 
 use std::sync::Arc;
@@ -16,7 +17,6 @@ use crate::client::Team;
 use crate::cluster::Machine;
 use crate::world::World;
 
-pub(crate) const STORE_COUNT: u64 = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 
@@ -26,6 +26,17 @@ pub enum Race {
     StaleRead,
     /// A recovering node hears from the leader last, after the leader has lost its disk too.
     LateStatus,
+    /// A destroyed node is replaced while another one recovers, and its old machine returns.
+    ReturningMachine,
+}
+
+impl Race {
+    pub(crate) fn get_store_count(self) -> u64 {
+        match self {
+            Self::StaleRead | Self::LateStatus => 5,
+            Self::ReturningMachine => 3,
+        }
+    }
 }
 
 /// A farm without workers whose nodes all have the same log.
@@ -43,6 +54,7 @@ pub(crate) async fn run_race(world: &World, race: Race) -> Result<(), ClientErro
     match race {
         Race::StaleRead => stale_read::run_race(&farm).await,
         Race::LateStatus => late_status::run_race(&farm).await,
+        Race::ReturningMachine => returning_machine::run_race(&farm).await,
     }
 }
 

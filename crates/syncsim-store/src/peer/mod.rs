@@ -41,6 +41,11 @@ pub trait PeerTransport: Send + Sync + 'static {
         channel: PeerChannel,
         request: Bytes,
     ) -> BoxFuture<'_, Result<Bytes, String>>;
+
+    /// Returns the current address of `target` for status reports, if the transport has one.
+    fn find_address(&self, _target: StoreId) -> Option<String> {
+        None
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -112,12 +117,13 @@ impl Peers {
         transport: Arc<dyn PeerTransport>,
         log: Log,
         fatal_error: Arc<FatalError>,
-    ) -> Self {
+    ) -> Result<Self, StoreError> {
         let node_id = identity.node_id;
+        check_generation(node_id, boot_id, &stored_vector)?;
         boot_id.sequence = (boot_id.sequence).max(stored_vector.get(node_id).sequence + 1);
         let mut vector = stored_vector.clone();
         vector.register(node_id, boot_id);
-        Self {
+        Ok(Self {
             node_id,
             cluster_id: identity.cluster_id,
             peer_ids: (1..=identity.node_count)
@@ -137,7 +143,7 @@ impl Peers {
                 durable_vector: stored_vector,
                 is_confirmed: false,
             }),
-        }
+        })
     }
 
     pub fn get_peer_ids(&self) -> &[StoreId] {
@@ -149,20 +155,25 @@ impl Peers {
         self.versions.lock().unwrap().get(&peer).copied()
     }
 
+    pub fn find_address(&self, node_id: StoreId) -> Option<String> {
+        self.transport.find_address(node_id)
+    }
+
     pub fn get_boot_id(&self) -> BootId {
         self.boot.lock().unwrap().own_id
     }
 
     /// Takes a greater boot ID if a peer knew of an earlier run whose ID is greater than this one.
-    pub fn renew_boot_id(&self) -> BootId {
+    pub fn renew_boot_id(&self) -> Result<BootId, StoreError> {
         let mut boot = self.boot.lock().unwrap();
+        check_generation(self.node_id, boot.own_id, &boot.vector)?;
         let known_id = boot.vector.get(self.node_id);
         if known_id != boot.own_id {
             boot.own_id.sequence = known_id.sequence + 1;
             let own_id = boot.own_id;
             boot.vector.register(self.node_id, own_id);
         }
-        boot.own_id
+        Ok(boot.own_id)
     }
 
     /// Ends recovery, unless the boot ID under which it ran has been superseded.
@@ -213,7 +224,9 @@ impl Peers {
         let boot = self.boot.lock().unwrap();
         let node_id = self.node_id;
         if boot.vector.get(node_id) != boot.own_id {
-            if boot.is_confirmed {
+            if let Err(error) = check_generation(node_id, boot.own_id, &boot.vector) {
+                self.fatal_error.report(error);
+            } else if boot.is_confirmed {
                 self.fatal_error.report(StoreError::Superseded { node_id });
             }
             return Err(PeerError::Restarted { node_id });
@@ -293,5 +306,17 @@ impl Peers {
             PeerResponse::Status(status) => Ok(status),
             _ => Err(PeerError::UnexpectedResponse),
         }
+    }
+}
+
+/// A machine that has been replaced must not take a greater boot ID than its successor.
+fn check_generation(
+    node_id: StoreId,
+    own_id: BootId,
+    vector: &BootVector,
+) -> Result<(), StoreError> {
+    match vector.get(node_id).get_generation() > own_id.get_generation() {
+        true => Err(StoreError::Replaced { node_id }),
+        false => Ok(()),
     }
 }

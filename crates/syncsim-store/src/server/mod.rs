@@ -64,8 +64,8 @@ pub async fn run_store_with_settings(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), StoreError> {
     let identity = get_node_identity(&config)?;
-    let tls =
-        TlsContext::load(&config.farm).map_err(|error| StoreError::Config(error.to_string()))?;
+    let tls = TlsContext::load_with_state(&config.farm, &config.data_directory)
+        .map_err(|error| StoreError::Config(error.to_string()))?;
     if *tls.get_identity() != Identity::Store(identity.node_id) {
         return Err(StoreError::Config(format!(
             "node_id is {}, but the certificate is that of {}",
@@ -73,11 +73,15 @@ pub async fn run_store_with_settings(
             tls.get_identity()
         )));
     }
+    let node_id = identity.node_id;
+    if tls.is_revoked() {
+        return Err(StoreError::Replaced { node_id });
+    }
     let path = config.data_directory.clone();
     let directory = tokio::task::spawn_blocking(move || DataDirectory::open(&path)).await;
     let node = Node::open(NodeOptions {
         identity,
-        store_addresses: config.farm.store_addresses.clone(),
+        generation: tls.get_generation(),
         admission: config.admission,
         scheduler: config.scheduler,
         settings,
@@ -89,12 +93,22 @@ pub async fn run_store_with_settings(
     let node = node.await?;
     // Binding follows the verification of the files, so that meanwhile callers are refused at once.
     match open_listener(listener, &config.listen_address).await {
-        Ok(listener) => drop(node.spawn_task(serve_router(listener, tls, create_router(&node)))),
+        Ok(listener) => drop(node.spawn_task(serve_router(
+            listener,
+            tls.clone(),
+            create_router(&node, &tls),
+        ))),
         Err(error) => node.fatal_error.report(StoreError::Listen {
             address: config.listen_address,
             reason: error.to_string(),
         }),
     }
+    drop(node.spawn_task(tls.clone().run_expiry_warnings()));
+    let fatal_error = node.fatal_error.clone();
+    drop(node.spawn_task(async move {
+        tls.wait_until_revoked().await;
+        fatal_error.report(StoreError::Replaced { node_id });
+    }));
     node.run(shutdown).await
 }
 
@@ -114,7 +128,7 @@ async fn open_listener(
     TcpListener::from_std(listener)
 }
 
-fn create_router(node: &Arc<Node>) -> Router {
+fn create_router(node: &Arc<Node>, tls: &TlsContext) -> Router {
     let rpc_node = node.clone();
     let handle_request = move |identity, request| {
         let node = rpc_node.clone();
@@ -122,7 +136,10 @@ fn create_router(node: &Arc<Node>) -> Router {
     };
     Router::new()
         .route(PEER_PATH, routing::post(handle_peer_request))
-        .route(METRICS_PATH, routing::get(handle_metrics_request))
+        .route(
+            METRICS_PATH,
+            routing::get(handle_metrics_request).layer(Extension(tls.clone())),
+        )
         .with_state(node.clone())
         .merge(create_rpc_router(node.identity.cluster_id, handle_request))
 }
@@ -143,8 +160,11 @@ async fn handle_peer_request(
     Ok(node.handle_peer_request(sender, &request).await)
 }
 
-async fn handle_metrics_request(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    match node.render_metrics().await {
+async fn handle_metrics_request(
+    State(node): State<Arc<Node>>,
+    Extension(tls): Extension<TlsContext>,
+) -> impl IntoResponse {
+    match node.render_metrics(&tls).await {
         Ok(text) => Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)),
         Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
     }

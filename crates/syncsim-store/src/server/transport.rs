@@ -50,4 +50,8 @@ impl PeerTransport for HttpPeerTransport {
         };
         send.boxed()
     }
+
+    fn find_address(&self, target: StoreId) -> Option<String> {
+        Some(self.0.get(&(target, PeerChannel::Control))?.get_address())
+    }
 }

@@ -47,15 +47,15 @@ impl Node {
             .and_then(|raft| raft.metrics().borrow_watched().replication.clone())
             .unwrap_or_default();
         let end_index = self.log.get_last_log_id().next_index();
-        let describe = |(id, address): (u64, &String)| {
+        let describe = |id| {
             let matched = replication.get(&id).copied().flatten();
             ReplicaStatus {
                 id,
-                address: address.clone(),
+                address: self.peers.find_address(id).unwrap_or_default(),
                 lag_entry_count: matched.map(|matched| end_index.saturating_sub(matched.index + 1)),
             }
         };
-        (1..).zip(&self.store_addresses).map(describe).collect()
+        (1..=self.identity.node_count).map(describe).collect()
     }
 }
 

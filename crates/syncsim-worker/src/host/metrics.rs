@@ -3,9 +3,10 @@
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use syncsim_core::runner::Attempt;
+use syncsim_farm_protocol::http::TlsContext;
 use syncsim_farm_protocol::record::RecordBatch;
 
 use crate::backend::{ExchangeEvent, JobOutput, TaskOutcome};
@@ -58,7 +59,7 @@ impl WorkerMetrics {
     }
 
     /// Returns the metrics in the OpenMetrics text format.
-    pub fn encode_text(&self) -> String {
+    pub fn encode_text(&self, tls: &TlsContext) -> String {
         let mut registry = Registry::with_prefix("syncsim_worker");
         for (name, help, counter) in [
             (
@@ -116,6 +117,11 @@ impl WorkerMetrics {
             "idle_jobs",
             "Job slots without a lease",
             self.idle_jobs.clone(),
+        );
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            "When the worker's certificate expires",
+            ConstGauge::new(tls.get_own_expiry().get_unix_seconds() as i64),
         );
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)

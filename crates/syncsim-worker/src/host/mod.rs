@@ -58,7 +58,7 @@ fn describe_io(operation: String) -> impl FnOnce(io::Error) -> WorkerError {
 pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError> {
     config.validate().map_err(WorkerError::InvalidConfig)?;
     let farm = &config.farm;
-    let tls = TlsContext::load(farm)?;
+    let tls = TlsContext::load_with_state(farm, &config.cache_directory)?;
     let transport = HttpTransport::new(farm, &tls);
     let store_count = farm.store_addresses.len() as u64;
     let client = FarmClient::new(transport.clone(), farm.cluster_id, store_count);
@@ -68,6 +68,7 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
 
     let mut background_tasks = JoinSet::new();
     background_tasks.spawn(async move { keep_connected(transport.get_connections()).await });
+    background_tasks.spawn(tls.clone().run_expiry_warnings());
     let mut peer_address = None;
     if let Some(address) = &config.listen_address {
         let listen = async {
@@ -81,8 +82,9 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         peer_address = find_peer_address(&config, local_address).await;
         background_tasks.spawn(serve_router(
             listener,
-            tls,
+            tls.clone(),
             create_router(
+                tls,
                 farm.cluster_id,
                 backend.chunk_server.clone(),
                 backend.metrics.clone(),
@@ -134,6 +136,7 @@ fn create_backend(
 }
 
 fn create_router(
+    tls: TlsContext,
     cluster_id: ClusterId,
     chunk_server: ChunkServer,
     metrics: WorkerMetrics,
@@ -157,7 +160,7 @@ fn create_router(
             }
         }
     };
-    let get_metrics = axum::routing::get(move || std::future::ready(metrics.encode_text()));
+    let get_metrics = axum::routing::get(move || std::future::ready(metrics.encode_text(&tls)));
     create_rpc_router(cluster_id, handle_request).route("/metrics", get_metrics)
 }
 

@@ -86,7 +86,12 @@ impl Fleet {
         let address = listener.local_addr().unwrap().to_string();
         let cache = BuildCache::new(self.root.path().join(&address));
         let chunk_server = ChunkServer::new(cache.clone());
-        let router = create_router(CLUSTER_ID, chunk_server.clone(), WorkerMetrics::default());
+        let router = create_router(
+            self.tls.clone(),
+            CLUSTER_ID,
+            chunk_server.clone(),
+            WorkerMetrics::default(),
+        );
         tokio::spawn(serve_router(listener, self.tls.clone(), router));
         Peer {
             address,

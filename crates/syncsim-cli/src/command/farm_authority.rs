@@ -1,0 +1,261 @@
+//! The `syncsim farm` commands that use the authority's key.
+
+use std::path::Path;
+use std::time::Duration;
+
+use syncsim_farm_protocol::authority::{Authority, Delivery, NodeView};
+use syncsim_farm_protocol::config::FarmDirectory;
+use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm_protocol::identity::Identity;
+use syncsim_farm_protocol::message::NodeRole;
+use syncsim_farm_protocol::registry::FIRST_GENERATION;
+use syncsim_report::text::escape_control_characters;
+
+use super::farm::stop_processes;
+use crate::arguments::AuthorityCommand;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::local_farm::list_node_processes;
+use crate::terminal::{print_line, print_warning, quote_path};
+
+/// The exit status is 4 if the change is saved, but the farm may not enforce it.
+pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitStatus> {
+    let (AuthorityCommand::Renew { directory, .. }
+    | AuthorityCommand::Revoke { directory, .. }
+    | AuthorityCommand::ReplaceNode { directory, .. }
+    | AuthorityCommand::RotateAuthority { directory }
+    | AuthorityCommand::Publish { directory }) = &command;
+    let farm = FarmDirectory::new(directory);
+    let mut authority = Authority::open(&farm)?;
+    let nodes = authority.query_stores().await?;
+    let lines = match &command {
+        AuthorityCommand::Renew {
+            holder,
+            valid_for,
+            new_key,
+            ..
+        } => match holder.get_identity() {
+            Some(identity) if *new_key => issue_key(&mut authority, &farm, &identity, *valid_for)?,
+            identity => renew_certificates(&mut authority, identity, *valid_for)?,
+        },
+        AuthorityCommand::Revoke {
+            holder,
+            old_keys,
+            force,
+            ..
+        } => {
+            let identity = holder.get_identity().expect("clap requires a holder");
+            if !force {
+                check_team_is_known(
+                    &authority,
+                    &identity,
+                    "pass --force to revoke it all the same",
+                )?;
+            }
+            revoke_certificates(&mut authority, &identity, *old_keys)?
+        }
+        AuthorityCommand::ReplaceNode {
+            node,
+            address,
+            force,
+            ..
+        } => {
+            if !force {
+                check_data_survives(&authority, &nodes, *node)?;
+            }
+            replace_node(&mut authority, &farm, *node, address).await?
+        }
+        AuthorityCommand::RotateAuthority { .. } => {
+            authority.rotate()?;
+            let title = "Rotated the authority. Every certificate but these is now invalid:";
+            [
+                vec![title.to_owned()],
+                describe_expiries(&authority, |_| true),
+            ]
+            .concat()
+        }
+        AuthorityCommand::Publish { .. } => Vec::new(),
+    };
+    let mut deliveries = authority.publish().await?;
+    lines.iter().try_for_each(print_line)?;
+    // A node that has just lost its key cannot confirm anything.
+    let revoked_id = match &command {
+        AuthorityCommand::ReplaceNode { node, .. } => Some(*node),
+        AuthorityCommand::Revoke { holder, .. } => holder.node,
+        _ => None,
+    };
+    deliveries.retain(|(id, _)| Some(*id) != revoked_id);
+    report_deliveries(&authority, directory, &deliveries)
+}
+
+fn check_team_is_known(authority: &Authority, identity: &Identity, advice: &str) -> CliResult<()> {
+    match identity {
+        Identity::Client { team } if !authority.get_registry().holders.contains_key(identity) => {
+            Err(CliError::InvalidInput(format!(
+                "the farm's directory has no record of team {team}; {advice}"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn issue_key(
+    authority: &mut Authority,
+    farm: &FarmDirectory,
+    identity: &Identity,
+    validity: Option<Duration>,
+) -> CliResult<Vec<String>> {
+    check_team_is_known(authority, identity, "add it with `syncsim farm add-team`")?;
+    authority.issue_key(identity, validity)?;
+    Ok(vec![format!(
+        "Wrote a new key to {}. Once every machine uses it, run `syncsim farm revoke` with --old-keys.",
+        farm.get_role_directory(identity).display()
+    )])
+}
+
+/// Without a `holder`, it renews all that are not revoked.
+fn renew_certificates(
+    authority: &mut Authority,
+    holder: Option<Identity>,
+    validity: Option<Duration>,
+) -> CliResult<Vec<String>> {
+    let identities: Vec<_> = match holder {
+        Some(identity) => vec![identity],
+        None => authority
+            .get_registry()
+            .list_expiries()
+            .map(|it| it.identity)
+            .collect(),
+    };
+    for identity in &identities {
+        authority.renew(identity, validity)?;
+    }
+    let expiries = describe_expiries(authority, |identity| identities.contains(identity));
+    Ok([vec!["Renewed:".to_owned()], expiries].concat())
+}
+
+fn describe_expiries(
+    authority: &Authority,
+    is_included: impl Fn(&Identity) -> bool,
+) -> Vec<String> {
+    (authority.get_registry().list_expiries())
+        .filter(|expiry| is_included(&expiry.identity))
+        .map(|expiry| format!("  {}, until {}", expiry.identity, expiry.format_time()))
+        .collect()
+}
+
+fn revoke_certificates(
+    authority: &mut Authority,
+    identity: &Identity,
+    keeps_newest_key: bool,
+) -> CliResult<Vec<String>> {
+    let subject = if keeps_newest_key {
+        authority.revoke_old_keys(identity)?;
+        "all keys but the newest"
+    } else {
+        authority.revoke(identity)?;
+        "all keys"
+    };
+    Ok(vec![format!("Revoked {subject} of {identity}")])
+}
+
+/// Confirmed data is on a majority of the nodes, so only a minority may be empty at once.
+fn check_data_survives(
+    authority: &Authority,
+    nodes: &[NodeView],
+    replaced_id: StoreId,
+) -> CliResult<()> {
+    let may_be_empty = |node: &&NodeView| {
+        let record = authority
+            .get_registry()
+            .holders
+            .get(&Identity::Store(node.id));
+        let has_data = (node.status.as_ref())
+            .is_some_and(|it| it.role != NodeRole::Recovering || it.last_applied.is_some());
+        node.id != replaced_id
+            && record.is_some_and(|it| it.generation > FIRST_GENERATION)
+            && !has_data
+    };
+    let empty_ids: Vec<_> = nodes
+        .iter()
+        .filter(may_be_empty)
+        .map(|it| it.id.to_string())
+        .collect();
+    if empty_ids.is_empty() || empty_ids.len() < nodes.len() / 2 {
+        return Ok(());
+    }
+    Err(CliError::InvalidInput(format!(
+        "replacing store node {replaced_id} could lose confirmed data, because the replacement of \
+         node {} has not caught up or does not answer; start the nodes that still have their data \
+         first, or pass --force to accept the loss",
+        empty_ids.join(" and ")
+    )))
+}
+
+async fn replace_node(
+    authority: &mut Authority,
+    farm: &FarmDirectory,
+    id: StoreId,
+    address: &str,
+) -> CliResult<Vec<String>> {
+    authority.replace_store(id, address)?;
+    // A process that runs from the node's directory must not outlive the move of its data.
+    let mut processes = list_node_processes(farm.get_root());
+    processes.retain(|process| process.name == format!("store-{id}"));
+    stop_processes(farm.get_root(), &processes).await?;
+    authority.save()?;
+    let old_data_path = authority.write_replacement_config(id)?;
+    let mut lines = vec![format!(
+        "Revoked store node {id}. Copy {} to the machine at {address}, and run there: syncsim store --config store-{id}/store.toml",
+        farm.get_role_directory(&Identity::Store(id)).display()
+    )];
+    lines.extend(
+        old_data_path.map(|path| format!("The old data directory is now {}", path.display())),
+    );
+    if authority.get_farm_access().store_addresses.len() == 1 {
+        lines.push("The farm has no other node to copy from, so put the old data or a backup into its data directory first.".to_owned());
+    }
+    Ok(lines)
+}
+
+fn report_deliveries(
+    authority: &Authority,
+    directory: &Path,
+    deliveries: &[(StoreId, Delivery)],
+) -> CliResult<ExitStatus> {
+    let mut confirmed_ids = Vec::new();
+    let mut has_refusal = false;
+    for (id, delivery) in deliveries {
+        match delivery {
+            Delivery::Confirmed => confirmed_ids.push(id.to_string()),
+            Delivery::Refused(error) => {
+                has_refusal = true;
+                let reason = error.to_string();
+                print_warning(format_args!(
+                    "store node {id} does not enforce the change: {}",
+                    escape_control_characters(&reason)
+                ));
+            }
+            Delivery::Unreachable(error) => print_warning(format_args!(
+                "store node {id} did not answer ({error}); it gets the change from the first node, worker or client that has it"
+            )),
+        }
+    }
+    let version = authority.get_registry().version;
+    if !confirmed_ids.is_empty() {
+        print_line(format_args!(
+            "Version {version} of the registry is in force on store nodes: {}",
+            confirmed_ids.join(", ")
+        ))?;
+    }
+    // The nodes of a stopped farm on loopback read the registry from this directory.
+    let is_delivered = deliveries.is_empty()
+        || !confirmed_ids.is_empty()
+        || authority.get_farm_access().is_local();
+    if is_delivered && !has_refusal {
+        return Ok(ExitStatus::Success);
+    }
+    Err(CliError::Incomplete(format!(
+        "version {version} of the registry is saved, but the farm may not enforce it yet; send it again with: syncsim farm publish {}",
+        quote_path(directory)
+    )))
+}

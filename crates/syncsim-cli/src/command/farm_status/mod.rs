@@ -1,0 +1,285 @@
+//! `syncsim farm status`.
+
+mod diagnosis;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use syncsim_farm_protocol::authority::Authority;
+use syncsim_farm_protocol::client::ClientError;
+use syncsim_farm_protocol::config::{ClientConfig, ConfigFile, FarmAccess, FarmDirectory};
+use syncsim_farm_protocol::http::TlsContext;
+use syncsim_farm_protocol::id::{ClusterId, LogId, StoreId};
+use syncsim_farm_protocol::identity::Identity;
+use syncsim_farm_protocol::message::{FleetStatus, NodeRole, TeamQueue};
+use syncsim_farm_protocol::registry::Expiry;
+use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
+
+use self::diagnosis::{Diagnosis, diagnose_farm};
+use crate::campaign::{FarmConnection, renew_local_farm};
+use crate::error::{CliResult, ExitStatus};
+use crate::local_farm::{NodeProcess, list_node_processes};
+use crate::output::FARM_DIRECTORY_NAME;
+use crate::terminal::{print_result, quote_path};
+
+const FARM_STATUS_VERSION: u32 = 1;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Serialize)]
+struct FarmReport {
+    version: u32,
+    cluster_id: ClusterId,
+    /// `None` if no node could confirm that it leads; `error` then says why.
+    leader: Option<StoreId>,
+    error: Option<String>,
+    #[serde(flatten)]
+    diagnosis: Diagnosis,
+    stores: Vec<StoreReport>,
+    registry_version: u64,
+    certificates: Vec<CertificateReport>,
+    fleet: Option<FleetStatus>,
+    queues: Vec<TeamQueue>,
+    /// The nodes that are running on this machine from this directory.
+    processes: Vec<NodeProcess>,
+}
+
+#[derive(Serialize)]
+struct StoreReport {
+    id: StoreId,
+    address: String,
+    /// `None` if the node did not answer.
+    role: Option<NodeRole>,
+    /// Why the node did not answer.
+    error: Option<String>,
+    last_applied: Option<LogId>,
+    lag_entry_count: Option<u64>,
+}
+
+impl StoreReport {
+    /// Returns whether the node has recovered and the leader replicates to it.
+    fn has_caught_up(&self) -> bool {
+        matches!(self.role, Some(NodeRole::Leader | NodeRole::Follower))
+            && self.lag_entry_count.is_some()
+    }
+}
+
+#[derive(Serialize)]
+struct CertificateReport {
+    holder: Identity,
+    /// In RFC 3339 format.
+    expires_at: String,
+    /// Set if the certificate has expired or does so soon.
+    warning: Option<String>,
+}
+
+impl From<&Expiry> for CertificateReport {
+    fn from(expiry: &Expiry) -> Self {
+        Self {
+            holder: expiry.identity.clone(),
+            expires_at: expiry.format_time(),
+            warning: expiry.is_near().then(|| expiry.to_string()),
+        }
+    }
+}
+
+/// Returns whether the registry beside the certificate of `farm` says that it is revoked.
+pub(super) fn is_revoked(farm: &FarmAccess) -> bool {
+    TlsContext::load(farm).is_ok_and(|tls| tls.is_revoked())
+}
+
+/// Returns the configuration of a team that is not revoked. Every team sees the same status.
+pub(super) fn find_status_config(farm: &FarmDirectory) -> Option<PathBuf> {
+    let mut paths = farm
+        .list_teams()
+        .into_iter()
+        .map(|team| farm.get_client_config_path(&team));
+    paths.find(|path| !ClientConfig::load(path).is_ok_and(|config| is_revoked(&config.farm)))
+}
+
+/// The exit status is 4 if the farm has no leader, or if not every node has caught up after `wait`.
+pub async fn print_farm_status(
+    path: &Path,
+    wait: Option<Duration>,
+    is_json: bool,
+) -> CliResult<ExitStatus> {
+    let run_farm_path = path.join(FARM_DIRECTORY_NAME);
+    let path = if FarmDirectory::new(&run_farm_path).is_generated() {
+        &run_farm_path
+    } else {
+        path
+    };
+    let farm = FarmDirectory::new(path);
+    renew_local_farm(&farm)?;
+    let config_path = find_status_config(&farm).unwrap_or(path.to_owned());
+    let connection = FarmConnection::open_without_warning(&config_path, Some(RETRY_TIMEOUT))?;
+    let directory_argument = match Authority::exists(&farm) {
+        true => quote_path(path),
+        false => "FARM_DIRECTORY".to_owned(),
+    };
+    let deadline = Instant::now() + wait.unwrap_or_default();
+    let is_ready = |report: &FarmReport| {
+        report.leader.is_some()
+            && (wait.is_none() || report.stores.iter().all(StoreReport::has_caught_up))
+    };
+    let report = loop {
+        let report = query_farm(&connection, &directory_argument, list_node_processes(path)).await;
+        if is_ready(&report) || Instant::now() >= deadline || connection.tls.is_revoked() {
+            break report;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    print_result(is_json, &report, || format_report(&report))?;
+    Ok(if is_ready(&report) {
+        ExitStatus::Success
+    } else {
+        ExitStatus::Incomplete
+    })
+}
+
+/// `directory_argument` names the farm's directory in the commands that the report suggests.
+async fn query_farm(
+    FarmConnection {
+        client,
+        config,
+        tls,
+    }: &FarmConnection,
+    directory_argument: &str,
+    processes: Vec<NodeProcess>,
+) -> FarmReport {
+    let find_address = |id| tls.find_address(&Identity::Store(id));
+    let query_node = |(id, _)| {
+        let client = client.clone();
+        (
+            find_address(id),
+            tokio::spawn(async move { client.get_node_status(id).await }),
+        )
+    };
+    let node_queries: Vec<_> = config.farm.list_stores().map(query_node).collect();
+    let result = client.get_farm_status().await;
+    let mut answers = Vec::new();
+    for (queried_address, query) in node_queries {
+        answers.push((
+            queried_address,
+            query.await.expect("the query does not panic"),
+        ));
+    }
+    let mut stores = Vec::new();
+    for ((id, configured_address), (queried_address, mut answer)) in
+        config.farm.list_stores().zip(answers)
+    {
+        // Another node may have told of this one's replacement.
+        let address = find_address(id);
+        if address != queried_address {
+            answer = client.get_node_status(id).await;
+        }
+        let error = answer.as_ref().err().map(|error| match error {
+            ClientError::Unreachable(reason) => reason.clone(),
+            error => error.to_string(),
+        });
+        let node = answer.ok();
+        let replica = result
+            .iter()
+            .flat_map(|status| &status.replicas)
+            .find(|replica| replica.id == id);
+        stores.push(StoreReport {
+            id,
+            address: address.unwrap_or(configured_address.to_owned()),
+            error,
+            role: node.as_ref().map(|node| node.role),
+            last_applied: node.and_then(|node| node.last_applied),
+            lag_entry_count: replica.and_then(|replica| replica.lag_entry_count),
+        });
+    }
+    let expiries = tls.list_expiries();
+    FarmReport {
+        diagnosis: diagnose_farm(
+            &stores,
+            &expiries,
+            result.as_ref().err(),
+            directory_argument,
+        ),
+        registry_version: tls.get_registry_version(),
+        certificates: expiries.iter().map(CertificateReport::from).collect(),
+        version: FARM_STATUS_VERSION,
+        cluster_id: config.farm.cluster_id,
+        leader: result.as_ref().ok().map(|status| status.leader),
+        error: result.as_ref().err().map(ToString::to_string),
+        stores,
+        fleet: result.as_ref().ok().map(|status| status.fleet),
+        queues: result.map(|status| status.queues).unwrap_or_default(),
+        processes,
+    }
+}
+
+fn format_report(report: &FarmReport) -> String {
+    let mut lines = vec![match report.leader {
+        Some(leader) => format!(
+            "Farm {}: store node {leader} is the leader",
+            report.cluster_id
+        ),
+        None => format!(
+            "Farm {}: {}",
+            report.cluster_id,
+            escape_control_characters(report.error.as_deref().unwrap_or_default())
+        ),
+    }];
+    for store in &report.stores {
+        let role = store.role.map_or("unreachable".to_owned(), |role| {
+            format!("{role:?}").to_lowercase()
+        });
+        let lag = store.lag_entry_count.map_or(String::new(), |count| {
+            format!(", lag in log entries: {}", format_count(count))
+        });
+        let error = (store.error.as_deref()).map_or(String::new(), |error| {
+            format!(" ({})", escape_control_characters(error))
+        });
+        lines.push(format!(
+            "  store node {} at {}: {role}{error}{lag}",
+            store.id, store.address
+        ));
+    }
+    lines.extend(report.diagnosis.advice.iter().cloned());
+    let certificates = report.certificates.iter();
+    if let Some(first) = certificates.clone().map(|it| &it.expires_at).min() {
+        lines.push(format!("Certificates: the first expiry is at {first}"));
+    }
+    lines
+        .extend(certificates.filter_map(|it| Some(format!("  warning: {}", it.warning.as_ref()?))));
+    if let Some(fleet) = report.fleet {
+        lines.push(format!(
+            "Workers: {} on {}, {}, {}",
+            format_count(fleet.worker_count),
+            format_quantity(fleet.machine_count, "machine"),
+            format_quantity(fleet.job_count, "job"),
+            format_quantity(fleet.lease_count, "lease"),
+        ));
+        lines.push(format!(
+            "Queue:{}",
+            if report.queues.is_empty() {
+                " empty"
+            } else {
+                ""
+            }
+        ));
+    }
+    for queue in &report.queues {
+        let campaigns = format_quantity(queue.campaign_count, "campaign");
+        lines.push(format!(
+            "  team {}: {campaigns}, {}",
+            queue.team,
+            format_quantity(queue.pending_seed_count, "pending seed")
+        ));
+    }
+    if !report.processes.is_empty() {
+        lines.push("Local processes:".to_owned());
+    }
+    lines.extend(
+        report
+            .processes
+            .iter()
+            .map(|process| format!("  {}: {}", process.name, process.process_id)),
+    );
+    lines.join("\n")
+}

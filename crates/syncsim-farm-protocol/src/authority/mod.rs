@@ -1,0 +1,232 @@
+//! The farm's certificate authority: it issues, renews and revokes certificates, and signs the
+//! [registry](crate::registry) that says so.
+//!
+//! A command opens the [`Authority`], merges what the store nodes know, makes its changes, saves
+//! them and publishes them.
+
+mod issuer;
+mod publication;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::time::Duration;
+
+use rcgen::KeyPair;
+
+use self::issuer::{CertificateIssuer, generate_key};
+pub use self::publication::{Delivery, NodeView};
+use crate::config::{CONFIG_VERSION, ConfigError, FarmAccess, FarmDirectory, validate_access};
+use crate::id::StoreId;
+use crate::identity::Identity;
+use crate::registry::{
+    Certificate, EXPIRY_WARNING_PERIOD, FIRST_GENERATION, HolderRecord, Issuance, MAX_GENERATION,
+    Registry, SignedRegistry,
+};
+
+pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
+pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
+
+/// Why the authority refuses a change.
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    #[error("the farm has no store node {id}; its nodes are 1 to {store_count}")]
+    UnknownStore { id: StoreId, store_count: u64 },
+    #[error("{0} has no valid certificate in the registry; issue one with {command}", command = get_issuing_command(.0))]
+    NoCertificate(Identity),
+    #[error("{0} has had {MAX_GENERATION} keys, which is the limit")]
+    TooManyKeys(Identity),
+    #[error("{0}")]
+    InvalidAddress(String),
+    #[error(
+        "the key of {0} is unknown, so it would be locked out; copy its certificate.pem back into \
+         its directory of the farm, or issue a new key with {command}", command = get_issuing_command(.0)
+    )]
+    UnknownKey(Identity),
+    #[error(
+        "the farm's authority has been rotated, and authority/ has an earlier key; use the \
+         authority/ directory that the rotation wrote"
+    )]
+    Superseded,
+}
+
+fn get_issuing_command(identity: &Identity) -> &'static str {
+    match identity {
+        Identity::Store(_) => "`syncsim farm replace-node`",
+        Identity::Client { .. } => "`syncsim farm add-team`",
+        Identity::Worker => "`syncsim farm renew --workers --new-key`",
+    }
+}
+
+/// The authority of a farm directory. Changes stay in memory until [`Self::save`].
+pub struct Authority {
+    directory: FarmDirectory,
+    /// The farm with the addresses of its configuration files.
+    farm: FarmAccess,
+    issuer: CertificateIssuer,
+    /// The self-signed certificate of `issuer`.
+    root_certificate: Certificate,
+    /// The next registry. Its version is incremented when it is saved.
+    registry: Registry,
+    saved_registry: Option<SignedRegistry>,
+    /// Private keys that are not saved yet.
+    new_keys: BTreeMap<Identity, KeyPair>,
+    /// Excludes other commands.
+    _lock: File,
+}
+
+impl Authority {
+    pub fn get_registry(&self) -> &Registry {
+        &self.registry
+    }
+
+    /// Returns the `farm` table for a new configuration file, with the current addresses.
+    pub fn get_farm_access(&self) -> FarmAccess {
+        let get_address =
+            |(id, configured)| self.registry.get_store_address(id).unwrap_or(configured);
+        let addresses = self.farm.list_stores().map(get_address).map(str::to_owned);
+        FarmAccess::new(self.farm.cluster_id, addresses.collect())
+    }
+
+    /// Creates another key for `identity`. Its earlier keys stay valid.
+    pub fn issue_key(
+        &mut self,
+        identity: &Identity,
+        validity: Option<Duration>,
+    ) -> Result<(), ConfigError> {
+        // A farm that began without a registry may have unlisted keys of the first generation.
+        let is_new_farm = !self.directory.is_generated();
+        let unlisted_generation = if is_new_farm { 0 } else { FIRST_GENERATION };
+        let generation = self
+            .edit_record(identity)?
+            .generation
+            .max(unlisted_generation)
+            + 1;
+        if generation > MAX_GENERATION {
+            return Err(AuthorityError::TooManyKeys(identity.clone()).into());
+        }
+        let key = generate_key()?;
+        let validity = validity.unwrap_or(self.registry.validity);
+        let issuance = self.create_issuance(generation);
+        let certificate = self
+            .issuer
+            .issue_certificate(identity, &key, issuance, validity)?;
+        let record = self.edit_record(identity)?;
+        record.generation = generation;
+        record.certificates.push(certificate);
+        self.new_keys.insert(identity.clone(), key);
+        Ok(())
+    }
+
+    /// Certifies the keys of `identity` again, for `validity` from now on.
+    pub fn renew(
+        &mut self,
+        identity: &Identity,
+        validity: Option<Duration>,
+    ) -> Result<(), ConfigError> {
+        if self.edit_record(identity)?.certificates.is_empty() {
+            return Err(AuthorityError::NoCertificate(identity.clone()).into());
+        }
+        let validity = validity.unwrap_or(self.registry.validity);
+        self.reissue_certificates(identity, validity)
+    }
+
+    /// Renews the certificates that expire soon, unless the renewed ones would too.
+    pub fn renew_expiring(&mut self) -> Result<(), ConfigError> {
+        let is_useful = self.registry.validity > EXPIRY_WARNING_PERIOD;
+        let expiries = self.registry.list_expiries();
+        let expiries: Vec<_> = expiries
+            .filter(|expiry| is_useful && expiry.is_near())
+            .collect();
+        for expiry in &expiries {
+            self.renew(&expiry.identity, None)?;
+        }
+        Ok(())
+    }
+
+    /// Revokes every certificate of `identity`, also those that the registry does not list.
+    pub fn revoke(&mut self, identity: &Identity) -> Result<(), ConfigError> {
+        let record = self.edit_record(identity)?;
+        record.generation = record.generation.max(FIRST_GENERATION);
+        record.min_generation = record.generation + 1;
+        record.certificates.clear();
+        Ok(())
+    }
+
+    /// Revokes the certificates of `identity` but those of its newest generation.
+    pub fn revoke_old_keys(&mut self, identity: &Identity) -> Result<(), ConfigError> {
+        let record = self.edit_record(identity)?;
+        record.min_generation = record.min_generation.max(record.generation);
+        let min_generation = record.min_generation;
+        (record.certificates).retain(|it| it.issuance.generation >= min_generation);
+        Ok(())
+    }
+
+    /// Revokes store node `id`, and issues the key of its successor at `address`.
+    pub fn replace_store(&mut self, id: StoreId, address: &str) -> Result<(), ConfigError> {
+        let identity = Identity::Store(id);
+        self.edit_record(&identity)?.address = Some(address.to_owned());
+        validate_access(CONFIG_VERSION, &self.get_farm_access())
+            .map_err(AuthorityError::InvalidAddress)?;
+        self.revoke(&identity)?;
+        self.issue_key(&identity, None)
+    }
+
+    /// Replaces the authority's key. The keys that the registry lists are renewed, and
+    /// anything else that the old key has signed becomes invalid.
+    pub fn rotate(&mut self) -> Result<(), ConfigError> {
+        let stores = self.farm.list_stores().map(|(id, _)| Identity::Store(id));
+        for identity in stores.chain([Identity::Worker]) {
+            if !self.registry.holders.contains_key(&identity) {
+                return Err(AuthorityError::UnknownKey(identity).into());
+            }
+        }
+        let index = self.registry.authorities.len();
+        let successor = CertificateIssuer::new(self.farm.cluster_id, index, generate_key()?);
+        (self.registry.authorities).push(self.issuer.certify_successor(&successor)?);
+        self.root_certificate = successor.create_root_certificate()?;
+        self.issuer = successor;
+        let identities: Vec<_> = self.registry.holders.keys().cloned().collect();
+        for identity in &identities {
+            self.reissue_certificates(identity, self.registry.validity)?;
+        }
+        Ok(())
+    }
+
+    fn reissue_certificates(
+        &mut self,
+        identity: &Identity,
+        validity: Duration,
+    ) -> Result<(), ConfigError> {
+        let mut certificates = self.edit_record(identity)?.certificates.clone();
+        for certificate in &mut certificates {
+            let issuance = self.create_issuance(certificate.issuance.generation);
+            *certificate =
+                self.issuer
+                    .issue_certificate(identity, certificate, issuance, validity)?;
+        }
+        self.edit_record(identity)?.certificates = certificates;
+        Ok(())
+    }
+
+    fn create_issuance(&self, generation: u64) -> Issuance {
+        Issuance {
+            generation,
+            registry_version: self.registry.version + 1,
+        }
+    }
+
+    fn edit_record(&mut self, identity: &Identity) -> Result<&mut HolderRecord, AuthorityError> {
+        let store_count = self.farm.store_addresses.len() as u64;
+        if let Identity::Store(id) = *identity
+            && !(1..=store_count).contains(&id)
+        {
+            return Err(AuthorityError::UnknownStore { id, store_count });
+        }
+        let record = self.registry.holders.entry(identity.clone()).or_default();
+        record.version = self.registry.version + 1;
+        Ok(record)
+    }
+}

@@ -1,0 +1,94 @@
+//! How the registry spreads.
+//!
+//! Every response names the server's registry. A client that has another one posts its own to
+//! [`REGISTRY_PATH`] and gets the server's in return, and each side keeps the newer.
+
+use axum::body::Body;
+use axum::http::{HeaderValue, StatusCode};
+use axum::{Router, routing};
+use tokio::sync::Mutex;
+
+use super::{Connection, JSON_CONTENT_TYPE, TlsContext};
+use crate::client::TransportError;
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::registry::{RegistryError, SignedRegistry};
+
+const REGISTRY_PATH: &str = "/v1/registry";
+
+/// Why a node has not confirmed this process's registry.
+#[derive(Debug, thiserror::Error)]
+pub enum ExchangeError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("it runs a release that has no registry; upgrade it")]
+    Unsupported,
+    #[error("it answered with status {status}: {message}")]
+    Failed { status: StatusCode, message: String },
+    #[error(transparent)]
+    Invalid(#[from] RegistryError),
+    #[error("it has another registry, which the authority's does not supersede")]
+    Conflict,
+}
+
+/// The tags of this process and of the server after their last exchange. If neither registry
+/// supersedes the other, the exchange is not repeated until one changes.
+pub(super) type ExchangedTags = Mutex<Option<(HeaderValue, HeaderValue)>>;
+
+pub(super) fn create_registry_router(tls: TlsContext) -> Router {
+    let handler = move |body: Body| async move {
+        let describe_invalid = |message: String| (StatusCode::BAD_REQUEST, message);
+        let body = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
+        let body = body.map_err(|error| describe_invalid(error.to_string()))?;
+        if !body.is_empty() {
+            let registry = SignedRegistry::parse(String::from_utf8_lossy(&body).into_owned());
+            let registry = registry.map_err(|error| describe_invalid(error.to_string()))?;
+            let result = tls.accept_registry(registry).await;
+            result.map_err(|error| (StatusCode::INSUFFICIENT_STORAGE, error.to_string()))?;
+        }
+        Ok::<_, (StatusCode, String)>(tls.get_registry_text())
+    };
+    Router::new().route(REGISTRY_PATH, routing::post(handler))
+}
+
+impl Connection {
+    /// Sends this process's registry, and returns the one that the node has afterwards.
+    pub(crate) async fn exchange_registry(&self) -> Result<SignedRegistry, ExchangeError> {
+        let body = self.tls.get_registry_text().into();
+        let response = self
+            .post_once(REGISTRY_PATH, JSON_CONTENT_TYPE, body)
+            .await?;
+        let text = String::from_utf8_lossy(response.body()).into_owned();
+        match response.status() {
+            StatusCode::OK => Ok(SignedRegistry::parse(text)?),
+            StatusCode::NOT_FOUND => Err(ExchangeError::Unsupported),
+            status => Err(ExchangeError::Failed {
+                status,
+                message: text,
+            }),
+        }
+    }
+
+    /// Exchanges registries with a node that has `server_tag`, unless that would change nothing.
+    pub(super) async fn reconcile_registries(&self, server_tag: &HeaderValue) {
+        if self.tls.get_registry_tag() == server_tag {
+            return;
+        }
+        let mut exchanged_tags = self.exchanged_tags.lock().await;
+        let tags = (self.tls.get_registry_tag(), server_tag.clone());
+        if tags.0 == tags.1 || exchanged_tags.as_ref() == Some(&tags) {
+            return;
+        }
+        match self.exchange_registry().await {
+            Ok(registry) => {
+                if let Err(error) = self.tls.accept_registry(registry).await {
+                    tracing::warn!(%error, "cannot save the registry");
+                }
+            }
+            Err(ExchangeError::Transport(_)) => return,
+            Err(error) => {
+                tracing::warn!(address = self.get_address(), %error, "cannot exchange registries")
+            }
+        }
+        *exchanged_tags = Some((self.tls.get_registry_tag(), tags.1));
+    }
+}

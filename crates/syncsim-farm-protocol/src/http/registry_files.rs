@@ -1,0 +1,71 @@
+//! The copies of the registry that a process keeps, so that a restart does not undo a revocation.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use crate::config::ConfigError;
+use crate::config::file::{Durability, PUBLIC_MODE, replace_file};
+use crate::registry::SignedRegistry;
+
+/// Other processes may write the same files, and some of them may be read-only.
+#[derive(Default)]
+pub(super) struct RegistryFiles {
+    paths: Vec<PathBuf>,
+    /// The modification time of each file at the last call of [`Self::load_changed`].
+    modification_times: Vec<Option<SystemTime>>,
+}
+
+impl RegistryFiles {
+    pub fn new(paths: Vec<PathBuf>) -> Self {
+        Self {
+            paths,
+            modification_times: Vec::new(),
+        }
+    }
+
+    /// Returns the intact copies, or none if no file has changed since the last call.
+    pub fn load_changed(&mut self) -> Vec<SignedRegistry> {
+        let read_time = |path: &PathBuf| path.metadata().and_then(|it| it.modified()).ok();
+        let modification_times: Vec<_> = self.paths.iter().map(read_time).collect();
+        if modification_times == self.modification_times {
+            return Vec::new();
+        }
+        let registries = self.load();
+        // A file that is being copied is incomplete, and must be read again.
+        if registries.is_ok() {
+            self.modification_times = modification_times;
+        }
+        registries.unwrap_or_default()
+    }
+
+    /// Returns the intact copies. It is an error if there are only damaged ones.
+    pub fn load(&self) -> Result<Vec<SignedRegistry>, ConfigError> {
+        let mut registries = Vec::new();
+        let mut last_error = None;
+        for path in &self.paths {
+            match SignedRegistry::load(path) {
+                Ok(registry) => registries.extend(registry),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        match last_error {
+            Some(error) if registries.is_empty() => Err(error),
+            _ => Ok(registries),
+        }
+    }
+
+    /// Writes `registry` to each file that has no newer one. It is an error if none is writable.
+    pub fn save(&self, registry: &SignedRegistry) -> Result<(), ConfigError> {
+        let save_file = |path: &PathBuf| match SignedRegistry::load(path) {
+            Ok(Some(saved)) if saved.as_str() == registry.as_str() || saved.replaces(registry) => {
+                Ok(())
+            }
+            _ => replace_file(path, registry.as_str(), PUBLIC_MODE, Durability::Immediate),
+        };
+        self.paths
+            .iter()
+            .map(save_file)
+            .reduce(Result::or)
+            .unwrap_or(Ok(()))
+    }
+}
