@@ -144,6 +144,27 @@ fn synchronous_full_survives_a_crash_at_every_storage_operation() {
 }
 
 #[test]
+fn commit_that_a_process_crash_left_unsynced_survives_a_later_power_loss() {
+    for journal_mode in ["wal", "truncate"] {
+        let engine = create_engine(&[("journal_mode", journal_mode)]);
+        for count in 1..=4 {
+            let trigger = CrashTrigger {
+                after_effect: EffectKind::SyncStart,
+                count,
+            };
+            let actions = vec![
+                create_edit(EditKind::InsertRow),
+                create_crash(NodeId::Backend, Some(trigger), UnsyncedWrites::Keep),
+                create_edit(EditKind::UpdateRow),
+                create_crash(NodeId::Backend, None, UnsyncedWrites::Lose),
+            ];
+            let outcome = execute_actions(&engine, actions).outcome;
+            assert_eq!(outcome, Outcome::Pass, "{journal_mode}, sync {count}");
+        }
+    }
+}
+
+#[test]
 fn synchronous_off_loses_an_acknowledged_edit() {
     let offline = Action::Offline {
         client: AUTHOR,
