@@ -13,6 +13,9 @@ pub(super) struct Cause {
     pub(super) depth: u32,
     /// Whether the causal path starts at an edit.
     pub(super) is_from_edit: bool,
+    /// How often the causal path has led from another event to a timer whose delay is too short for
+    /// the idle budget, since its last longer delay. It saturates.
+    pub(super) fast_cycle_count: u8,
 }
 
 impl Cause {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use syncsim_core::contract::TransportMode;
 use syncsim_core::engine::{Context, Event, SyncScope};
-use syncsim_core::id::NodeId;
+use syncsim_core::id::{NodeId, NotebookId};
 use syncsim_core::plan::{Action, NetworkCondition, Plan};
 use syncsim_core::random::Probability;
 use syncsim_core::time::VirtualDuration;
@@ -89,6 +89,32 @@ fn default_budget_admits_polling_and_no_livelock() {
         let execution = execute_script(&create_one_edit_plan(), script);
         let outcome = execution.describe_outcome();
         assert_eq!(outcome, expected, "{trigger:?}, {period_millis} ms");
+    }
+}
+
+#[test]
+fn many_notebooks_excuse_many_slow_polls_but_no_fast_echo() {
+    let mut plan = create_one_edit_plan();
+    plan.clients[0].notebooks = (0..50).map(NotebookId).collect();
+    for (loop_count, delay_millis, expected) in [(50, 2_000, "pass"), (1, 500, ENDLESS_ACTIVITY)] {
+        let delay = Duration::from_millis(delay_millis);
+        let execution = execute_script(&plan, move |state, context, call| match call {
+            Call::Event(Event::Timer { name: "tick", .. }) => send_pings(state, context),
+            Call::Event(Event::Message {
+                connection,
+                payload: b"ping",
+                ..
+            }) => match context.get_node_id() {
+                NodeId::Backend => context.send(connection, b"ping"),
+                NodeId::Client(_) => _ = context.set_timer("tick", 0, delay),
+            },
+            Call::Edit(_) => {
+                run_correct_engine(state, context, call);
+                (0..loop_count).for_each(|_| send_pings(state, context));
+            }
+            _ => run_correct_engine(state, context, call),
+        });
+        assert_eq!(execution.describe_outcome(), expected);
     }
 }
 

@@ -176,10 +176,18 @@ impl Generator<'_> {
         self.add_step(start, crash);
 
         let retry_delay = RETRY_DELAY.sample(power_loss_key.derive_named("delay"));
+        let after_next_promise = Some(CrashTrigger {
+            after_effect: match is_backend {
+                true => EffectKind::Send,
+                false => EffectKind::Acknowledgement,
+            },
+            count: 1,
+        });
         let (delay, trigger) = choose_value(
             power_loss_key.derive_named("trigger"),
             &[
                 (VirtualDuration::ZERO, at_next_sync),
+                (VirtualDuration::ZERO, after_next_promise),
                 (retry_delay, at_next_sync),
                 (retry_delay, None),
             ],

@@ -45,6 +45,10 @@ struct TimerLoad {
     firing_count: u64,
     /// The firings whose causal path starts at an edit.
     edit_firing_count: u64,
+    /// The firings in one causal loop that is faster than the budget. No number of notebooks or
+    /// peers excuses those.
+    loop_firing_count: u64,
+    edit_loop_firing_count: u64,
 }
 
 #[derive(Default)]
@@ -113,30 +117,59 @@ impl TimerMeter {
                 delay_magnitude: timer.delay_magnitude,
                 firing_count: 0,
                 edit_firing_count: 0,
+                loop_firing_count: 0,
+                edit_loop_firing_count: 0,
             });
             loads.len() - 1
         });
-        loads[index].firing_count += count;
-        loads[index].edit_firing_count += count * u64::from(handler.cause.is_from_edit);
+        let load = &mut loads[index];
+        let is_from_edit = handler.cause.is_from_edit;
+        let is_in_loop = handler.cause.fast_cycle_count == u8::MAX;
+        load.firing_count += count;
+        load.edit_firing_count += count * u64::from(is_from_edit);
+        load.loop_firing_count += u64::from(is_in_loop);
+        load.edit_loop_firing_count += u64::from(is_in_loop && is_from_edit);
+    }
+
+    /// Returns the `fast_cycle_count` of a timer that `handler` sets with a `delay` above 0.
+    #[inline]
+    pub(in crate::simulator) fn count_fast_cycles(
+        &self,
+        handler: &RunningHandler,
+        delay: VirtualDuration,
+    ) -> u8 {
+        if delay.0.saturating_mul(self.firings_per_minute) >= MINUTE.0 {
+            return 0;
+        }
+        // A timer that sets itself again may be a scheduler of many slow tasks.
+        let is_cycle = handler.cause.depth > 0;
+        (handler.cause.fast_cycle_count).saturating_add(is_cycle.into())
     }
 }
 
 impl TimerLoad {
     /// Returns pairs of a count of firings and the multiple of the budget that it may reach.
     /// `change_count` is the number of changes of this node's and of the backend's disk.
-    fn list_limits(&self, node: &NodeLoad, change_count: u64) -> [(u64, u64); 2] {
+    fn list_limits(&self, node: &NodeLoad, change_count: u64) -> [(u64, u64); 3] {
         let strict_multiple = node.notebook_count.max(1);
         let polling_multiple = POLLING_FACTOR * strict_multiple;
-        if self.delay_magnitude <= MAX_YIELD_MAGNITUDE {
-            return [(self.firing_count, polling_multiple); 2];
-        }
-        // A client may store what each of its peers gossips.
-        let multiple = match 2 * change_count >= self.firing_count {
-            true => node.peer_count.clamp(strict_multiple, polling_multiple),
-            false => polling_multiple,
+        let is_writing = 2 * change_count >= self.firing_count;
+        let loop_limit = match is_writing {
+            true => (self.loop_firing_count, 1),
+            false => (self.edit_loop_firing_count, 1),
+        };
+        let (edit_multiple, multiple) = if self.delay_magnitude <= MAX_YIELD_MAGNITUDE {
+            (polling_multiple, polling_multiple)
+        } else if is_writing {
+            // A client may store what each of its peers gossips.
+            let gossip_multiple = node.peer_count.clamp(strict_multiple, polling_multiple);
+            (strict_multiple, gossip_multiple)
+        } else {
+            (strict_multiple, polling_multiple)
         };
         [
-            (self.edit_firing_count, strict_multiple),
+            loop_limit,
+            (self.edit_firing_count, edit_multiple),
             (self.firing_count, multiple),
         ]
     }
