@@ -1,0 +1,51 @@
+//! Keeps an engine's processes away from the files, sockets and processes of their host.
+//!
+//! Confinement is a security boundary, unlike containment, which detects nondeterminism. It takes
+//! effect between `fork` and `exec`, so it trusts no byte of the build, and it needs no privilege.
+//! A confined process and its descendants
+//!
+//! - read only their build and the runtime paths, and never a protected path;
+//! - write no file;
+//! - inherit only their standard streams and the variables in [`INHERITED_VARIABLES`];
+//! - open no socket, except a connected pair;
+//! - signal, trace and reconfigure no other process.
+
+mod host_support;
+#[cfg(target_os = "linux")]
+mod linux;
+mod policy;
+mod runtime_paths;
+
+use std::io;
+use std::process::Command;
+
+pub use self::host_support::{HostSupport, UnsupportedHost};
+pub use self::policy::{Policy, protect_path};
+pub use self::runtime_paths::RUNTIME_PATHS_VARIABLE;
+
+/// The environment variables that a confined process inherits. They locate its runtime.
+pub const INHERITED_VARIABLES: [&str; 3] = ["HOME", "LD_LIBRARY_PATH", "PATH"];
+
+/// Makes `command` start confined by `policy`, with the mechanisms that `support` lists.
+///
+/// The process also gets a new process group, so the caller must not set one. If a listed mechanism
+/// fails, the process does not start.
+pub fn confine_command(
+    command: &mut Command,
+    policy: &Policy,
+    support: HostSupport,
+) -> io::Result<()> {
+    let inherited_values =
+        (INHERITED_VARIABLES.iter()).filter_map(|name| Some((name, std::env::var_os(name)?)));
+    command.env_clear().envs(inherited_values);
+    confine_process(command, policy, support)
+}
+
+#[cfg(target_os = "linux")]
+use self::linux::confine_process;
+
+#[cfg(not(target_os = "linux"))]
+fn confine_process(command: &mut Command, _: &Policy, _: HostSupport) -> io::Result<()> {
+    std::os::unix::process::CommandExt::process_group(command, 0);
+    Ok(())
+}
