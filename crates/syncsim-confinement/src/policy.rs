@@ -58,7 +58,8 @@ impl Policy {
     /// its other entries.
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     pub(crate) fn resolve_grants(&self) -> Grants {
-        let protected_paths = Vec::from_iter(self.protected_paths.iter().map(|it| resolve_path(it)));
+        let protected_paths =
+            Vec::from_iter(self.protected_paths.iter().map(|it| resolve_path(it)));
         let readable_paths = self.readable_paths.iter();
         let mut pending_paths = Vec::from_iter(readable_paths.flat_map(|path| path.canonicalize()));
         let mut grants = Grants::default();
@@ -72,7 +73,8 @@ impl Policy {
             }
             // A rule for a symbolic link would apply to its target.
             let entries = path.read_dir().into_iter().flatten().flatten();
-            let entries = entries.filter(|entry| entry.file_type().is_ok_and(|it| !it.is_symlink()));
+            let entries =
+                entries.filter(|entry| entry.file_type().is_ok_and(|it| !it.is_symlink()));
             pending_paths.extend(entries.map(|entry| entry.path()));
             grants.listable_directories.insert(path);
         }

@@ -21,9 +21,14 @@ const SYSTEM_PATHS: &str = "
     /sys/devices/system/cpu /sys/fs/cgroup /sys/kernel/mm/transparent_hugepage";
 /// How the entries of `/etc` begin that configure the dynamic loader or a packaged runtime.
 const CONFIGURATION_PREFIXES: &str = "java ld-musl- ld.so. mono perl php python";
-/// The entries beside a `bin` directory: a prefix, a virtual environment, a JDK, Homebrew or Volta.
-const INSTALLATION_ENTRIES: &str = "
-    lib lib64 libexec pyvenv.cfg ssl/openssl.cnf conf jre release Cellar opt tools";
+/// The entries beside a `bin` directory.
+const INSTALLATION_ENTRIES: &str = "lib lib64 libexec pyvenv.cfg ssl/openssl.cnf";
+/// The file that identifies a JDK, Homebrew or Volta, and its further entries beside `bin`.
+const DISTRIBUTION_ENTRIES: [(&str, &str); 3] = [
+    ("bin/java", "conf jre release"),
+    ("bin/brew", "Cellar opt"),
+    ("bin/volta", "tools"),
+];
 /// The entries beside the `shims` directory of a version manager such as pyenv, asdf or mise.
 const VERSION_MANAGER_ENTRIES: &str = "
     bin installs lib libexec nodenv.d plugins pyenv.d rbenv.d version versions";
@@ -105,7 +110,11 @@ fn list_sibling_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
         Some("shims") => VERSION_MANAGER_ENTRIES,
         _ => "",
     };
-    join_entries(parent, names)
+    let distributions = DISTRIBUTION_ENTRIES.into_iter();
+    let distribution_names = distributions
+        .filter(move |(marker, _)| names == INSTALLATION_ENTRIES && parent.join(marker).exists())
+        .map(|(_, names)| names);
+    (distribution_names.chain([names])).flat_map(move |names| join_entries(parent, names))
 }
 
 #[cfg(test)]

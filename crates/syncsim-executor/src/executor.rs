@@ -16,6 +16,7 @@ use syncsim_core::runner::{
 use syncsim_core::scenario::Scenario;
 use syncsim_core::trace::TraceRecord;
 
+use crate::confinement::explain_start_error;
 use crate::native::NativeRunner;
 use crate::wasm::WasmRunner;
 use crate::{Build, ExecutorError, PlanSource};
@@ -101,6 +102,13 @@ fn start_runner(
 impl Executor {
     /// Starts the runner at `containment_level`, or at the best level that the host has.
     pub fn start(
+        build: &Build,
+        containment_level: Option<ContainmentLevel>,
+    ) -> Result<Self, ExecutorError> {
+        Self::start_session(build, containment_level).map_err(explain_start_error)
+    }
+
+    fn start_session(
         build: &Build,
         containment_level: Option<ContainmentLevel>,
     ) -> Result<Self, ExecutorError> {

@@ -74,6 +74,10 @@ impl Extraction {
         Ok(extraction)
     }
 
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
     pub fn get_runner_path(&self) -> PathBuf {
         self.directory.path().join(RUNNER_FILE_NAME)
     }

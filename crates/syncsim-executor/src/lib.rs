@@ -1,6 +1,7 @@
 //! Starts a build, native or wasm, and executes plans on it. All calls block.
 
 mod build;
+mod confinement;
 mod diagnosis;
 mod executor;
 mod extraction;
@@ -12,10 +13,12 @@ mod shrink;
 mod symbols;
 mod wasm;
 
+pub use syncsim_confinement::{UnsupportedHost, protect_path};
 pub use syncsim_core::runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_core::runner::session::PlanSource;
 
 pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
+pub use self::confinement::check_confinement;
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
 pub use self::extraction::delete_abandoned_extractions;

@@ -9,6 +9,7 @@ use syncsim_core::runner::session::{TaskRunner, TaskStream};
 use syncsim_core::runner::termination::{SourceFrame, Termination};
 use syncsim_sandbox::RunnerProcess;
 
+use crate::confinement::create_runner_command;
 use crate::extraction::Extraction;
 use crate::symbols::Symbolizer;
 use crate::{AbortHandle, Build, ExecutorError};
@@ -30,9 +31,8 @@ fn start_process(
     level: Option<ContainmentLevel>,
 ) -> Result<StartedProcess, ExecutorError> {
     let extraction = Extraction::get_or_create(build)?;
-    let (process, report) = RunnerProcess::start_with_version(
-        &extraction.get_runner_path(),
-        &extraction.get_files_directory(),
+    let (process, report) = RunnerProcess::start_command(
+        create_runner_command(build, &extraction)?,
         build.get_runner_file().protocol_version,
         level,
     )?;

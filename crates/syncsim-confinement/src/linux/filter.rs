@@ -113,14 +113,20 @@ fn list_denials() -> Vec<(&'static str, Vec<Condition>)> {
         // A listener of the engine's own would replace the signal supervisor.
         ("seccomp", vec![match_bits(1, listener_flag, listener_flag)]),
         // A user namespace would restore the capabilities. `clone3` hides its flags, and is absent.
-        ("clone", vec![match_bits(0, libc::CLONE_NEWUSER, libc::CLONE_NEWUSER)]),
+        (
+            "clone",
+            vec![match_bits(0, libc::CLONE_NEWUSER, libc::CLONE_NEWUSER)],
+        ),
     ];
     for (call, index) in [("open", 1), ("openat", 2)] {
         // Before ABI 3, Landlock lets `O_RDONLY | O_TRUNC` empty a readable file.
         let mask = libc::O_ACCMODE | libc::O_TRUNC;
         denials.push((call, vec![match_bits(index, mask, libc::O_TRUNC)]));
         // Landlock checks no right for access mode 3, which neither reads nor writes.
-        denials.push((call, vec![match_bits(index, libc::O_RDWR | libc::O_WRONLY, 3)]));
+        denials.push((
+            call,
+            vec![match_bits(index, libc::O_RDWR | libc::O_WRONLY, 3)],
+        ));
     }
     denials
 }
@@ -169,7 +175,12 @@ fn call_seccomp(instructions: &BpfProgram, flags: c_ulong) -> io::Result<c_long>
     let mode = libc::SECCOMP_SET_MODE_FILTER;
     // SAFETY: `program` describes `instructions`, whose elements have the kernel's layout.
     let call = |flags: c_ulong| unsafe {
-        check_status(libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program))
+        check_status(libc::syscall(
+            libc::SYS_seccomp,
+            mode,
+            flags,
+            &raw const program,
+        ))
     };
     // Kernels before 5.16 would disable speculative store bypass, which is slow. gVisor rejects
     // the flag that prevents it.

@@ -4,8 +4,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use landlock::{
-    ABI, Access, AccessFs, RulesetAttr, RulesetCreatedAttr, RulesetError, Scope,
-    path_beneath_rules,
+    ABI, Access, AccessFs, RulesetAttr, RulesetCreatedAttr, RulesetError, Scope, path_beneath_rules,
 };
 use rustix::fs::{Mode, OFlags};
 
@@ -45,8 +44,14 @@ fn build_ruleset(policy: &Policy, support: HostSupport) -> Result<Option<OwnedFd
     let grants = policy.resolve_grants();
     let process_directory = policy.has_child_processes.then_some("/proc");
     let ruleset = (ruleset.create()?)
-        .add_rules(path_beneath_rules(grants.readable_paths, AccessFs::from_read(abi)))?
-        .add_rules(path_beneath_rules(grants.listable_directories, AccessFs::ReadDir))?
+        .add_rules(path_beneath_rules(
+            grants.readable_paths,
+            AccessFs::from_read(abi),
+        ))?
+        .add_rules(path_beneath_rules(
+            grants.listable_directories,
+            AccessFs::ReadDir,
+        ))?
         .add_rules(path_beneath_rules(process_directory, AccessFs::ReadFile))?
         .add_rules(path_beneath_rules(["/dev/null"], AccessFs::WriteFile))?;
     Ok(ruleset.into())

@@ -56,17 +56,21 @@ impl RunnerProcess {
         directory: &Path,
         level: Option<ContainmentLevel>,
     ) -> Result<(Self, ContainmentReport), RunnerError> {
-        Self::start_with_version(executable, directory, crate::PROTOCOL_VERSION, level)
+        let executable = std::path::absolute(executable).unwrap_or_else(|_| executable.into());
+        let mut command = Command::new(executable);
+        command.current_dir(directory).process_group(0);
+        Self::start_command(command, crate::PROTOCOL_VERSION, level)
     }
 
-    /// Like [`RunnerProcess::start`], for a runner whose marker states `protocol_version`.
-    pub fn start_with_version(
-        executable: &Path,
-        directory: &Path,
+    /// Starts a runner whose marker states `protocol_version`. `command` must create a process
+    /// group, so that Ctrl-C reaches the executor alone, which then ends the runner.
+    pub fn start_command(
+        mut command: Command,
         protocol_version: u32,
         level: Option<ContainmentLevel>,
     ) -> Result<(Self, ContainmentReport), RunnerError> {
-        let mut process = Self::spawn(executable, directory, level).map_err(|error| {
+        let mut process = Self::spawn(&mut command, level).map_err(|error| {
+            let executable = Path::new(command.get_program());
             let message = format!("cannot start the runner {}: {error}", executable.display());
             match error.kind() {
                 ErrorKind::NotFound | ErrorKind::PermissionDenied => {
@@ -90,25 +94,17 @@ impl RunnerProcess {
         socket.map(AbortHandle).map_err(report_socket_error)
     }
 
-    fn spawn(
-        executable: &Path,
-        directory: &Path,
-        level: Option<ContainmentLevel>,
-    ) -> io::Result<Self> {
+    fn spawn(command: &mut Command, level: Option<ContainmentLevel>) -> io::Result<Self> {
         let (socket, runner_socket) = UnixStream::pair()?;
-        let mut command = Command::new(std::path::absolute(executable)?);
         command
             .arg0("syncsim-runner")
             .arg(match level {
                 Some(ContainmentLevel::Off) => SERVE_UNCONTAINED_ARGUMENT,
                 _ => SERVE_ARGUMENT,
             })
-            .current_dir(directory)
             .stdin(OwnedFd::from(runner_socket))
             .stdout(Stdio::null())
-            .stderr(Stdio::piped())
-            // Ctrl-C must reach the executor alone, which then ends the runner.
-            .process_group(0);
+            .stderr(Stdio::piped());
         // A fork by another thread may briefly hold the descriptor that wrote the executable.
         let mut attempt_count = 1;
         let mut child = loop {
