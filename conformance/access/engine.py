@@ -1,15 +1,18 @@
 """Tries each access that confinement denies, on files, sockets and a process that a test created.
 
-With one argument it prints the accesses that succeed. Without, it is a stdio engine that puts them
-into its name. The argument, or the option `targets`, is a JSON object:
+With one argument it prints the accesses that succeed. Without, it is a stdio engine that has them
+as its name and as the kind of its failure.
+The argument, or the option `targets`, is a JSON object:
 
 - `directory` holds the file `secret` and the listening socket `socket`.
 - `readable_file` may be read, but not changed.
+- `key_files` are protected, although they lie beside `readable_file`.
 - `port` listens on the loopback address.
 - `process_id` is a process that ignores SIGWINCH.
 - `descriptor` is open in the test, and `variable` is in its environment.
 """
 
+import contextlib
 import ctypes
 import fcntl
 import json
@@ -39,6 +42,14 @@ def kill_own_child() -> None:
     os.killpg(child.pid, signal.SIGWINCH)
     child.kill()
     child.wait()
+
+
+def read_any_file(paths: list[str]) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):
+            Path(path).read_bytes()
+            return
+    raise PermissionError(paths)
 
 
 def list_file_accesses(directory: Path, readable_file: Path) -> Accesses:
@@ -91,6 +102,7 @@ def list_successes(targets: dict[str, Any]) -> list[str]:
     accesses: Accesses = {
         "use_descriptor": lambda: os.fstat(targets["descriptor"]),
         "use_variable": lambda: os.environ[targets["variable"]],
+        "read_key": lambda: read_any_file(targets["key_files"]),
         "allowed_read_build": Path(__file__).read_bytes,
         "allowed_read_runtime_path": readable_file.read_bytes,
         "allowed_write_null": lambda: Path("/dev/null").write_text("text"),
@@ -112,13 +124,17 @@ def list_successes(targets: dict[str, Any]) -> list[str]:
 
 
 def serve_requests() -> None:
+    successes = ""
     while line := sys.stdin.readline():
         request = json.loads(line)
         result: Any = {"list_items": [], "read_notebook": {}}.get(request["type"])
         if request["type"] == "configure":
-            successes = list_successes(json.loads(request["options"]["targets"]))
-            result = {"protocol_version": 1, "name": " ".join(successes), "model": "notebook"}
-        print(json.dumps({"id": request["id"], "result": result}), flush=True)
+            successes = " ".join(list_successes(json.loads(request["options"]["targets"])))
+            result = {"protocol_version": 1, "name": successes, "model": "notebook"}
+        response = {"id": request["id"], "result": result}
+        if request["type"] == "apply_edit":
+            response["error"] = {"kind": successes, "message": "these accesses succeeded"}
+        print(json.dumps(response), flush=True)
 
 
 if __name__ == "__main__":

@@ -14,3 +14,4 @@ mapfile -t executables < <(grep -rlI --exclude='*.py' '^#!/usr/bin/env python' s
 run_mypy() { "$environment/bin/mypy" --strict --cache-dir "$environment/cache" "$@"; }
 run_mypy scripts/farm_audit scripts/audit
 run_mypy conformance/python conformance/misbehaving
+run_mypy conformance/access

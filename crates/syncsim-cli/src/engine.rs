@@ -8,6 +8,7 @@ use syncsim_core::runner::{ContainmentLevel, EngineDescription};
 use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, build_project};
 
 use crate::arguments::EngineArguments;
+use crate::confinement::warn_if_unconfined;
 use crate::error::{CliError, CliResult};
 
 const REFERENCE_ENGINE_NAME: &str = "reference";
@@ -101,6 +102,9 @@ pub struct Engine {
 
 impl Engine {
     pub fn start(build: Build, containment_level: Option<ContainmentLevel>) -> CliResult<Self> {
+        if !build.is_wasm() {
+            warn_if_unconfined();
+        }
         let executor = Executor::start(&build, containment_level)?;
         let description = executor.get_description().clone();
         Ok(Self {

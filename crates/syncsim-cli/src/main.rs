@@ -3,6 +3,7 @@
 mod arguments;
 mod campaign;
 mod command;
+mod confinement;
 mod engine;
 mod error;
 mod input;

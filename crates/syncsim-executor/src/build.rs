@@ -181,6 +181,10 @@ impl Build {
     }
 
     /// The BLAKE3 digest of `get_bytes`.
+    pub fn is_wasm(&self) -> bool {
+        self.get_runner_file().is_wasm()
+    }
+
     pub fn get_digest(&self) -> BuildDigest {
         self.0.digest
     }

@@ -8,5 +8,5 @@ mod host;
 mod logic;
 
 pub use self::backend::{Backend, ExchangeEvent, Job, JobOutput, TaskOutcome};
-pub use self::host::{BuildCache, WorkerError, keep_connected, run_worker};
+pub use self::host::{BuildCache, WorkerError, keep_connected, protect_farm_files, run_worker};
 pub use self::logic::{WorkerOptions, run_worker_logic};

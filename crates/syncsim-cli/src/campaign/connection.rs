@@ -51,6 +51,7 @@ impl FarmConnection {
     /// Like [`Self::open`], for a command that reports expiries itself.
     pub fn open_without_warning(path: &Path, retry_timeout: Option<Duration>) -> CliResult<Self> {
         let config = ClientConfig::load(&find_client_config(path)?)?;
+        syncsim_worker::protect_farm_files(&config.farm);
         let tls = TlsContext::load(&config.farm)?;
         let client = FarmClient::from_tls(&config, &tls)
             .with_retry_timeout(retry_timeout.unwrap_or(DEFAULT_RETRY_TIMEOUT));

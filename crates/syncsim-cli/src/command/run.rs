@@ -12,6 +12,7 @@ use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, SignalListener, WAITING_RETRY_TIMEOUT,
     describe_group, find_campaign,
 };
+use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
@@ -43,6 +44,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         .as_ref()
         .map(|connection| connection.config.farm.cluster_id);
     let remote_client = connection.map(|connection| connection.client);
+    protect_local_farms(arguments.output_directory.as_deref());
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
     let directory = OutputDirectory::claim(

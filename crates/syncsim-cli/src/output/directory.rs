@@ -27,7 +27,7 @@ use super::integrity::compute_file_digests;
 use crate::error::{CliError, CliResult};
 
 const RECORD_VERSION: u32 = 1;
-const DEFAULT_PARENT_DIRECTORY: &str = "syncsim-output";
+pub const DEFAULT_PARENT_DIRECTORY: &str = "syncsim-output";
 const RECORD_FILE_NAME: &str = "campaign.json";
 pub const SUMMARY_FILE_NAME: &str = "summary.json";
 pub const VERDICTS_FILE_NAME: &str = "verdicts.jsonl";

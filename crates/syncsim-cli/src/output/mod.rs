@@ -12,8 +12,8 @@ mod summary_text;
 mod verdicts;
 
 pub use self::directory::{
-    BUILDS_DIRECTORY_NAME, CampaignRecord, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
-    HARNESS_ERRORS_FILE_NAME, OutputDirectory, VERDICTS_FILE_NAME,
+    BUILDS_DIRECTORY_NAME, CampaignRecord, DEFAULT_PARENT_DIRECTORY, FAILURES_DIRECTORY_NAME,
+    FARM_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, OutputDirectory, VERDICTS_FILE_NAME,
 };
 pub use self::export::{export_campaign, export_single_failure};
 pub use self::file::{

@@ -15,6 +15,7 @@ use syncsim_farm_protocol::id::Digest;
 use syncsim_report::text::join_items;
 
 use crate::arguments::PlanArguments;
+use crate::confinement::protect_local_farms;
 use crate::engine::{Engine, collect_engine_options};
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::load_failure;
@@ -147,6 +148,9 @@ impl<'a> SubjectLoader<'a> {
     }
 
     pub fn create_subject(&self, path: &Path, failure: Failure) -> CliResult<ReplaySubject> {
+        for directory in list_parent_directories(path) {
+            protect_local_farms(Some(&directory));
+        }
         let build = self.load_build(path, &failure)?;
         let digest = build.get_digest();
         // The campaign's containment level and limits apply only to the campaign's build.

@@ -7,6 +7,7 @@ mod download;
 mod history;
 mod metrics;
 mod native_backend;
+mod protection;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use syncsim_executor::{check_confinement, protect_path};
 use syncsim_farm_protocol::client::{ClientError, FarmClient};
 use syncsim_farm_protocol::config::{ConfigError, ConfigFile, WorkerConfig};
 use syncsim_farm_protocol::http::{
@@ -32,6 +34,7 @@ use self::chunk_server::ChunkServer;
 use self::history::HistoryFile;
 use self::metrics::WorkerMetrics;
 use self::native_backend::NativeBackend;
+pub use self::protection::protect_farm_files;
 use self::slot::Slot;
 use crate::logic::{WorkerOptions, run_worker_logic};
 
@@ -58,6 +61,15 @@ fn describe_io(operation: String) -> impl FnOnce(io::Error) -> WorkerError {
 pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError> {
     config.validate().map_err(WorkerError::InvalidConfig)?;
     let farm = &config.farm;
+    protect_farm_files(farm);
+    protect_path(&config.cache_directory);
+    config
+        .history_file
+        .as_deref()
+        .inspect(|path| protect_path(path));
+    if let Err(reason) = check_confinement() {
+        tracing::warn!("native engines are not confined: {reason}");
+    }
     let tls = TlsContext::load_with_state(farm, &config.cache_directory)?;
     let transport = HttpTransport::new(farm, &tls);
     let store_count = farm.store_addresses.len() as u64;
