@@ -1,7 +1,5 @@
 //! The confinement mechanisms that a host has.
 
-use std::sync::LazyLock;
-
 /// The first Landlock ABI that keeps signals inside a domain (Linux 6.12).
 const SIGNAL_SCOPE_ABI: u32 = 6;
 
@@ -27,13 +25,12 @@ pub enum UnsupportedHost {
 }
 
 impl HostSupport {
-    /// Returns what this host has. The first call probes it.
+    /// Returns what the calling thread and its child processes have. Its first call probes that.
     pub fn get_current() -> Self {
-        #[cfg(target_os = "linux")]
-        static SUPPORT: LazyLock<HostSupport> = LazyLock::new(crate::linux::probe_host);
-        #[cfg(not(target_os = "linux"))]
-        static SUPPORT: LazyLock<HostSupport> = LazyLock::new(HostSupport::default);
-        *SUPPORT
+        thread_local! {
+            static SUPPORT: HostSupport = crate::platform::probe_host();
+        }
+        SUPPORT.with(|support| *support)
     }
 
     /// Checks that these mechanisms give every guarantee of confinement.

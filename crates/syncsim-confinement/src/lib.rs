@@ -12,7 +12,11 @@
 
 mod host_support;
 #[cfg(target_os = "linux")]
-mod linux;
+#[path = "linux/mod.rs"]
+mod platform;
+#[cfg(not(target_os = "linux"))]
+#[path = "unsupported.rs"]
+mod platform;
 mod policy;
 mod runtime_paths;
 
@@ -38,14 +42,5 @@ pub fn confine_command(
     let inherited_values =
         (INHERITED_VARIABLES.iter()).filter_map(|name| Some((name, std::env::var_os(name)?)));
     command.env_clear().envs(inherited_values);
-    confine_process(command, policy, support)
-}
-
-#[cfg(target_os = "linux")]
-use self::linux::confine_process;
-
-#[cfg(not(target_os = "linux"))]
-fn confine_process(command: &mut Command, _: &Policy, _: HostSupport) -> io::Result<()> {
-    std::os::unix::process::CommandExt::process_group(command, 0);
-    Ok(())
+    platform::confine_process(command, policy, support)
 }

@@ -17,7 +17,7 @@ const SYSTEM_PATHS: &str = "
     /etc/crypto-policies /etc/group /etc/localtime /etc/mime.types /etc/nsswitch.conf
     /etc/os-release /etc/passwd /etc/pki/tls/openssl.cnf /etc/pki/tls/openssl.d
     /etc/ssl/openssl.cnf /etc/timezone
-    /proc/cpuinfo /proc/meminfo /proc/stat
+    /proc/cpuinfo /proc/meminfo /proc/stat /proc/sys/kernel/random
     /sys/devices/system/cpu /sys/fs/cgroup /sys/kernel/mm/transparent_hugepage";
 /// How the entries of `/etc` begin that configure the dynamic loader or a packaged runtime.
 const CONFIGURATION_PREFIXES: &str = "java ld-musl- ld.so. mono perl php python";

@@ -33,6 +33,16 @@ fn check_status(status: impl Into<c_long>) -> io::Result<c_long> {
     }
 }
 
+/// A lack of resources must fail a later start, and not be taken for a missing mechanism.
+fn is_supported<T>(probe_result: io::Result<T>) -> bool {
+    probe_result.err().is_none_or(|error| {
+        matches!(
+            error.raw_os_error(),
+            Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)
+        )
+    })
+}
+
 /// Tries each mechanism on a thread, whose restrictions end with it.
 pub(crate) fn probe_host() -> HostSupport {
     let probe_thread = std::thread::spawn(|| {
@@ -41,8 +51,8 @@ pub(crate) fn probe_host() -> HostSupport {
         }
         HostSupport {
             landlock_abi: ruleset::probe_abi(),
-            has_seccomp_notifications: filter::install_listener(&FILTERS.signals).is_ok(),
-            has_seccomp: install_filter(&FILTERS.denials).is_ok(),
+            has_seccomp_notifications: is_supported(filter::install_listener(&FILTERS.signals)),
+            has_seccomp: is_supported(install_filter(&FILTERS.denials)),
         }
     });
     probe_thread.join().expect("the probe does not panic")

@@ -79,6 +79,8 @@ impl RunnerProcess {
                 _ => RunnerError::Host(message),
             }
         })?;
+        // It holds the runner's end of the socket, which would hide the runner's exit.
+        drop(command);
         process.set_read_timeout(Some(START_TIMEOUT))?;
         process.codec = Codec::negotiate_layout(protocol_version, || process.request_layout())?;
         process.send_request(&Request::Start(level))?;
