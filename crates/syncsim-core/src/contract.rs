@@ -34,6 +34,20 @@ pub struct Contract {
     pub sometimes_assertions: BTreeSet<String>,
     /// The names passed to `Context::should_inject_fault`. Plans enable only these.
     pub fault_points: BTreeSet<String>,
+    /// The longest running time until a client has acknowledged an edit `local`, and until it has
+    /// written what it shows to its storage.
+    pub persistence_delay: VirtualDuration,
+    /// Whether a client may leave out an item that it has not loaded from a read before settlement.
+    pub partial_cache: bool,
+    /// The checks that are switched off. Every output lists them.
+    pub disabled_checks: BTreeSet<Check>,
+}
+
+impl Contract {
+    /// Returns false if `check` is one of `disabled_checks`.
+    pub fn is_check_enabled(&self, check: Check) -> bool {
+        !self.disabled_checks.contains(&check)
+    }
 }
 
 impl Default for Contract {
@@ -52,6 +66,9 @@ impl Default for Contract {
             survived_faults: FaultKind::ALL.into(),
             sometimes_assertions: BTreeSet::new(),
             fault_points: BTreeSet::new(),
+            persistence_delay: VirtualDuration::from_secs(120),
+            partial_cache: false,
+            disabled_checks: BTreeSet::new(),
         }
     }
 }
@@ -72,6 +89,49 @@ pub enum AcknowledgementLevel {
     Local,
     /// The edit survives the loss of its device.
     Backend,
+}
+
+impl fmt::Display for AcknowledgementLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// A check that a contract may switch off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Check {
+    /// A read reflects its client's own edits.
+    OwnEditMissing,
+    /// A read reflects what its client has shown before.
+    ReadRegressed,
+    /// A read before settlement shows no unknown, duplicated or rejected value.
+    InvalidRead,
+    /// A read shows only what its process has made, received or loaded.
+    LeakedState,
+    /// Every edit is acknowledged `local` within the persistence delay.
+    LateAcknowledgement,
+    /// An acknowledgement follows the write or the delivery that it reports.
+    ImpossibleAcknowledgement,
+}
+
+impl Check {
+    /// Every check, in the order of declaration.
+    pub const ALL: &[Self] = &[
+        Self::OwnEditMissing,
+        Self::ReadRegressed,
+        Self::InvalidRead,
+        Self::LeakedState,
+        Self::LateAcknowledgement,
+        Self::ImpossibleAcknowledgement,
+    ];
+}
+
+impl fmt::Display for Check {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// How the engine resolves concurrent edits.

@@ -1,6 +1,7 @@
 //! The record of every edit of an execution: its author, its acknowledgements, and whether it must
 //! be present in the final state.
 
+use crate::contract::AcknowledgementLevel;
 use crate::id::{ClientId, EditId, NotebookId};
 use crate::time::VirtualTime;
 
@@ -49,6 +50,14 @@ impl EditRecord {
         } else {
             Requirement::Optional
         };
+    }
+
+    /// Returns the time of the edit's first acknowledgement at `level`.
+    pub fn get_acknowledgement_time(&self, level: AcknowledgementLevel) -> Option<VirtualTime> {
+        match level {
+            AcknowledgementLevel::Local => self.acknowledged_local_at,
+            AcknowledgementLevel::Backend => self.acknowledged_backend_at,
+        }
     }
 
     /// Returns a sentence that says who made the edit and when it was acknowledged.
@@ -104,7 +113,8 @@ impl Ledger {
         &mut self.records
     }
 
-    fn find_index(&self, edit: EditId) -> Option<usize> {
+    /// Returns the index of `edit` in [`Ledger::get_records`].
+    pub(crate) fn find_index(&self, edit: EditId) -> Option<usize> {
         let position = *self.positions.get(edit.0 as usize)?;
         position.checked_sub(1).map(|index| index as usize)
     }

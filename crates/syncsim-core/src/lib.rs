@@ -3,6 +3,7 @@
 //! This crate does no I/O and uses no thread, clock or `HashMap`, so it builds for wasm32 and every
 //! function in it is deterministic.
 
+mod activity;
 pub mod contract;
 pub mod distribution;
 pub mod engine;

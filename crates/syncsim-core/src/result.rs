@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::contract::{Check, Contract};
 use crate::id::{ClientId, EditId, ItemId, NotebookId, TraceHash};
 use crate::unknown_name::{UnknownName, implement_open_enum};
 
@@ -127,6 +128,10 @@ pub struct Coverage {
     pub clock_call_count: u64,
     /// Calls to the operating system's entropy sources that were answered from the simulation.
     pub entropy_call_count: u64,
+    /// How often each enabled [`Check`] had something to compare. It has no entry for a check that
+    /// does not apply to the model or the contract.
+    #[serde(default)]
+    pub check_counts: BTreeMap<String, u64>,
 }
 
 impl Coverage {
@@ -136,11 +141,20 @@ impl Coverage {
             &mut self.fault_counts,
             &mut self.sometimes_counts,
             &mut self.timer_counts,
+            &mut self.check_counts,
         ]
         .into_iter()
     }
 
+    /// Adds `count` to the counter of `check`, unless `contract` switches it off.
+    pub(crate) fn count_check(&mut self, contract: &Contract, check: Check, count: u64) {
+        if contract.is_check_enabled(check) {
+            *self.check_counts.entry(check.to_string()).or_default() += count;
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
+        merge_counts(&mut self.check_counts, &other.check_counts);
         merge_counts(&mut self.fault_counts, &other.fault_counts);
         merge_counts(&mut self.sometimes_counts, &other.sometimes_counts);
         merge_counts(&mut self.timer_counts, &other.timer_counts);

@@ -111,8 +111,10 @@ fn some_bugs_fail_no_other_oracle() {
         let engine = create_engine("bug", bug);
         for plan in generate_plans(40) {
             let oracle = get_failed_oracle(&engine, &plan);
+            // A read shows the dropped text even if a later edit deletes its note.
+            let is_seen_early = bug == Bug::LongInsertionDropped && oracle == Some(Oracle::View);
             assert!(
-                oracle.is_none_or(|oracle| oracle == get_expected_oracle(bug)),
+                is_seen_early || oracle.is_none_or(|oracle| oracle == get_expected_oracle(bug)),
                 "{bug}: {oracle:?}"
             );
         }

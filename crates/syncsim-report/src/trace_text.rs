@@ -175,6 +175,13 @@ impl EventText<'_> {
             TraceEvent::Digest { notebook, digest } => {
                 write!(formatter, "digest of {notebook}: {digest}")
             }
+            TraceEvent::Read {
+                notebook,
+                item_count,
+            } => {
+                let noun = if *item_count == 1 { "item" } else { "items" };
+                write!(formatter, "read {notebook}: {item_count} {noun}")
+            }
             TraceEvent::Log { message } => write!(formatter, "log: {}", escape(message)),
         }
     }

@@ -114,6 +114,7 @@ impl ChildNode {
             Effect::SyncBlocking { scope } => context.sync_blocking(resolve_scope(context, scope)),
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
+            Effect::ReportQueuedEdit { edit } => context.report_queued_edit(edit),
             Effect::RecordEdit { edit, data } => {
                 self.session.borrow_mut().edit_data.insert(edit, data);
             }

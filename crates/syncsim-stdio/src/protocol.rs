@@ -263,6 +263,9 @@ pub enum Effect {
     RejectEdit {
         edit: EditId,
     },
+    ReportQueuedEdit {
+        edit: EditId,
+    },
     RecordEdit {
         edit: EditId,
         data: Value,

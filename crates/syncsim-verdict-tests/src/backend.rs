@@ -7,12 +7,12 @@ use syncsim::{
 };
 
 use crate::defect::Defect;
-use crate::journal::Journal;
 use crate::protocol::{Operation, Request, Response, send_message};
+use crate::static_journal::StaticJournal;
 
 pub struct NotesBackend {
     defect: Defect,
-    journal: Journal,
+    journal: StaticJournal,
     committed_ids: BTreeSet<EditId>,
     logs: BTreeMap<NotebookId, Vec<Operation>>,
     subscribers: BTreeMap<NotebookId, BTreeSet<ConnectionId>>,
@@ -20,7 +20,7 @@ pub struct NotesBackend {
 
 impl NotesBackend {
     pub fn start(context: &mut Context<'_>, defect: Defect) -> EngineResult<Self> {
-        let (journal, operations) = Journal::open::<Operation>(context)?;
+        let (journal, operations) = StaticJournal::open::<Operation>(context, defect)?;
         // If only the process crashed, unsynced records are readable but not yet safe to serve.
         if defect != Defect::RecoveredLogNotSynced {
             context.sync_blocking(SyncScope::All);

@@ -12,10 +12,11 @@ use syncsim::{
 };
 
 use crate::defect::Defect;
-use crate::journal::Journal;
 use crate::merge::Notes;
 use crate::protocol::{Operation, Request, Response, send_message};
 use crate::receipts::{RECEIPT_TIMER, Receipts};
+use crate::static_journal::StaticJournal;
+use crate::view::list_shown_operations;
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(15);
 
@@ -34,6 +35,8 @@ struct Replica {
     cursor: usize,
     /// Local operations that are not in that part of the log, oldest first.
     outbox: Vec<Operation>,
+    /// The edits that were in the outbox at the start.
+    recovered_edits: Vec<EditId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +48,7 @@ enum ConnectionState {
 
 pub struct NotesClient {
     defect: Defect,
-    journal: Journal,
+    journal: StaticJournal,
     replicas: BTreeMap<NotebookId, Replica>,
     connection: ConnectionState,
     receipts: Receipts,
@@ -58,7 +61,7 @@ impl NotesClient {
         config: &ClientConfig,
         defect: Defect,
     ) -> EngineResult<Self> {
-        let (journal, records) = Journal::open(context)?;
+        let (journal, records) = StaticJournal::open(context, defect)?;
         let replicas = config
             .notebooks
             .iter()
@@ -74,12 +77,25 @@ impl NotesClient {
         for record in records {
             client.apply_record(record);
         }
+        for replica in client.replicas.values_mut() {
+            replica.recovered_edits = replica
+                .outbox
+                .iter()
+                .map(|operation| operation.id)
+                .collect();
+        }
         client.connect_to_backend(context);
         Ok(client)
     }
 
     fn save_record(&mut self, context: &mut Context<'_>, record: Record) -> EngineResult<()> {
-        self.journal.append_record(context, &record)?;
+        let is_skipped = match record {
+            Record::Local(_) => self.defect == Defect::LocalNeverAcknowledged,
+            _ => self.defect == Defect::SyncedNotesNotStored,
+        };
+        if !is_skipped {
+            self.journal.append_record(context, &record)?;
+        }
         self.apply_record(record);
         Ok(())
     }
@@ -106,14 +122,17 @@ impl NotesClient {
         let defect = self.defect;
         let replica = self.get_replica(notebook);
         let mut notes = Cow::Borrowed(&replica.notes);
-        for operation in &replica.outbox {
-            notes.to_mut().apply_operation(operation, defect);
+        for operation in list_shown_operations(&replica.outbox, &replica.recovered_edits, defect) {
+            notes.to_mut().apply_operation(&operation, defect);
         }
         notes
     }
 
     fn connect_to_backend(&mut self, context: &mut Context<'_>) {
-        if self.connection == ConnectionState::Disconnected && context.is_online() {
+        if self.connection == ConnectionState::Disconnected
+            && context.is_online()
+            && self.defect != Defect::EveryEditRejected
+        {
             context.connect(NodeId::Backend);
             self.connection = ConnectionState::Connecting;
         }
@@ -175,6 +194,17 @@ impl Node for NotesClient {
                     send_message(context, connection, &Request::Push(receipt))?;
                 }
             }
+            Event::Timer {
+                name: "reject",
+                token,
+                ..
+            } => {
+                let id = EditId(u32::try_from(token)?);
+                for replica in self.replicas.values_mut() {
+                    replica.outbox.retain(|operation| operation.id != id);
+                }
+                context.reject_edit(id);
+            }
             Event::Timer { .. } | Event::ConnectivityChanged { .. } => {
                 self.connect_to_backend(context)
             }
@@ -203,10 +233,23 @@ impl Client<NotebookModel> for NotesClient {
             notebook,
             edit: edit.clone(),
         };
+        if self.defect == Defect::EveryEditRejected {
+            self.apply_record(Record::Local(operation));
+            context.set_timer("reject", id.0.into(), Duration::from_secs(1));
+            return Ok(());
+        }
         self.save_record(context, Record::Local(operation.clone()))?;
         context.sync_blocking(syncsim::SyncScope::All);
         // From here on, syncsim requires the edit to survive a crash of this device.
-        context.acknowledge_edit(id, AcknowledgementLevel::Local);
+        match self.defect {
+            Defect::LocalNeverAcknowledged => {}
+            Defect::LocalNeedsConnection
+                if !matches!(self.connection, ConnectionState::Connected(_)) => {}
+            Defect::BackendAcknowledgedEarly => {
+                context.acknowledge_edit(id, AcknowledgementLevel::Backend)
+            }
+            _ => context.acknowledge_edit(id, AcknowledgementLevel::Local),
+        }
         if let ConnectionState::Connected(connection) = self.connection {
             send_message(context, connection, &Request::Push(operation))?;
         }

@@ -17,7 +17,32 @@ pub enum Defect {
     RetryAppliedTwice,
     //
     // Acknowledgements and reads before settlement.
-
+    /// The outbox is never stored, and no edit is acknowledged `local`.
+    LocalNeverAcknowledged,
+    /// An edit is acknowledged `local` only if the client is connected.
+    LocalNeedsConnection,
+    /// Each edit is shown at first, and rejected a second later.
+    EveryEditRejected,
+    /// An edit is acknowledged `backend` as soon as it is in the outbox.
+    BackendAcknowledgedEarly,
+    /// The clients keep their journals in a static, and never write.
+    ClientStateInStatic,
+    /// The clients write and read their journals, but use the copy in a static.
+    ClientPrefersStatic,
+    /// The backend keeps its journal in a static, and never writes.
+    BackendStateInStatic,
+    /// The backend writes its journal, but reads the copy in a static.
+    BackendPrefersStatic,
+    /// Only the outbox is stored, so a restarted client shows no synced note until it connects.
+    SyncedNotesNotStored,
+    /// A note whose creation is unconfirmed is shown without its tags and counter.
+    UnconfirmedNoteLacksFields,
+    /// A restarted client sends its stored outbox, but does not show it.
+    RecoveredOutboxHidden,
+    /// An unconfirmed increment is shown twice.
+    UnconfirmedIncrementDoubled,
+    /// An unconfirmed title is shown with a suffix.
+    UnconfirmedTitleMarked,
     //
     // Storage, crashes and settlement.
     /// The backend serves the records that a process crash left in the page cache without a sync.

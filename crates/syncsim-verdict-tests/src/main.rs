@@ -9,6 +9,8 @@ mod merge;
 #[path = "../../syncsim-cli/templates/rust/src/protocol.rs"]
 mod protocol;
 mod receipts;
+mod static_journal;
+mod view;
 
 use syncsim::model::notebook::NotebookModel;
 use syncsim::{
@@ -58,6 +60,7 @@ impl Engine for NotesEngine {
                 EditKind::IncrementCounter,
             ]
             .into(),
+            rejects_edits: self.defect == Defect::EveryEditRejected,
             ..Contract::default()
         }
     }

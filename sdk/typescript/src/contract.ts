@@ -28,6 +28,15 @@ export type AcknowledgementLevel = "local" | "backend";
 /** A length of virtual time, such as `"90s"` or `"1h 30m"`. */
 export type Duration = string;
 
+/** A check that a contract may switch off. */
+export type Check =
+  | "own_edit_missing"
+  | "read_regressed"
+  | "invalid_read"
+  | "leaked_state"
+  | "late_acknowledgement"
+  | "impossible_acknowledgement";
+
 export interface ConflictPolicy {
   /** Which of two writes to one field wins. The default is `causal`. */
   registers?: "causal" | "wall_clock";
@@ -65,6 +74,15 @@ export interface Contract<EditKind extends string = string> {
   sometimesAssertions?: readonly string[];
   /** The names passed to `shouldInjectFault`. */
   faultPoints?: readonly string[];
+  /**
+   * The longest running time until a client has acknowledged an edit `local`, and until it has
+   * written what it shows to its storage. The default is `"2m"`.
+   */
+  persistenceDelay?: Duration;
+  /** Whether a read before settlement may leave out an item that is not loaded. The default is false. */
+  partialCache?: boolean;
+  /** The checks that are switched off. Every output lists them. The default is none. */
+  disabledChecks?: readonly Check[];
 }
 
 /** Returns every fault kind except `excludedFaults`, for `Contract.survivedFaults`. */

@@ -101,7 +101,7 @@ impl<'a> TraceFilter<'a> {
             TraceEvent::Acknowledged { edit, .. } | TraceEvent::Rejected { edit } => {
                 return self.selected_edits.contains(edit);
             }
-            TraceEvent::Digest { notebook, .. } => {
+            TraceEvent::Digest { notebook, .. } | TraceEvent::Read { notebook, .. } => {
                 return edits.is_empty() && self.is_notebook_selected(*notebook);
             }
             TraceEvent::Step { .. } | TraceEvent::Phase { .. } => return false,

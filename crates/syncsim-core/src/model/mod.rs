@@ -5,6 +5,7 @@ pub mod convergence;
 mod history;
 pub mod notebook;
 pub mod rows;
+pub(crate) mod view;
 
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -12,6 +13,7 @@ use std::fmt::{Debug, Display};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::view::ViewSchema;
 use crate::contract::Contract;
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
@@ -33,6 +35,8 @@ pub trait Model: Sized + 'static {
     const NAME: &'static str;
     /// Whether `check_durability` and `check_state` accept every state.
     const CHECKS_CONVERGENCE_ONLY: bool = false;
+    /// What the `view` oracle knows about the items. Only the built-in models have one.
+    const VIEW_SCHEMA: Option<ViewSchema<Self>> = None;
     /// An edit as the engine receives it.
     type Edit: Clone + Debug + Serialize + DeserializeOwned;
     /// The visible state of a note or row. Its postcard encoding is the canonical view that the

@@ -1,40 +1,240 @@
-//! The `acknowledgement` oracle: every edit since its client's last start has been answered.
+//! The `acknowledgement` oracle: every edit reaches the declared levels, and no acknowledgement is
+//! impossible.
 
-use crate::contract::{AcknowledgementLevel, Contract};
-use crate::id::ClientId;
-use crate::ledger::{EditRecord, Ledger};
-use crate::result::{Oracle, Violation, Witness};
+use super::view::Evidence;
+use crate::activity::{MissingEvent, SuspectAcknowledgement};
+use crate::contract::{AcknowledgementLevel, Check, FaultKind, RegisterPolicy};
+use crate::ledger::{EditRecord, Requirement};
+use crate::model::view::{Cell, CellKind, ViewLog};
+use crate::result::{Coverage, Oracle, Violation, Witness};
+use crate::time::VirtualTime;
 
-pub(crate) fn check_edits(
-    ledger: &Ledger,
-    contract: &Contract,
-    get_start_count: impl Fn(ClientId) -> u32,
-) -> Result<(), Box<Violation>> {
-    // `backend` implies `local`, so only the highest declared level needs checking.
-    let Some(&level) = contract.acknowledgement_levels.last() else {
+/// Checks that every edit since its client's last start has reached the highest declared level.
+pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> {
+    let Some(&level) = evidence.contract.acknowledgement_levels.last() else {
         return Ok(());
     };
-    let is_answered = |record: &EditRecord| {
-        record.rejected_at.is_some()
-            || record.acknowledged_backend_at.is_some()
-            || level == AcknowledgementLevel::Local && record.acknowledged_local_at.is_some()
+    let is_unanswered = |record: &&EditRecord| {
+        let process = evidence
+            .activity
+            .get_process(record.client, record.start_count);
+        process.stopped_at.is_none() && find_answer_time(record, level).is_none()
     };
-    let mut recent_records = ledger
-        .get_records()
-        .iter()
-        .filter(|record| record.start_count == get_start_count(record.client));
-    let Some(record) = recent_records.find(|record| !is_answered(record)) else {
+    let Some(record) = evidence.ledger.get_records().iter().find(is_unanswered) else {
         return Ok(());
-    };
-    let level = match level {
-        AcknowledgementLevel::Local => "local",
-        AcknowledgementLevel::Backend => "backend",
     };
     let message = format!(
         "{} was never acknowledged `{level}`, although {} kept running",
         record.id, record.client
     );
-    let mut violation = Violation::new(Oracle::Acknowledgement, "unacknowledged_edit", message);
+    Err(create_violation("unacknowledged_edit", message, record))
+}
+
+/// Checks that every edit reached `local` within the persistence delay, online or not. An edit that
+/// never does is optional after a crash, so that no other oracle would report its loss.
+pub(crate) fn check_local_delays(
+    evidence: Evidence<'_>,
+    now: VirtualTime,
+    coverage: &mut Coverage,
+) -> Result<(), Box<Violation>> {
+    let Evidence {
+        contract, activity, ..
+    } = evidence;
+    if !contract
+        .acknowledgement_levels
+        .contains(&AcknowledgementLevel::Local)
+    {
+        return Ok(());
+    }
+    let records = evidence.ledger.get_records();
+    let local_count = records
+        .iter()
+        .filter(|record| record.acknowledged_local_at.is_some())
+        .count();
+    coverage.count_check(contract, Check::LateAcknowledgement, local_count as u64);
+    let delay = contract.persistence_delay;
+    let is_late = |record: &&EditRecord| {
+        let stopped_at = activity
+            .get_process(record.client, record.start_count)
+            .stopped_at;
+        let answer_time = find_answer_time(record, AcknowledgementLevel::Local);
+        let end = answer_time.unwrap_or(now).min(stopped_at.unwrap_or(now));
+        activity.has_run_for(record.client, record.time, end, delay)
+            && !activity.queued_edits.contains(&record.id)
+    };
+    match records.iter().find(is_late) {
+        Some(record) if contract.is_check_enabled(Check::LateAcknowledgement) => {
+            let message = format!(
+                "{} was not acknowledged `local` within the contract's `persistence_delay` of {delay}, although {} kept running; that level must be reached while offline too",
+                record.id, record.client
+            );
+            Err(create_violation(
+                &Check::LateAcknowledgement.to_string(),
+                message,
+                record,
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Checks that each edit was stored or delivered before the acknowledgement that says so.
+/// `has_visible_edit` tells whether any edit has changed what a client shows.
+pub(crate) fn check_claims(
+    evidence: Evidence<'_>,
+    has_visible_edit: bool,
+    coverage: &mut Coverage,
+) -> Result<(), Box<Violation>> {
+    let Evidence {
+        contract,
+        ledger,
+        activity,
+        view_log,
+    } = evidence;
+    if contract.acknowledgement_levels.is_empty() {
+        return Ok(());
+    }
+    let records = ledger.get_records();
+    let is_acknowledged = |record: &&EditRecord| {
+        record
+            .acknowledged_local_at
+            .or(record.acknowledged_backend_at)
+            .is_some()
+    };
+    let acknowledged_count = records.iter().filter(is_acknowledged).count();
+    coverage.count_check(
+        contract,
+        Check::ImpossibleAcknowledgement,
+        acknowledged_count as u64,
+    );
+    if !contract.is_check_enabled(Check::ImpossibleAcknowledgement) {
+        return Ok(());
+    }
+    let uses_wall_clock = contract.conflict_policy.registers == RegisterPolicy::WallClock;
+    let suspects = &activity.suspect_acknowledgements;
+    let is_false = |suspect: &&SuspectAcknowledgement| {
+        let is_claimed = match suspect.missing_event {
+            MissingEvent::AuthorWrite => contract.survived_faults.contains(&FaultKind::ClientCrash),
+            MissingEvent::Delivery => true,
+            MissingEvent::BackendWrite => {
+                contract.survived_faults.contains(&FaultKind::BackendCrash)
+            }
+        };
+        // A custom model does not say which edits have an effect, but one of them has.
+        let is_every_edit_suspect = || {
+            suspects
+                .iter()
+                .filter(|other| other.level == suspect.level)
+                .count()
+                == records.len()
+        };
+        is_claimed
+            && if view_log.items.is_empty() {
+                has_visible_edit && suspects.len() >= records.len() && is_every_edit_suspect()
+            } else {
+                must_be_stored(view_log, suspect, uses_wall_clock)
+            }
+    };
+    let Some(suspect) = suspects.iter().find(is_false) else {
+        return Ok(());
+    };
+    let record = ledger
+        .get_record(suspect.edit)
+        .expect("an acknowledged edit has a record");
+    let reason = match suspect.missing_event {
+        MissingEvent::AuthorWrite => {
+            format!("{} had written nothing to its storage", record.client)
+        }
+        MissingEvent::Delivery => format!("no message of {} had been delivered", record.client),
+        MissingEvent::BackendWrite => "the backend had written nothing to its storage".to_owned(),
+    };
+    let message = format!(
+        "{} was acknowledged `{}`, although {reason} since that edit",
+        record.id, suspect.level
+    );
+    Err(create_violation(
+        &Check::ImpossibleAcknowledgement.to_string(),
+        message,
+        record,
+    ))
+}
+
+/// Checks that a restarted backend read its storage, given that it has served a new client.
+pub(crate) fn check_backend_storage(evidence: Evidence<'_>) -> Result<(), Box<Violation>> {
+    let mut records = evidence.ledger.get_records().iter();
+    match records.find(|record| {
+        record.acknowledged_backend_at.is_some() && record.requirement == Requirement::Required
+    }) {
+        Some(record)
+            if evidence.activity.has_backend_ignored_storage()
+                && evidence
+                    .contract
+                    .is_check_enabled(Check::ImpossibleAcknowledgement) =>
+        {
+            let message = format!(
+                "{} was acknowledged `backend`, but the backend never reads its storage after a restart; it may keep state outside its node, for example in a static",
+                record.id
+            );
+            Err(create_violation("unread_storage", message, record))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the time at which `record` was rejected or reached `level`. `backend` implies `local`.
+fn find_answer_time(record: &EditRecord, level: AcknowledgementLevel) -> Option<VirtualTime> {
+    let local_time = record
+        .acknowledged_local_at
+        .filter(|_| level == AcknowledgementLevel::Local);
+    [
+        record.rejected_at,
+        record.acknowledged_backend_at,
+        local_time,
+    ]
+    .into_iter()
+    .flatten()
+    .min()
+}
+
+/// Returns false if an engine may have dropped the edit when it acknowledged it: because it has no
+/// effect, or because another edit cancels it, as a deletion cancels a creation in an outbox.
+fn must_be_stored(log: &ViewLog, suspect: &SuspectAcknowledgement, uses_wall_clock: bool) -> bool {
+    let is_last_write = |cell: &Cell| {
+        let writes = cell.list_writes(suspect.edit_count);
+        writes
+            .last()
+            .is_some_and(|write| write.origin.edit == suspect.edit)
+            && match cell.kind {
+                CellKind::Presence | CellKind::Increment => true,
+                CellKind::Tag => matches!(writes, [write] if !write.is_redundant),
+                CellKind::Register(_) => {
+                    let last_index = writes.len() - 1;
+                    !uses_wall_clock
+                        && cell
+                            .find_unique_write(writes[last_index].value, suspect.edit_count)
+                            .is_some()
+                        && !cell.list_ancestors(last_index).contains(&false)
+                }
+                CellKind::Parent | CellKind::TextInsertion | CellKind::TextDeletion => false,
+            }
+    };
+    let item = &log.items[&log.edited_items[suspect.index as usize]];
+    let mut cells = item
+        .cells
+        .iter()
+        .take_while(|cell| cell.writes[0].origin.index < suspect.edit_count);
+    let is_text_edit =
+        |cell: &&Cell| matches!(cell.kind, CellKind::TextInsertion | CellKind::TextDeletion);
+    let mut later_text_cells = (cells.clone().filter(is_text_edit))
+        .skip_while(|cell| cell.writes[0].origin.edit != suspect.edit)
+        .peekable();
+    let is_kept_insertion = later_text_cells.peek().is_some()
+        && later_text_cells.all(|cell| cell.kind == CellKind::TextInsertion);
+    !item.has_conflict(suspect.edit_count) && (is_kept_insertion || cells.any(is_last_write))
+}
+
+fn create_violation(kind: &str, message: String, record: &EditRecord) -> Box<Violation> {
+    let mut violation = Violation::new(Oracle::Acknowledgement, kind, message);
     violation.witness = Witness {
         edit: Some(record.id),
         notebook: Some(record.notebook),
@@ -42,5 +242,5 @@ pub(crate) fn check_edits(
         clients: vec![record.client],
     };
     violation.details.push(record.describe_history());
-    Err(violation)
+    violation
 }

@@ -8,3 +8,4 @@ pub(crate) mod digest;
 pub(crate) mod engine_error;
 pub(crate) mod recovery;
 pub(crate) mod settlement;
+pub(crate) mod view;

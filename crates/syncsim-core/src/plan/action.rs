@@ -13,6 +13,7 @@ macro_rules! select_clients {
             | Action::ResetConnections { client }
             | Action::Suspend { client, .. }
             | Action::JoinLate { client }
+            | Action::Read { client, .. }
             | Action::Wipe { client, .. }
             | Action::Restore { client, .. }
             | Action::HalfOpenConnections { client, notified: None } => (Some(client), [None, None]),
@@ -65,10 +66,11 @@ macro_rules! select_durations {
 }
 
 impl Action {
-    /// Returns `edit`, or the kind of the fault.
+    /// Returns `edit`, `read` or the kind of the fault.
     pub fn get_kind_name(&self) -> &'static str {
         match self {
             Self::Edit(_) => "edit",
+            Self::Read { .. } => "read",
             Self::Offline { .. } => "offline",
             Self::ResetConnections { .. } => "connection_reset",
             Self::HalfOpenConnections { .. } => "half_open_connection",

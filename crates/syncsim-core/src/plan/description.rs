@@ -39,6 +39,20 @@ fn write_action(output: &mut Formatter<'_>, id: StepId, action: &Action) -> fmt:
             };
             write!(output, "{client} goes offline for {duration}{suffix}")
         }
+        Action::Read {
+            client,
+            message_count,
+        } => {
+            write!(output, "{client} reads its notebooks")?;
+            match message_count {
+                0 => Ok(()),
+                1 => write!(output, ", and again after its next message"),
+                count => write!(
+                    output,
+                    ", and again after each of its next {count} messages"
+                ),
+            }
+        }
         Action::ResetConnections { client } => {
             write!(output, "the connections of {client} are reset")
         }

@@ -95,6 +95,12 @@ pub enum Action {
         name: String,
         probability: Probability,
     },
+    /// The client's user looks at all its notebooks, now and after each of its next `message_count`
+    /// messages. A client that is stopped or suspended is read when it runs again.
+    Read {
+        client: ClientId,
+        message_count: u32,
+    },
 }
 
 /// An edit as the plan states it. The model resolves it against what the author sees.

@@ -197,18 +197,13 @@ impl Context<'_> {
 
     /// Ascending by name.
     pub fn list_files(&self) -> Vec<String> {
-        self.get_node().disk.list_files()
+        self.read_disk().list_files()
     }
 
     /// The whole content, unsynced writes included. A deleted file is empty.
     #[inline]
     pub fn read_file(&self, file: FileId) -> &[u8] {
-        let disk = &self.get_node().disk;
-        if disk.is_linked(file) {
-            disk.read_file(file)
-        } else {
-            &[]
-        }
+        read_linked_file(self.read_disk(), file)
     }
 
     /// A gap before `offset` is filled with zeros. A file holds at most 1 GiB.
@@ -228,7 +223,8 @@ impl Context<'_> {
 
     #[inline]
     pub fn append_file(&mut self, file: FileId, data: &[u8]) {
-        self.write_file(file, self.read_file(file).len() as u64, data);
+        let length = read_linked_file(&self.get_node().disk, file).len();
+        self.write_file(file, length as u64, data);
     }
 
     pub fn set_file_length(&mut self, file: FileId, length: u64) {
@@ -259,7 +255,7 @@ impl Context<'_> {
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
-        self.get_node().disk.get_value(key)
+        self.read_disk().get_value(key)
     }
 
     /// The entries whose keys start with `prefix`, ascending.
@@ -267,7 +263,7 @@ impl Context<'_> {
         &'s self,
         prefix: &'s [u8],
     ) -> impl Iterator<Item = (&'s [u8], &'s [u8])> {
-        self.get_node().disk.scan_prefix(prefix)
+        self.read_disk().scan_prefix(prefix)
     }
 
     pub fn put_value(&mut self, key: &[u8], value: &[u8]) {
@@ -315,6 +311,15 @@ impl Context<'_> {
             self.world
                 .emit_effect(Effect::StartSync { scope, sync_number }, cause);
         }
+    }
+
+    /// Returns the disk for a call that hands stored data to the engine.
+    #[inline]
+    fn read_disk(&self) -> &Disk {
+        self.world
+            .activity
+            .record_storage_read(self.world.handler.node);
+        &self.get_node().disk
     }
 
     #[inline]
@@ -367,12 +372,27 @@ impl Context<'_> {
     }
 }
 
+#[inline]
+fn read_linked_file(disk: &Disk, file: FileId) -> &[u8] {
+    if disk.is_linked(file) {
+        disk.read_file(file)
+    } else {
+        &[]
+    }
+}
+
 /// What the oracles and reports learn from the engine.
 impl Context<'_> {
     /// Promises that the edit is durable at `level`. Repeating it has no further effect.
     pub fn acknowledge_edit(&mut self, edit: EditId, level: AcknowledgementLevel) {
         self.world
             .emit_effect(Effect::Acknowledge(edit, level), self.world.handler.cause);
+    }
+
+    /// Tells the oracles that the edit waits until the client has finished starting, as behind a
+    /// loading screen. No timeout then applies to it before its first acknowledgement.
+    pub fn report_queued_edit(&mut self, edit: EditId) {
+        self.world.activity.queued_edits.insert(edit);
     }
 
     /// Promises that the edit will be absent. The contract must set `rejects_edits`.

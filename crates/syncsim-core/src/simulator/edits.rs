@@ -8,9 +8,11 @@ use super::context::Context;
 use super::pending::Cause;
 use super::simulation::{Abort, Simulation};
 use super::world::World;
+use crate::contract::AcknowledgementLevel;
 use crate::engine::{Client, Engine, EngineResult};
 use crate::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
 use crate::ledger::{EditRecord, Requirement};
+use crate::model::view::{Reader, ViewLog};
 use crate::model::{Model, NotebookState, StateReader};
 use crate::plan::Action;
 use crate::trace::{Handler, TraceEvent};
@@ -77,6 +79,37 @@ impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
     }
 }
 
+/// Records what the author of an edit reads, for the `view` oracle.
+struct RecordingReader<'a, M: Model, C> {
+    reader: ClientReader<'a, C>,
+    view_log: &'a mut ViewLog,
+    seen_items: Vec<(ItemId, M::Item)>,
+}
+
+impl<M: Model, C> RecordingReader<'_, M, C> {
+    fn describe_read(&self) -> Reader {
+        (self.reader.world).create_reader(self.reader.client, self.reader.notebook)
+    }
+}
+
+impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
+    fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
+        let ids = self.reader.list_items()?;
+        self.view_log.record_list::<M>(self.describe_read(), &ids);
+        Ok(ids)
+    }
+
+    fn read_item(&mut self, id: ItemId) -> EngineResult<Option<M::Item>> {
+        let item = self.reader.read_item(id)?;
+        if M::VIEW_SCHEMA.is_some() {
+            self.view_log
+                .record_item::<M>(self.describe_read(), id, item.as_ref());
+            self.seen_items.extend(item.clone().map(|item| (id, item)));
+        }
+        Ok(item)
+    }
+}
+
 impl<E: Engine> Simulation<'_, E> {
     pub(super) fn apply_edit(&mut self, step_index: u32, cause: Cause) -> Result<(), Abort> {
         let step = &self.plan.steps[step_index as usize];
@@ -86,14 +119,21 @@ impl<E: Engine> Simulation<'_, E> {
         let (id, client, notebook) = (EditId(step.id.0), intent.client, intent.notebook);
         self.executed_edit_count += 1;
         self.world.observer.enter_model();
-        let mut reader = ClientReader::new(&mut self.world, &mut self.clients, client, notebook);
+        let mut reader = RecordingReader {
+            reader: ClientReader::new(&mut self.world, &mut self.clients, client, notebook),
+            view_log: &mut self.view_log,
+            seen_items: Vec::new(),
+        };
         let prepared = self.model.prepare_edit(id, intent, &mut reader);
+        let seen_items = reader.seen_items;
         let Some(edit) = self.finish_handler(prepared)? else {
             return Ok(());
         };
 
         let (world, node) = (&mut self.world, NodeId::Client(client).to_number());
-        world.insert_edit_record(id, client, notebook);
+        let index = world.insert_edit_record(id, client, notebook);
+        let record = &world.ledger.get_records()[index as usize];
+        (self.view_log).record_edit::<E::Model>(record, index, &edit, &seen_items);
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();
@@ -114,7 +154,7 @@ impl<E: Engine> Simulation<'_, E> {
         let result = instance.apply_edit(&mut Context { world }, notebook, id, &edit);
         self.finish_handler(result)?;
         if !self.has_visible_edit {
-            self.read_notebook(client, notebook)?;
+            self.record_notebook_read(client, notebook)?;
         }
         Ok(())
     }
@@ -140,7 +180,9 @@ impl<E: Engine> Simulation<'_, E> {
 }
 
 impl World {
-    fn insert_edit_record(&mut self, id: EditId, client: ClientId, notebook: NotebookId) {
+    /// Returns the edit's index in the ledger.
+    fn insert_edit_record(&mut self, id: EditId, client: ClientId, notebook: NotebookId) -> u32 {
+        let index = self.activity.get_edit_count();
         let author = &self.nodes[NodeId::Client(client).to_number() as usize];
         self.ledger.insert_record(EditRecord {
             id,
@@ -155,6 +197,34 @@ impl World {
             rejected_at: None,
             requirement: Requirement::Optional,
         });
+        self.activity.record_edit(author.offline_count > 0);
+        index
+    }
+
+    /// Records the circumstances of an acknowledgement by `node`, or for `None` of a rejection,
+    /// unless it repeats an earlier one.
+    pub(super) fn record_answer_evidence(
+        &mut self,
+        node: u32,
+        edit: EditId,
+        level: Option<AcknowledgementLevel>,
+    ) {
+        let Some(index) = self.ledger.find_index(edit) else {
+            return;
+        };
+        let record = &self.ledger.get_records()[index];
+        match level {
+            Some(level) if record.get_acknowledgement_time(level).is_none() => {
+                (self.activity).record_acknowledgement(edit, index as u32, record.client, level);
+            }
+            None if record.rejected_at.is_none()
+                && NodeId::from_number(node) == record.client.into() =>
+            {
+                let start_count = self.nodes[node as usize].start_count;
+                self.activity.author_rejections.insert(edit, start_count);
+            }
+            Some(_) | None => {}
+        }
     }
 
     /// Decides for each edit whether it must be in the final state.

@@ -169,6 +169,7 @@ impl World {
             ..
         } = effect;
         self.nodes[node as usize].disk.issued_count += 1;
+        self.activity.record_write(node);
         let label = u64::from(offset) << 24 | u64::from(file.0 & 0x1f_ffff) << 3 | operation as u64;
         self.hasher.update(Tag::Storage, label, content_hash);
         let (operation, kind) = match operation {
@@ -238,6 +239,7 @@ impl World {
             completion_time,
         });
         state.is_blocked = is_blocking;
+        self.activity.record_sync(node, completion_time - self.now);
         self.hasher
             .update(Tag::Sync, is_blocking.into(), end_sequence);
         self.record_trace(node, || TraceEvent::SyncStarted { is_blocking });
@@ -262,6 +264,7 @@ impl World {
                 self.record_trace(node, || TraceEvent::Rejected { edit });
             }
         }
+        self.record_answer_evidence(node, edit, level);
         let Some(record) = self.ledger.get_record_mut(edit) else {
             return self.report_engine_error(
                 node,

@@ -2,15 +2,21 @@
 //! the number of clients.
 
 use super::simulation::{Abort, Simulation};
+use crate::contract::FaultKind;
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId};
+use crate::ledger::Requirement;
 use crate::model::Model;
 use crate::oracle::digest::Observation;
+use crate::oracle::view::{self, Evidence};
 use crate::oracle::{acknowledgement, convergence};
-use crate::result::HarnessErrorReason;
+use crate::result::{Coverage, HarnessErrorReason, Violation};
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
+
+/// With fewer edits, a correct engine may reject all of them, or lose all in crashes.
+const MIN_CONCLUSIVE_EDIT_COUNT: usize = 20;
 
 impl<E: Engine> Simulation<'_, E> {
     /// Executes the plan. `Ok` is a pass.
@@ -30,11 +36,44 @@ impl<E: Engine> Simulation<'_, E> {
         for (notebook, state) in settled.list_agreed_states() {
             self.model.check_state(notebook, state, ledger)?;
         }
-        let get_start_count =
-            |client| self.world.nodes[NodeId::Client(client).to_number() as usize].start_count;
-        acknowledgement::check_edits(ledger, &self.contract, get_start_count)?;
+        acknowledgement::check_edits(self.get_evidence())?;
         self.check_recovery(&settled)?;
+        let mut coverage = std::mem::take(&mut self.world.counters.coverage);
+        let result = self.check_history(&settled, &mut coverage);
+        self.world.counters.coverage = coverage;
+        result?;
         self.check_not_vacuous()
+    }
+
+    /// Judges the acknowledgements and reads of the whole execution. This comes last, so that a bug
+    /// which damages the final state is reported with that damage.
+    fn check_history(
+        &self,
+        settled: &Observation<E::Model>,
+        coverage: &mut Coverage,
+    ) -> Result<(), Box<Violation>> {
+        let evidence = self.get_evidence();
+        acknowledgement::check_claims(evidence, self.has_visible_edit, coverage)?;
+        acknowledgement::check_local_delays(evidence, self.world.now, coverage)?;
+        let mut states = settled.list_agreed_states();
+        if self.contract.survived_faults.contains(&FaultKind::Wipe)
+            && states.any(|(notebook, state)| self.model.shows_any_edit(notebook, state))
+        {
+            acknowledgement::check_backend_storage(evidence)?;
+        }
+        if E::Model::VIEW_SCHEMA.is_some() {
+            view::check_reads(evidence, coverage)?;
+        }
+        Ok(())
+    }
+
+    fn get_evidence(&self) -> Evidence<'_> {
+        Evidence {
+            contract: &self.contract,
+            ledger: &self.world.ledger,
+            activity: &self.world.activity,
+            view_log: &self.view_log,
+        }
     }
 
     /// Reads every notebook of `clients`, and hashes the digests.
@@ -66,9 +105,25 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn check_not_vacuous(&self) -> Result<(), Abort> {
         let (executed_count, planned_count) = (self.executed_edit_count, self.planned_edit_count);
+        let records = self.world.ledger.get_records();
+        let count_edits = |requirement| {
+            records
+                .iter()
+                .filter(|record| record.requirement == requirement)
+                .count()
+        };
+        // An engine may reject whatever is done offline.
+        let online_count = records.len() - self.world.activity.offline_edit_count as usize;
+        let is_conclusive = online_count >= MIN_CONCLUSIVE_EDIT_COUNT;
         let message = if executed_count != planned_count {
             format!("only {executed_count} of the plan's {planned_count} edits were executed")
-        } else if !self.has_visible_edit {
+        } else if is_conclusive && count_edits(Requirement::Rejected) == records.len() {
+            format!(
+                "the engine rejected all of the plan's {planned_count} edits, so nothing was checked"
+            )
+        } else if !self.has_visible_edit
+            && (is_conclusive || records.is_empty() || count_edits(Requirement::Required) > 0)
+        {
             format!("none of the plan's {planned_count} edits was ever visible on a client")
         } else {
             return Ok(());

@@ -26,6 +26,7 @@ fn find_node(action: &Action) -> Option<u32> {
         | Action::HalfOpenConnections { client, .. }
         | Action::Suspend { client, .. }
         | Action::JoinLate { client }
+        | Action::Read { client, .. }
         | Action::Wipe { client, .. }
         | Action::Restore { client, .. } => Some(get_number(client)),
         Action::Crash { node, .. }
@@ -118,6 +119,9 @@ impl World {
                 };
                 state.inbox.push_back((Input::Edit(index), cause));
             }
+            Action::Read { message_count, .. } => state
+                .inbox
+                .push_back((Input::Read { message_count }, cause)),
             Action::Offline {
                 duration, silent, ..
             } => {
@@ -159,7 +163,7 @@ impl World {
                     Some(trigger) => state.armed_crashes.push((trigger, crash)),
                     None if state.is_running => state.triggered_crash = Some(crash),
                     // A power loss also empties the page cache of a process that has crashed.
-                    None => _ = state.disk.crash(unsynced_writes, cause.key),
+                    None => _ = self.crash_disk(node, unsynced_writes, cause),
                 }
             }
             Action::Wipe { downtime, .. } => {
@@ -226,6 +230,7 @@ impl World {
             Action::Suspend { .. } => {
                 state.suspension_count -= 1;
                 if state.suspension_count == 0 {
+                    self.activity.record_suspension_change(node, self.now);
                     self.record_trace(node, || TraceEvent::Resumed);
                     self.record_client_resumption();
                 }
@@ -261,6 +266,7 @@ impl World {
         self.nodes[node as usize].suspension_count += 1;
         if self.nodes[node as usize].suspension_count == 1 {
             self.record_client_suspension();
+            self.activity.record_suspension_change(node, self.now);
         }
         self.record_trace(node, || TraceEvent::Suspended);
         let is_silent = self.allows_half_open_connections;
@@ -288,6 +294,8 @@ impl World {
 
     fn replace_disk(&mut self, node: u32, disk: Disk, downtime: VirtualDuration, cause: Cause) {
         self.stop_node(node, downtime, cause);
+        self.activity
+            .record_disk_replacement(node, disk.change_count == 0);
         let state = &mut self.nodes[node as usize];
         state.disk = disk;
         state.disk_replacement_count += 1;
@@ -313,13 +321,21 @@ impl World {
     pub(super) fn restart_node(&mut self, node: u32, crash: Crash) -> bool {
         self.record_trace(node, || TraceEvent::Crashed);
         self.stop_node(node, crash.downtime, crash.cause);
-        self.nodes[node as usize]
-            .disk
-            .crash(crash.unsynced_writes, crash.cause.key)
+        self.crash_disk(node, crash.unsynced_writes, crash.cause)
+    }
+
+    /// Applies a crash to the disk of a stopped node. Returns whether it had unsynced writes.
+    fn crash_disk(&mut self, node: u32, unsynced_writes: UnsyncedWrites, cause: Cause) -> bool {
+        let disk = &mut self.nodes[node as usize].disk;
+        let had_unsynced_writes = disk.crash(unsynced_writes, cause.key);
+        self.activity
+            .record_crash(node, unsynced_writes, had_unsynced_writes);
+        had_unsynced_writes
     }
 
     fn stop_node(&mut self, node: u32, downtime: VirtualDuration, cause: Cause) {
         self.hasher.update(Tag::Crash, node.into(), self.now.0);
+        self.activity.record_stop(node, self.now);
         self.discard_deferred_effects(node);
         self.close_connections(node, cause);
         let state = &mut self.nodes[node as usize];

@@ -16,6 +16,7 @@ mod network;
 mod node;
 mod pending;
 mod queue;
+mod reads;
 mod recovery;
 mod settlement;
 mod simulation;

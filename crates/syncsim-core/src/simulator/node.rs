@@ -37,6 +37,8 @@ pub(super) struct NodeState {
     pub(super) offline_count: u32,
     pub(super) start_count: u32,
     pub(super) serial_number_count: u64,
+    /// The number of further messages after each of which the client is read.
+    pub(super) pending_read_count: u32,
     pub(super) handled_event_count: u64,
     /// The latest handler that sent to this node, and how many messages it sent.
     pub(super) latest_sender: (u64, u32),
@@ -71,6 +73,7 @@ impl NodeState {
             disk_replacement_count: 0,
             sync_count: 0,
             serial_number_count: 0,
+            pending_read_count: 0,
             handled_event_count: 0,
             latest_sender: (0, 0),
             clock: WallClock::default(),

@@ -69,6 +69,10 @@ impl PendingKind {
 pub(super) enum Input {
     /// The index of a step.
     Edit(u32),
+    /// See `Action::Read`.
+    Read {
+        message_count: u32,
+    },
     Opened(ConnectionId),
     Closed(ConnectionId, CloseReason),
     Message {

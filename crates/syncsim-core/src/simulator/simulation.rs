@@ -14,6 +14,7 @@ use crate::engine::{
     BackendConfig, ClientConfig, ConnectionId, Engine, EngineResult, Event, Node, SyncId, TimerId,
 };
 use crate::id::{ClientId, MessageKey, NodeId, NotebookId};
+use crate::model::view::ViewLog;
 use crate::oracle::settlement;
 use crate::plan::{Action, Plan};
 use crate::result::{HarnessError, HarnessErrorReason, Violation};
@@ -48,6 +49,7 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) contract: Contract,
     pub(super) world: World,
     pub(super) model: E::Model,
+    pub(super) view_log: ViewLog,
     backend: Option<E::Backend>,
     /// Indexed by client ID.
     pub(super) clients: Vec<Option<E::Client>>,
@@ -87,6 +89,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             plan,
             world: World::new(plan, &contract, client_id_count + 1, observer),
             model: engine.create_model(plan, &contract),
+            view_log: ViewLog::new::<E::Model>(contract.conflict_policy),
             contract,
             backend: None,
             clients: (0..client_id_count).map(|_| None).collect(),
@@ -180,6 +183,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
         state.is_running = true;
         state.start_count += 1;
         let start_count = state.start_count.into();
+        self.world.activity.record_start(node, self.world.now);
         let key = self
             .world
             .seed_key
@@ -245,6 +249,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 is_copy,
             } => return self.handle_message(node, connection, payload, is_copy, cause),
             Input::Edit(step_index) => return self.apply_edit(step_index, cause),
+            Input::Read { message_count } => return self.apply_read(node, message_count),
             Input::Timer(timer) => return self.handle_timer(node, timer, cause),
             Input::Opened(connection) => {
                 let (end, peer_end) = world.get_ends(connection, node);
@@ -342,6 +347,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             world.drop_message((sender, node), message, payload, DropCause::Disconnected);
             return Ok(());
         }
+        world.record_delivery(sender, node, cause);
         let (peer, buffer) = (NodeId::from_number(sender), world.payloads.take(payload));
         let bytes = (buffer.as_deref().or(payload.get_inline_bytes())).unwrap_or_default();
         world.enter_handler(

@@ -11,6 +11,7 @@ use super::pending::{Cause, Input, Internal, Pending, PendingKind};
 use super::queue::EventQueue;
 use super::storage::Disk;
 use super::timers::Timers;
+use crate::activity::ActivityLog;
 use crate::contract::{Contract, FaultKind, TransportMode};
 use crate::distribution::Sampler;
 use crate::id::NodeId;
@@ -72,6 +73,7 @@ pub(super) struct World {
     pub(super) allows_half_open_connections: bool,
     pub(super) allows_rejections: bool,
     pub(super) ledger: Ledger,
+    pub(super) activity: ActivityLog,
     pub(super) counters: Counters,
     /// The first failed assertion or misuse of the context.
     pub(super) violation: Option<Box<Violation>>,
@@ -114,6 +116,7 @@ impl World {
                 .contains(&FaultKind::HalfOpenConnection),
             allows_rejections: contract.rejects_edits,
             ledger: Ledger::default(),
+            activity: ActivityLog::new(node_count),
             counters: Counters::new(contract),
             violation: None,
             hasher: TraceHasher::new(),

@@ -124,6 +124,11 @@ pub enum TraceEvent<'a> {
     Log {
         message: Cow<'a, str>,
     },
+    /// A `Read` step found `item_count` items in one notebook.
+    Read {
+        notebook: NotebookId,
+        item_count: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

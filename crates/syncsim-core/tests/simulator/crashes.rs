@@ -50,6 +50,7 @@ fn crash_inside_a_handler_applies_a_prefix_of_its_effects() {
 fn acknowledging_before_the_sync_fails_only_if_the_write_is_lost() {
     let script = |state: &mut State, context: &mut Context<'_>, call: Call<'_>| {
         if let Call::Edit(edit) = call {
+            context.put_value(b"last edit", &edit.0.to_le_bytes());
             context.acknowledge_edit(edit, AcknowledgementLevel::Local);
         }
         run_correct_engine(state, context, call);

@@ -3,6 +3,7 @@
 use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{Context, Event};
 use syncsim_core::id::{EditId, NodeId};
+use syncsim_core::plan::Action;
 
 use crate::plans::*;
 use crate::scripted_engine::*;
@@ -139,15 +140,43 @@ fn recovery_checks_new_and_restarted_clients() {
 }
 
 #[test]
-fn execution_without_a_visible_edit_is_not_a_pass() {
-    let mut contract = create_contract(syncsim_core::contract::TransportMode::Ordered);
-    contract.rejects_edits = true;
-    let execution = execute_with_contract(&create_one_edit_plan(), contract, |_, context, call| {
+fn rejecting_every_edit_is_vacuous_unless_a_correct_engine_could_do_so() {
+    let offline = Action::Offline {
+        client: AUTHOR,
+        duration: to_duration(60_000),
+        silent: false,
+    };
+    for (edit_count, fault, expected) in [
+        (0, None, "vacuous_execution"),
+        (20, None, "vacuous_execution"),
+        (19, None, "pass"),
+        (20, Some((500, offline)), "pass"),
+    ] {
+        let edits = (0..edit_count).map(|index| (1_000 + index, create_edit(AUTHOR)));
+        let plan = create_plan(fault.into_iter().chain(edits));
+        let mut contract = create_contract(syncsim_core::contract::TransportMode::Ordered);
+        contract.rejects_edits = true;
+        let execution = execute_with_contract(&plan, contract, |_, context, call| {
+            if let Call::Edit(edit) = call {
+                context.reject_edit(edit);
+            }
+        });
+        assert_eq!(execution.describe_outcome(), expected, "{edit_count} edits");
+    }
+}
+
+#[test]
+fn acknowledgements_without_any_write_fail_in_a_custom_model() {
+    let execution = execute_script(&create_one_edit_plan(), |state, context, call| {
         if let Call::Edit(edit) = call {
-            context.reject_edit(edit);
+            context.acknowledge_edit(edit, AcknowledgementLevel::Local);
         }
+        run_correct_engine(state, context, call);
     });
-    assert_eq!(execution.describe_outcome(), "vacuous_execution");
+    assert_eq!(
+        execution.describe_outcome(),
+        "acknowledgement/impossible_acknowledgement"
+    );
 }
 
 #[test]

@@ -203,7 +203,7 @@ impl Timeline {
                 self.chains[current].idle_timer = None;
                 current
             }
-            TraceEvent::Digest { .. } => return 0,
+            TraceEvent::Digest { .. } | TraceEvent::Read { .. } => return 0,
             event if !list_outage_changes(event).is_empty() => 0,
             TraceEvent::ConnectionClosed {
                 reason: Some(CloseReason::Reset | CloseReason::TimedOut),
@@ -297,6 +297,7 @@ impl Timeline {
             TraceEvent::TimerFired { .. } => note("detail", EventText(&record.event).to_string()),
             TraceEvent::SyncCompleted => note("detail", "storage synced".to_owned()),
             TraceEvent::Log { message } => note("detail", format!("log: {message}")),
+            TraceEvent::Read { .. } => note("digest", EventText(&record.event).to_string()),
             TraceEvent::Digest { notebook, digest } => note(
                 "digest",
                 format!("state of {notebook}: {:08x}", digest.0 >> 96),

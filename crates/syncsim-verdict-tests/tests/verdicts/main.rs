@@ -3,8 +3,12 @@
 
 mod harness;
 
+mod acknowledgements;
+
 mod conflicts;
 
 mod correct_engine;
 
 mod environment;
+
+mod view;

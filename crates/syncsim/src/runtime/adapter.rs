@@ -192,6 +192,9 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         edit: &<E::Model as Model>::Edit,
     ) -> EngineResult<()> {
         let slot = Rc::clone(&self.slot);
+        if slot.client.get().is_none() {
+            context.report_queued_edit(id);
+        }
         (slot.waiting_edits.borrow_mut()).push((notebook, id, edit.clone()));
         self.node.run_task(context, async move {
             slot.spawn_waiting_edits();

@@ -114,7 +114,8 @@ pub fn run_script(
     let log = LOG.take();
     match outcome {
         Outcome::Fail(violation) => Err(violation),
-        // A script shows no edit, so the execution is vacuous.
+        // A script rejects its edits, and an execution without any is vacuous.
+        Outcome::Pass => Ok(log),
         Outcome::HarnessError(error) if error.reason == VacuousExecution => Ok(log),
         outcome => panic!("unexpected outcome {outcome:?}"),
     }

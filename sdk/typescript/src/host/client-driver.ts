@@ -71,7 +71,11 @@ export class ClientDriver {
 
   applyEdit(request: EditRequest): void {
     const client = this.#client;
-    if (!client) return void this.#queuedEdits.push(request);
+    if (!client) {
+      this.#realm.runtime.emitEffect({ type: "report_queued_edit", edit: request.edit });
+      this.#queuedEdits.push(request);
+      return;
+    }
     const edit = this.#realm.importJson(convertEdit(request));
     // An engine cannot suppress this failure with an `unhandledrejection` listener.
     (async () => client.applyEdit(request.notebook, edit))().catch((error: unknown) =>

@@ -85,7 +85,7 @@ export type Effect =
   | { type: "start_sync"; sync: number; scope: SyncScope }
   | { type: "sync_blocking"; scope: SyncScope }
   | { type: "acknowledge_edit"; edit: EditId; level: AcknowledgementLevel }
-  | { type: "reject_edit"; edit: EditId }
+  | { type: "reject_edit" | "report_queued_edit"; edit: EditId }
   | { type: "record_edit"; edit: EditId; data: unknown }
   | { type: "assert_always" | "assert_sometimes"; name: string; condition: boolean }
   | { type: "log"; message: string };

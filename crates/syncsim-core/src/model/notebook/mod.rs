@@ -11,11 +11,13 @@ mod fields;
 mod note;
 mod prepare;
 mod tree;
+mod view;
 
 use self::fields::NoteFields;
 pub use self::note::{Note, NoteEdit, TextOffset, resolve_parent};
+pub(super) use self::view::NoteCells;
 use super::history::History;
-use super::{Difference, Model, NotebookState, StateReader};
+use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::{Contract, EditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
@@ -32,6 +34,7 @@ pub struct NotebookModel {
 
 impl Model for NotebookModel {
     const NAME: &'static str = "notebook";
+    const VIEW_SCHEMA: Option<ViewSchema<Self>> = Some(view::SCHEMA);
     type Edit = NoteEdit;
     type Item = Note;
 

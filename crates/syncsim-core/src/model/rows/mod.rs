@@ -5,11 +5,12 @@
 
 mod columns;
 mod row;
+mod view;
 
 use self::columns::ColumnHistory;
 pub use self::row::{COLUMN_NAMES, Row, RowEdit};
 use super::history::{History, format_value};
-use super::{Difference, Model, NotebookState, StateReader};
+use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::{Contract, EditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
@@ -53,6 +54,7 @@ impl RowModel {
 
 impl Model for RowModel {
     const NAME: &'static str = "rows";
+    const VIEW_SCHEMA: Option<ViewSchema<Self>> = Some(view::SCHEMA);
     type Edit = RowEdit;
     type Item = Row;
 

@@ -16,6 +16,7 @@ mod moments;
 mod network;
 mod notebooks;
 mod phases;
+mod reads;
 mod sessions;
 mod workload;
 
@@ -79,6 +80,7 @@ pub fn generate_plan(
         steps: edits,
     };
     generator.add_faults(duration);
+    generator.add_reads();
     let settlement = SettlementPlan {
         timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout),
         quiescence_period: draw_duration(

@@ -65,6 +65,9 @@ fn list_simpler_actions(action: &Action) -> Vec<Action> {
             ]
             .concat()
         }
+        Action::Read { message_count, .. } => {
+            list_variants!(action, Action::Read { message_count, .. } => message_count, 0..(*message_count).min(8))
+        }
         Action::ShiftClock { offset, .. } => {
             let sizes = list_round_durations(
                 VirtualDuration::from_secs(1),

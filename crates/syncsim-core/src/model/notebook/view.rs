@@ -1,0 +1,233 @@
+//! The cells of a note.
+
+use std::collections::BTreeMap;
+
+use super::atom::{Atom, find_previous_boundary, split_tokens};
+use super::{Note, NoteEdit, NotebookModel};
+use crate::id::EditId;
+use crate::model::history::quote_text;
+use crate::model::view::{CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Value, ViewSchema};
+
+const TITLE_CELL: usize = PRESENCE_CELL + 1;
+const PARENT_CELL: usize = PRESENCE_CELL + 2;
+/// Before an edit, the tags, counter and body of a note are checked only up to these sizes.
+const MAX_SMALL_BODY_BYTES: usize = 256;
+const MAX_SMALL_TAG_COUNT: usize = 16;
+
+pub(super) const SCHEMA: ViewSchema<NotebookModel> = ViewSchema {
+    item_noun: "note",
+    get_item_id: NoteEdit::get_note_id,
+    apply_edit: NoteEdit::apply_to,
+    record_edit,
+    read_cells,
+    is_large: |note| {
+        note.body.len() > MAX_SMALL_BODY_BYTES || note.tags.len() > MAX_SMALL_TAG_COUNT
+    },
+    header_cell_count: PARENT_CELL + 1,
+};
+
+/// The atoms of one insertion.
+#[derive(Clone, Copy)]
+struct Run {
+    cell: usize,
+    first_atom: usize,
+    atom_count: usize,
+    non_ascii: bool,
+}
+
+/// Where the tags, increments and atoms of one note have their cells.
+#[derive(Default)]
+pub(in crate::model) struct NoteCells {
+    tag_cells: BTreeMap<String, usize>,
+    /// The amount and the cell of each increment. Each amount is another power of 4.
+    increments: Vec<(u64, usize)>,
+    runs: BTreeMap<EditId, Run>,
+    /// For each atom, whether any edit deleted it.
+    is_atom_deleted: Vec<bool>,
+    /// The cell and the atoms of each text deletion.
+    text_deletions: Vec<(usize, Vec<usize>)>,
+}
+
+impl NoteCells {
+    /// Returns each token of `text`, with its run and its atom's index if an edit inserted it.
+    fn resolve_tokens<'a>(
+        &self,
+        text: &'a str,
+    ) -> impl Iterator<Item = (&'a str, Option<(Run, usize)>)> {
+        // Consecutive atoms mostly belong to one run.
+        let mut last_run: Option<(EditId, Run)> = None;
+        split_tokens(text).map(move |token| {
+            let entry = Atom::parse(token).and_then(|atom| {
+                let run = match last_run {
+                    Some((edit, run)) if edit == atom.edit => run,
+                    _ => last_run.insert((atom.edit, *self.runs.get(&atom.edit)?)).1,
+                };
+                let offset = atom.offset as usize;
+                (offset < run.atom_count && atom.non_ascii == run.non_ascii)
+                    .then_some((run, run.first_atom + offset))
+            });
+            (token, entry)
+        })
+    }
+
+    fn list_atoms(&self, text: &str) -> impl Iterator<Item = (Run, usize)> {
+        self.resolve_tokens(text).filter_map(|(_, entry)| entry)
+    }
+}
+
+fn record_edit(item: &mut ItemCells, edit: &NoteEdit, seen: Option<&Note>) {
+    let empty_note = Note::default();
+    let note = seen.unwrap_or(&empty_note);
+    match edit {
+        NoteEdit::CreateNote { title, .. } => item.record_creation([
+            (CellKind::Register("title"), Value::from_text(title)),
+            (CellKind::Parent, Value::ABSENT),
+        ]),
+        NoteEdit::DeleteNote { .. } => item.record_deletion(seen.is_some()),
+        NoteEdit::MoveNote { parent, .. } => item.record_write(
+            PARENT_CELL,
+            Value::from_parent(note.parent),
+            Value::from_parent(*parent),
+        ),
+        NoteEdit::SetTitle { title, .. } => item.record_write(
+            TITLE_CELL,
+            Value::from_text(&note.title),
+            Value::from_text(title),
+        ),
+        NoteEdit::AddTag { tag, .. } => record_tag_edit(item, note, tag, Value::PRESENT),
+        NoteEdit::RemoveTag { tag, .. } => record_tag_edit(item, note, tag, Value::ABSENT),
+        NoteEdit::IncrementCounter { amount, .. } => {
+            let cell = item.add_cell(CellKind::Increment, Value::PRESENT, Vec::new());
+            item.note_cells.increments.push((*amount, cell));
+        }
+        NoteEdit::InsertText { offset, text, .. } => {
+            record_text_insertion(item, &note.body, offset.bytes, text);
+        }
+        NoteEdit::DeleteText { start, end, .. } => {
+            record_text_deletion(item, &note.body[start.bytes..end.bytes]);
+        }
+    }
+}
+
+fn record_tag_edit(item: &mut ItemCells, seen: &Note, tag: &str, value: Value) {
+    match item.note_cells.tag_cells.get(tag) {
+        Some(&cell) => item.record_write(cell, Value::from_flag(seen.tags.contains(tag)), value),
+        None => {
+            let cell = item.add_cell(CellKind::Tag, value, Vec::new());
+            item.note_cells.tag_cells.insert(tag.to_owned(), cell);
+        }
+    }
+}
+
+fn record_text_insertion(item: &mut ItemCells, body: &str, offset: usize, text: &str) {
+    let start = find_previous_boundary(body, offset.saturating_sub(1));
+    let neighbors = item.note_cells.resolve_tokens(&body[start..]);
+    let neighbors = neighbors.take(if offset == 0 { 1 } else { 2 });
+    let dependencies = neighbors
+        .filter_map(|(_, entry)| Some(entry?.0.cell))
+        .collect();
+    let run = Run {
+        cell: item.add_cell(CellKind::TextInsertion, Value::PRESENT, dependencies),
+        first_atom: item.note_cells.is_atom_deleted.len(),
+        atom_count: split_tokens(text).count(),
+        non_ascii: !text.is_ascii(),
+    };
+    let edit = item.get_origin().edit;
+    let note_cells = &mut item.note_cells;
+    note_cells
+        .is_atom_deleted
+        .resize(run.first_atom + run.atom_count, false);
+    note_cells.runs.insert(edit, run);
+}
+
+fn record_text_deletion(item: &mut ItemCells, text: &str) {
+    let entries = item.note_cells.list_atoms(text);
+    let (mut dependencies, atoms): (Vec<_>, Vec<_>) =
+        entries.map(|(run, atom)| (run.cell, atom)).unzip();
+    dependencies.dedup();
+    let cell = item.add_cell(CellKind::TextDeletion, Value::PRESENT, dependencies);
+    for &atom in &atoms {
+        item.note_cells.is_atom_deleted[atom] = true;
+    }
+    item.note_cells.text_deletions.push((cell, atoms));
+}
+
+fn read_cells(item: &ItemCells, note: &Note, values: &mut [Value]) -> Result<(), InvalidValue> {
+    values[TITLE_CELL] = item.read_register(TITLE_CELL, &note.title)?;
+    values[PARENT_CELL] = Value::from_parent(note.parent);
+    if let Some(parent) = note.parent
+        && !item.cells[PARENT_CELL].has_write(values[PARENT_CELL])
+    {
+        return Err(InvalidValue::Unknown(format!(
+            "the parent note {}",
+            parent.0
+        )));
+    }
+    if values.len() < item.cells.len() {
+        return Ok(());
+    }
+    for tag in &note.tags {
+        let cell = item
+            .note_cells
+            .tag_cells
+            .get(tag)
+            .filter(|&&cell| item.cells[cell].has_write(Value::PRESENT));
+        let cell =
+            cell.ok_or_else(|| InvalidValue::Unknown(format!("the tag {}", quote_text(tag))))?;
+        values[*cell] = Value::PRESENT;
+    }
+    read_counter(item, note.counter, values)?;
+    read_body(item, &note.body, values)
+}
+
+fn read_counter(item: &ItemCells, counter: u64, values: &mut [Value]) -> Result<(), InvalidValue> {
+    let increments = &item.note_cells.increments;
+    let digit_mask = increments
+        .iter()
+        .fold(0, |mask, &(amount, _)| mask | (3 * amount));
+    if counter & !digit_mask != 0 {
+        return Err(InvalidValue::Unknown(format!("the counter {counter}")));
+    }
+    for &(amount, cell) in increments {
+        let count = counter / amount % 4;
+        if count > 1 {
+            let description = format!("the increment by {amount} (counter: {counter})");
+            return Err(InvalidValue::Duplicated(
+                description,
+                item.cells[cell].writes[0].origin.edit,
+            ));
+        }
+        values[cell] = Value::from_flag(count == 1);
+    }
+    Ok(())
+}
+
+fn read_body(item: &ItemCells, body: &str, values: &mut [Value]) -> Result<(), InvalidValue> {
+    let note_cells = &item.note_cells;
+    let mut is_shown = vec![false; note_cells.is_atom_deleted.len()];
+    for (token, entry) in note_cells.resolve_tokens(body) {
+        let describe_token = || format!("the text {}", quote_text(token));
+        let (run, atom) = entry.ok_or_else(|| InvalidValue::Unknown(describe_token()))?;
+        if std::mem::replace(&mut is_shown[atom], true) {
+            let edit = item.cells[run.cell].writes[0].origin.edit;
+            return Err(InvalidValue::Duplicated(describe_token(), edit));
+        }
+    }
+    for run in note_cells.runs.values() {
+        let atoms = run.first_atom..run.first_atom + run.atom_count;
+        let mut kept_atoms = atoms
+            .clone()
+            .filter(|&atom| !note_cells.is_atom_deleted[atom]);
+        values[run.cell] = if kept_atoms.any(|atom| !is_shown[atom]) {
+            Value::ABSENT
+        } else if is_shown[atoms].contains(&true) {
+            Value::PRESENT
+        } else {
+            Value::UNDETERMINED
+        };
+    }
+    for (cell, atoms) in &note_cells.text_deletions {
+        values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown[atom]));
+    }
+    Ok(())
+}

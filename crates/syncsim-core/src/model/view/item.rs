@@ -1,0 +1,164 @@
+//! The cells of one item.
+
+use std::collections::BTreeSet;
+
+use super::cell::{Cell, CellKind, Origin, Value};
+use crate::id::{EditId, NotebookId};
+use crate::ledger::EditRecord;
+use crate::model::history::quote_text;
+use crate::model::notebook::NoteCells;
+
+/// The index of the cell that tells whether the item exists.
+pub(crate) const PRESENCE_CELL: usize = 0;
+
+/// What no read may show at any time.
+pub(crate) enum InvalidValue {
+    /// No edit created the item in that notebook.
+    UnknownItem,
+    /// The description of a value that no edit wrote.
+    Unknown(String),
+    /// The description of a value, and the edit that wrote it once.
+    Duplicated(String, EditId),
+}
+
+pub(crate) struct ItemCells {
+    pub notebook: NotebookId,
+    pub cells: Vec<Cell>,
+    /// Every edit of the item, in execution order.
+    pub edits: Vec<Origin>,
+    /// The ledger index of the first edit after which any field may go back to an older value: a
+    /// deletion, or a conflict under a policy that keeps or drops whole versions.
+    pub first_conflict_index: Option<u32>,
+    /// Under such a policy, the hashes of all versions before the first conflict, and the last one.
+    versions: BTreeSet<u128>,
+    last_version: Option<u128>,
+    /// It stays empty for a row.
+    pub(in crate::model) note_cells: NoteCells,
+}
+
+impl ItemCells {
+    pub(super) fn new(notebook: NotebookId) -> Self {
+        Self {
+            notebook,
+            cells: Vec::new(),
+            edits: Vec::new(),
+            first_conflict_index: None,
+            versions: BTreeSet::new(),
+            last_version: None,
+            note_cells: NoteCells::default(),
+        }
+    }
+
+    /// The following writes belong to the edit of `record`, which has the ledger index `index`.
+    pub(super) fn begin_edit(&mut self, record: &EditRecord, index: u32) {
+        self.edits.push(Origin {
+            edit: record.id,
+            index,
+            client: record.client,
+            start_count: record.start_count,
+            wall_clock_millis: record.wall_clock_micros / 1_000,
+        });
+    }
+
+    pub(in crate::model) fn get_origin(&self) -> Origin {
+        *self
+            .edits
+            .last()
+            .expect("`begin_edit` precedes every write")
+    }
+
+    /// Adds a cell whose first write is `value`, and returns its index.
+    pub(in crate::model) fn add_cell(
+        &mut self,
+        kind: CellKind,
+        value: Value,
+        dependencies: Vec<usize>,
+    ) -> usize {
+        let mut cell = Cell {
+            kind,
+            writes: Vec::with_capacity(1),
+            dependencies,
+        };
+        cell.record_write(self.get_origin(), Value::ABSENT, value);
+        self.cells.push(cell);
+        self.cells.len() - 1
+    }
+
+    pub(in crate::model) fn record_write(&mut self, cell: usize, seen: Value, value: Value) {
+        let origin = self.get_origin();
+        self.cells[cell].record_write(origin, seen, value);
+    }
+
+    /// Records a creation, also of a deleted item. `fields` are the cells after `PRESENCE_CELL`.
+    pub(in crate::model) fn record_creation(
+        &mut self,
+        fields: impl IntoIterator<Item = (CellKind, Value)>,
+    ) {
+        let cells = [(CellKind::Presence, Value::PRESENT)]
+            .into_iter()
+            .chain(fields);
+        for (index, (kind, value)) in cells.enumerate() {
+            if index == self.cells.len() {
+                self.add_cell(kind, value, Vec::new());
+            } else {
+                self.record_write(index, Value::ABSENT, value);
+            }
+        }
+    }
+
+    pub(in crate::model) fn record_deletion(&mut self, was_present: bool) {
+        if self.cells.is_empty() {
+            self.add_cell(CellKind::Presence, Value::ABSENT, Vec::new());
+        } else {
+            self.record_write(PRESENCE_CELL, Value::from_flag(was_present), Value::ABSENT);
+        }
+        self.record_conflict();
+    }
+
+    /// Records that the current edit turned the version `seen` into `version`.
+    pub(super) fn record_version(&mut self, seen: u128, version: u128, uses_wall_clock: bool) {
+        let may_lose_by_clock = uses_wall_clock
+            && matches!(self.edits[..], [.., previous, current] if current.wall_clock_millis <= previous.wall_clock_millis);
+        let follows_last_version = self
+            .last_version
+            .replace(version)
+            .is_none_or(|last| last == seen);
+        // A repeated version does not tell which of its writes an author saw.
+        if !self.versions.insert(version) || !follows_last_version || may_lose_by_clock {
+            self.record_conflict();
+        }
+    }
+
+    fn record_conflict(&mut self) {
+        let index = self.get_origin().index;
+        self.first_conflict_index.get_or_insert(index);
+    }
+
+    /// Returns false if the item has only been deleted.
+    pub(super) fn is_created(&self) -> bool {
+        self.cells[PRESENCE_CELL].has_write(Value::PRESENT)
+    }
+
+    /// Returns true if there is a conflict among the first `edit_count` edits.
+    pub fn has_conflict(&self, edit_count: u32) -> bool {
+        self.first_conflict_index
+            .is_some_and(|index| index < edit_count)
+    }
+
+    /// Returns the value of the register `cell` for `text`, which must be empty or written.
+    pub(in crate::model) fn read_register(
+        &self,
+        cell: usize,
+        text: &str,
+    ) -> Result<Value, InvalidValue> {
+        let value = Value::from_text(text);
+        if value == Value::ABSENT || self.cells[cell].has_write(value) {
+            return Ok(value);
+        }
+        let field = self.cells[cell].kind.get_field_name();
+        Err(InvalidValue::Unknown(format!(
+            "the {field} {}",
+            quote_text(text)
+        )))
+    }
+}

@@ -1,0 +1,208 @@
+//! What the `view` oracle knows about the items of a model.
+//!
+//! Each item is split into cells, and each cell is a register: the item's presence, a title or a
+//! column, the parent, one tag, one increment, the text of one insertion, or the effect of one text
+//! deletion. An edit writes cells, and a read gives each of them a value. So one set of rules covers
+//! every field.
+
+mod cell;
+mod item;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub(crate) use self::cell::{Cell, CellKind, Origin, Value, Write};
+pub(crate) use self::item::{InvalidValue, ItemCells, PRESENCE_CELL};
+use super::history::hash_value;
+use super::{Model, NotebookState};
+use crate::contract::{ConflictPolicy, ConflictScope, RegisterPolicy};
+use crate::id::{ClientId, ItemId, NotebookId};
+use crate::ledger::EditRecord;
+use crate::time::VirtualTime;
+
+/// Of the lists that an edit reads, only those of a notebook with at most this many items are
+/// checked, so that the cost of an edit does not grow with its notebook.
+const MAX_LISTED_ITEM_COUNT: usize = 32;
+
+/// How a built-in model splits its items into cells.
+pub struct ViewSchema<M: Model> {
+    pub(super) item_noun: &'static str,
+    pub(super) get_item_id: fn(&M::Edit) -> ItemId,
+    pub(super) apply_edit: ApplyEdit<M::Edit, M::Item>,
+    /// Records the writes of an edit, given the item that its author saw.
+    pub(super) record_edit: fn(&mut ItemCells, &M::Edit, Option<&M::Item>),
+    /// Sets the value of each cell, but that of `PRESENCE_CELL`, in a slice that is all absent.
+    pub(super) read_cells: ReadCells<M::Item>,
+    /// Returns true if `read_cells` is too slow to run before every edit.
+    pub(super) is_large: fn(&M::Item) -> bool,
+    /// The number of leading cells that are read of a large item.
+    pub(super) header_cell_count: usize,
+}
+
+type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
+type ReadCells<I> = fn(&ItemCells, &I, &mut [Value]) -> Result<(), InvalidValue>;
+
+/// The circumstances of one read.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader {
+    pub client: ClientId,
+    pub notebook: NotebookId,
+    pub start_count: u32,
+    pub disk_replacement_count: u32,
+    pub time: VirtualTime,
+    /// The number of edits made before the read, on any client.
+    pub edit_count: u32,
+    /// The number of those whose data can have reached the process through storage or the network.
+    pub reachable_edit_count: u32,
+}
+
+/// What one read showed of one item.
+pub(crate) struct ItemRead {
+    pub reader: Reader,
+    pub item: ItemId,
+    /// The values of the item's leading cells in `ViewLog::values`. An absent item has only one.
+    values: Range<usize>,
+}
+
+/// The writes and the reads of one execution.
+#[derive(Default)]
+pub(crate) struct ViewLog {
+    pub item_noun: &'static str,
+    policy: ConflictPolicy,
+    pub items: BTreeMap<ItemId, ItemCells>,
+    notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
+    /// By ledger index, the item of each edit.
+    pub edited_items: Vec<ItemId>,
+    pub reads: Vec<ItemRead>,
+    values: Vec<Value>,
+    /// The first read that is wrong whatever happens later.
+    pub invalid_read: Option<(Reader, ItemId, InvalidValue)>,
+}
+
+impl ViewLog {
+    pub fn new<M: Model>(policy: ConflictPolicy) -> Self {
+        Self {
+            item_noun: M::VIEW_SCHEMA.map_or("item", |schema| schema.item_noun),
+            policy,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_values(&self, read: &ItemRead) -> &[Value] {
+        &self.values[read.values.clone()]
+    }
+
+    /// Records the edit with the ledger index `index`. Its author has just read `seen_items`.
+    pub fn record_edit<M: Model>(
+        &mut self,
+        record: &EditRecord,
+        index: u32,
+        edit: &M::Edit,
+        seen_items: &[(ItemId, M::Item)],
+    ) {
+        let Some(schema) = M::VIEW_SCHEMA else {
+            return;
+        };
+        let id = (schema.get_item_id)(edit);
+        let seen = seen_items.iter().rfind(|entry| entry.0 == id);
+        let seen = seen.map(|entry| &entry.1);
+        let item = self.items.entry(id).or_insert_with(|| {
+            let ids = self.notebook_items.entry(record.notebook).or_default();
+            ids.push(id);
+            ItemCells::new(record.notebook)
+        });
+        self.edited_items.push(id);
+        item.begin_edit(record, index);
+        (schema.record_edit)(item, edit, seen);
+        if self.policy.scope != ConflictScope::PerField {
+            let version = hash_value(&(schema.apply_edit)(edit, seen.cloned()));
+            let uses_wall_clock = self.policy.registers == RegisterPolicy::WallClock;
+            item.record_version(hash_value(&seen), version, uses_wall_clock);
+        }
+    }
+
+    /// Records the read of one item that precedes an edit.
+    pub fn record_item<M: Model>(&mut self, reader: Reader, id: ItemId, item: Option<&M::Item>) {
+        let is_large = M::VIEW_SCHEMA
+            .zip(item)
+            .is_some_and(|(schema, item)| (schema.is_large)(item));
+        self.record_cells::<M>(reader, id, item, is_large);
+    }
+
+    /// Records the list that precedes an edit. It proves only that the other items are absent.
+    pub fn record_list<M: Model>(&mut self, reader: Reader, ids: &[ItemId]) {
+        if self.count_items(reader.notebook) <= MAX_LISTED_ITEM_COUNT {
+            self.record_absent_items::<M>(reader, |id| !ids.contains(&id));
+        }
+    }
+
+    pub fn record_notebook<M: Model>(&mut self, reader: Reader, state: &NotebookState<M>) {
+        for (&id, item) in state {
+            self.record_cells::<M>(reader, id, Some(item), false);
+        }
+        self.record_absent_items::<M>(reader, |id| !state.contains_key(&id));
+    }
+
+    fn count_items(&self, notebook: NotebookId) -> usize {
+        self.notebook_items.get(&notebook).map_or(0, Vec::len)
+    }
+
+    fn record_absent_items<M: Model>(
+        &mut self,
+        reader: Reader,
+        is_absent: impl Fn(ItemId) -> bool,
+    ) {
+        for index in 0..self.count_items(reader.notebook) {
+            let id = self.notebook_items[&reader.notebook][index];
+            if is_absent(id) {
+                self.record_cells::<M>(reader, id, None, false);
+            }
+        }
+    }
+
+    fn record_cells<M: Model>(
+        &mut self,
+        reader: Reader,
+        id: ItemId,
+        item: Option<&M::Item>,
+        reads_header_only: bool,
+    ) {
+        let Some(schema) = M::VIEW_SCHEMA else {
+            return;
+        };
+        let cells = self
+            .items
+            .get(&id)
+            .filter(|cells| cells.notebook == reader.notebook && cells.is_created());
+        let start = self.values.len();
+        let result = match (cells, item) {
+            (None, None) => return,
+            (None, Some(_)) => Err(InvalidValue::UnknownItem),
+            (Some(_), None) => {
+                self.values.push(Value::ABSENT);
+                Ok(())
+            }
+            (Some(cells), Some(item)) => {
+                let cell_count = if reads_header_only {
+                    schema.header_cell_count.min(cells.cells.len())
+                } else {
+                    cells.cells.len()
+                };
+                self.values.resize(start + cell_count, Value::ABSENT);
+                self.values[start + PRESENCE_CELL] = Value::PRESENT;
+                (schema.read_cells)(cells, item, &mut self.values[start..])
+            }
+        };
+        match result {
+            Ok(()) => self.reads.push(ItemRead {
+                reader,
+                item: id,
+                values: start..self.values.len(),
+            }),
+            Err(invalid_value) => {
+                self.values.truncate(start);
+                self.invalid_read.get_or_insert((reader, id, invalid_value));
+            }
+        }
+    }
+}

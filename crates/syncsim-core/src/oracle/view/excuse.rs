@@ -1,0 +1,166 @@
+//! The reasons for which a correct engine shows another value than that of the expected write.
+//!
+//! Any edit that was made before the read counts, even if it is concurrent, optional, rejected or
+//! undelivered: a replica may apply the removal that an overwrite implies before its new value.
+
+use std::collections::BTreeSet;
+
+use super::ReadContext;
+use super::expectation::Expectation;
+use crate::contract::{ConflictScope, DeletionPolicy, RegisterPolicy};
+use crate::id::ItemId;
+use crate::ledger::Requirement;
+use crate::model::view::{Cell, CellKind, Origin, PRESENCE_CELL, Value, Write};
+
+impl ReadContext<'_> {
+    /// Returns true if the cell `index` may have `value` in spite of `expectation`.
+    pub(super) fn is_excused(&self, index: usize, expectation: Expectation, value: Value) -> bool {
+        let cell = &self.item.cells[index];
+        let write_index = expectation.get_write_index();
+        let write = &cell.writes[write_index];
+        self.may_be_destroyed(write.origin)
+            || self.may_lack_item(index)
+            || self.may_be_destroyed(cell.writes[0].origin)
+            || self.may_lack_dependency(cell, expectation)
+            || self.may_be_replaced(cell, write_index, value)
+            || match cell.kind {
+                CellKind::Presence => value == Value::PRESENT && self.may_survive_deletion(write),
+                CellKind::Parent => self.may_ignore_move(write),
+                CellKind::Register(_)
+                | CellKind::Tag
+                | CellKind::Increment
+                | CellKind::TextInsertion
+                | CellKind::TextDeletion => false,
+            }
+    }
+
+    /// Returns true if the edit is rejected at any time, or may have been lost with its author.
+    fn may_be_destroyed(&self, origin: Origin) -> bool {
+        let record = &self.evidence.ledger.get_records()[origin.index as usize];
+        match record.requirement {
+            Requirement::Required => false,
+            Requirement::Rejected => true,
+            Requirement::Optional if record.client == self.reader.client => {
+                record.disk_replacement_count != self.reader.disk_replacement_count
+            }
+            Requirement::Optional => {
+                let author = self
+                    .evidence
+                    .activity
+                    .get_process(record.client, record.start_count);
+                author
+                    .stopped_at
+                    .is_some_and(|time| time <= self.reader.time)
+            }
+        }
+    }
+
+    /// Returns true if the item, or the version that has the expected write, may have been destroyed.
+    fn may_lack_item(&self, index: usize) -> bool {
+        let keeps_whole_versions =
+            self.evidence.contract.conflict_policy.scope != ConflictScope::PerField;
+        if keeps_whole_versions && index != PRESENCE_CELL {
+            self.list_edits()
+                .any(|origin| self.may_be_destroyed(origin))
+        } else {
+            self.may_be_destroyed(self.item.edits[0])
+        }
+    }
+
+    /// Returns true if a text edit refers, also indirectly, to text that the reader need not have.
+    fn may_lack_dependency(&self, cell: &Cell, expectation: Expectation) -> bool {
+        // The edit was acknowledged, but the text around it may have been in a cache that was lost.
+        let is_recovered =
+            matches!(expectation, Expectation::Own(index) if !self.has_made(&cell.writes[index]));
+        let mut visited = BTreeSet::new();
+        let mut pending = cell.dependencies.clone();
+        while let Some(index) = pending.pop() {
+            let dependency = &self.item.cells[index];
+            if visited.insert(index) {
+                if self.may_be_destroyed(dependency.writes[0].origin)
+                    || (is_recovered && !self.is_expected(self.id, index))
+                {
+                    return true;
+                }
+                pending.extend(&dependency.dependencies);
+            }
+        }
+        false
+    }
+
+    /// Returns true if another write that may win over the one at `write_index` explains `value`.
+    fn may_be_replaced(&self, cell: &Cell, write_index: usize, value: Value) -> bool {
+        let writes = self.list_writes(cell);
+        let is_flag = matches!(cell.kind, CellKind::Presence | CellKind::Tag);
+        // A removal need not cover an addition that its author did not see.
+        if is_flag
+            && value == Value::PRESENT
+            && cell
+                .find_unique_write(value, self.reader.edit_count)
+                .is_none()
+        {
+            return true;
+        }
+        let uses_wall_clock =
+            self.evidence.contract.conflict_policy.registers == RegisterPolicy::WallClock;
+        let expected_millis = writes[write_index].origin.wall_clock_millis;
+        let is_ancestor = cell.list_ancestors(write_index);
+        writes.iter().enumerate().any(|(index, write)| {
+            let may_win = is_ancestor.get(index) != Some(&true)
+                || (uses_wall_clock && write.origin.wall_clock_millis >= expected_millis);
+            let explains_value = write.value == value || (value == Value::ABSENT && !is_flag);
+            index != write_index && may_win && explains_value
+        })
+    }
+
+    /// Returns true if the policy lets an update keep the item in spite of `deletion`.
+    fn may_survive_deletion(&self, deletion: &Write) -> bool {
+        let policy = self.evidence.contract.conflict_policy;
+        let is_final = policy.deletion == DeletionPolicy::DeleteWins
+            && policy.scope != ConflictScope::ServerWins;
+        let may_win = |update: Origin| {
+            let is_earlier_in_process = update.client == deletion.origin.client
+                && update.start_count == deletion.origin.start_count
+                && update.index <= deletion.origin.index;
+            !is_earlier_in_process
+                || policy.registers == RegisterPolicy::WallClock
+                || self.may_be_destroyed(update)
+        };
+        !is_final && self.list_edits().skip(1).any(may_win)
+    }
+
+    /// Returns true if the parent of `write` may be absent, or may descend from the item.
+    fn may_ignore_move(&self, write: &Write) -> bool {
+        let Some(parent) = write.value.to_parent() else {
+            return false;
+        };
+        let cells = &self.evidence.view_log.items[&parent];
+        // A partial cache may have dropped the parent.
+        self.evidence.contract.partial_cache
+            || self.list_writes(&cells.cells[PRESENCE_CELL]).len() > 1
+            || self.may_be_destroyed(cells.edits[0])
+            || !self.is_expected(parent, PRESENCE_CELL)
+            || self.may_descend_from_item(parent)
+    }
+
+    /// Returns true if some combination of moves puts `descendant` below the item.
+    fn may_descend_from_item(&self, descendant: ItemId) -> bool {
+        let mut visited = BTreeSet::new();
+        let mut pending = vec![descendant];
+        while let Some(id) = pending.pop() {
+            if visited.insert(id) {
+                let cells = &self.evidence.view_log.items[&id].cells;
+                let cell = cells.iter().find(|cell| cell.kind == CellKind::Parent);
+                let moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
+                pending.extend(moves.filter_map(|write| write.value.to_parent()));
+            }
+        }
+        visited.contains(&self.id)
+    }
+
+    /// Returns the edits of the item that were made before the read.
+    fn list_edits(&self) -> impl Iterator<Item = Origin> {
+        let edits = self.item.edits.iter().copied();
+        edits.take_while(|origin| origin.index < self.reader.edit_count)
+    }
+}

@@ -1,0 +1,141 @@
+//! The writes that a read must reflect: the reader's own, and those that it has shown before.
+
+use super::{DISPLAY_TIMEOUT, ReadContext};
+use crate::id::ItemId;
+use crate::model::view::{Cell, CellKind, Value, Write};
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// The time that a client may take to show an edit after it has acknowledged it, as with a view that
+/// is refreshed once a frame.
+const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
+
+/// A write that a read has shown.
+#[derive(Clone, Copy)]
+pub(super) struct ShownWrite {
+    /// Its index in its cell.
+    write_index: usize,
+    /// The first read that showed it, and the process that made that read.
+    pub time: VirtualTime,
+    pub start_count: u32,
+    /// The latest process that showed it.
+    last_start_count: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Expectation {
+    /// The index of a write of the reading client.
+    Own(usize),
+    Shown(ShownWrite),
+}
+
+impl Expectation {
+    pub fn get_write_index(self) -> usize {
+        match self {
+            Self::Own(index) => index,
+            Self::Shown(shown) => shown.write_index,
+        }
+    }
+}
+
+impl ReadContext<'_> {
+    /// Returns the reading client's latest write of `cell` that must be visible by now.
+    pub(super) fn find_own_write(&self, cell: &Cell) -> Option<Expectation> {
+        let is_due = |write: &Write| {
+            write.origin.client == self.reader.client
+                && !write.is_redundant
+                && self.is_own_write_due(write)
+        };
+        self.list_writes(cell)
+            .iter()
+            .rposition(is_due)
+            .map(Expectation::Own)
+    }
+
+    fn is_own_write_due(&self, write: &Write) -> bool {
+        let record = self.get_record(write);
+        let is_refreshed = |time: Option<VirtualTime>| {
+            time.is_some_and(|time| self.has_run_since(time, REFRESH_TIMEOUT))
+        };
+        if record.rejected_at.is_some() {
+            false
+        } else if self.has_made(write) {
+            (self.is_loaded
+                && (is_refreshed(record.acknowledged_local_at)
+                    || is_refreshed(record.acknowledged_backend_at)))
+                || (self.has_run_since(record.time, DISPLAY_TIMEOUT)
+                    && !self.evidence.activity.queued_edits.contains(&record.id))
+        } else {
+            self.is_loaded
+                && record.disk_replacement_count == self.reader.disk_replacement_count
+                && is_refreshed(record.acknowledged_local_at)
+        }
+    }
+
+    /// Returns the write of the cell `index` that the reader must still show, given the entries of
+    /// its item.
+    pub(super) fn find_shown_write(
+        &self,
+        shown_cells: &[Option<ShownWrite>],
+        index: usize,
+    ) -> Option<Expectation> {
+        let shown = (*shown_cells.get(index)?)?;
+        let is_expected = shown.last_start_count == self.reader.start_count
+            || (self.is_loaded && self.is_persisted(shown));
+        is_expected.then_some(Expectation::Shown(shown))
+    }
+
+    /// Returns true if an earlier process had to write `shown`, and no write has been lost since.
+    fn is_persisted(&self, shown: ShownWrite) -> bool {
+        let activity = self.evidence.activity;
+        let processes = activity.list_processes(self.reader.client);
+        let processes =
+            &processes[shown.start_count as usize - 1..self.reader.start_count as usize - 1];
+        let delay = self.evidence.contract.persistence_delay;
+        processes.iter().all(|process| !process.has_lost_writes)
+            && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
+                |stopped_at| {
+                    activity.has_run_for(self.reader.client, shown.time, stopped_at, delay)
+                },
+            )
+    }
+
+    /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.
+    pub(super) fn is_expected(&self, id: ItemId, index: usize) -> bool {
+        let shown_cells = self.shown_writes.get(&(self.reader.client, id));
+        let item = self.evidence.view_log.items.get(&id);
+        item.is_some_and(|item| self.find_own_write(&item.cells[index]).is_some())
+            || shown_cells.is_some_and(|cells| self.find_shown_write(cells, index).is_some())
+    }
+
+    /// Returns the new entry of the cell `index`, if only one write explains `value`.
+    pub(super) fn find_new_shown_write(&self, index: usize, value: Value) -> Option<ShownWrite> {
+        let cell = &self.item.cells[index];
+        let start_count = self.reader.start_count;
+        let previous = self.shown_cells.get(index).copied().flatten();
+        let was_shown_by_process =
+            previous.is_some_and(|shown| shown.last_start_count == start_count);
+        let identifies_write = match cell.kind {
+            CellKind::TextDeletion => false,
+            // What a process has shown can disappear only through a removal.
+            CellKind::Presence | CellKind::Tag if value == Value::ABSENT => was_shown_by_process,
+            _ => value != Value::ABSENT,
+        };
+        if !identifies_write {
+            return None;
+        }
+        let write_index = cell.find_unique_write(value, self.reader.edit_count)?;
+        match previous.filter(|shown| shown.write_index == write_index) {
+            Some(_) if was_shown_by_process => None,
+            Some(shown) if self.is_persisted(shown) => Some(ShownWrite {
+                last_start_count: start_count,
+                ..shown
+            }),
+            _ => Some(ShownWrite {
+                write_index,
+                time: self.reader.time,
+                start_count,
+                last_start_count: start_count,
+            }),
+        }
+    }
+}

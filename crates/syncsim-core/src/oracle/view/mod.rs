@@ -1,0 +1,224 @@
+//! The `view` oracle: what a client shows before settlement.
+//!
+//! Reads are recorded during the execution and judged after it, because a later rejection or wipe
+//! excuses what it destroys. `expectation` derives what a read must reflect, and `excuse` decides
+//! whether it may differ.
+
+mod excuse;
+mod expectation;
+mod report;
+
+use std::collections::BTreeMap;
+
+use self::expectation::{Expectation, ShownWrite};
+use crate::activity::ActivityLog;
+use crate::contract::{Check, Contract};
+use crate::id::{ClientId, ItemId};
+use crate::ledger::{EditRecord, Ledger};
+use crate::model::view::{Cell, CellKind, ItemCells, PRESENCE_CELL, Reader, Value, ViewLog, Write};
+use crate::result::{Coverage, Violation};
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// The time that a client may take to load its storage, to show an edit that it has not
+/// acknowledged, or to hide one that it has rejected.
+const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(10);
+
+const CHECKS: [Check; 4] = [
+    Check::OwnEditMissing,
+    Check::ReadRegressed,
+    Check::InvalidRead,
+    Check::LeakedState,
+];
+
+/// For each cell of each item, the write that each client showed last.
+type ShownWrites = BTreeMap<(ClientId, ItemId), Vec<Option<ShownWrite>>>;
+
+/// What the oracles know about an execution that has ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Evidence<'a> {
+    pub contract: &'a Contract,
+    pub ledger: &'a Ledger,
+    pub activity: &'a ActivityLog,
+    pub view_log: &'a ViewLog,
+}
+
+/// One read of one item, and what its client showed before.
+struct ReadContext<'a> {
+    evidence: Evidence<'a>,
+    shown_writes: &'a ShownWrites,
+    reader: Reader,
+    id: ItemId,
+    item: &'a ItemCells,
+    /// The entry of `shown_writes` for this client and item.
+    shown_cells: &'a [Option<ShownWrite>],
+    /// Whether the process has had the time to load what earlier processes stored.
+    is_loaded: bool,
+}
+
+/// How often each check had something to compare, in the order of [`Check::ALL`].
+type CheckCounts = [u64; Check::ALL.len()];
+
+pub(crate) fn check_reads(
+    evidence: Evidence<'_>,
+    coverage: &mut Coverage,
+) -> Result<(), Box<Violation>> {
+    let mut counts = CheckCounts::default();
+    let result = check_log(evidence, &mut counts);
+    for check in CHECKS {
+        coverage.count_check(evidence.contract, check, counts[check as usize]);
+    }
+    result
+}
+
+fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box<Violation>> {
+    let log = evidence.view_log;
+    if let Some((reader, id, value)) = &log.invalid_read
+        && evidence.contract.is_check_enabled(Check::InvalidRead)
+    {
+        return Err(report::report_invalid_value(evidence, reader, *id, value));
+    }
+    let mut shown_writes = ShownWrites::new();
+    let mut updates = Vec::new();
+    for read in &log.reads {
+        let reader = read.reader;
+        let key = (reader.client, read.item);
+        let started_at = evidence
+            .activity
+            .get_process(reader.client, reader.start_count)
+            .started_at;
+        let context = ReadContext {
+            evidence,
+            shown_writes: &shown_writes,
+            reader,
+            id: read.item,
+            item: &log.items[&read.item],
+            shown_cells: shown_writes.get(&key).map_or(&[], Vec::as_slice),
+            is_loaded: evidence.activity.has_run_for(
+                reader.client,
+                started_at,
+                reader.time,
+                DISPLAY_TIMEOUT,
+            ),
+        };
+        let values = log.get_values(read);
+        if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
+            continue;
+        }
+        for (index, &value) in values.iter().enumerate() {
+            if value != Value::UNDETERMINED {
+                context.check_cell(index, value, counts)?;
+                updates.extend(
+                    context
+                        .find_new_shown_write(index, value)
+                        .map(|shown| (index, shown)),
+                );
+            }
+        }
+        if !updates.is_empty() {
+            let cells = shown_writes.entry(key).or_default();
+            cells.resize(cells.len().max(values.len()), None);
+            for (index, shown) in updates.drain(..) {
+                cells[index] = Some(shown);
+            }
+        }
+    }
+    Ok(())
+}
+
+impl<'a> ReadContext<'a> {
+    fn check_cell(
+        &self,
+        index: usize,
+        value: Value,
+        counts: &mut CheckCounts,
+    ) -> Result<(), Box<Violation>> {
+        let cell = &self.item.cells[index];
+        // The absence of text does not show that its deletion has arrived.
+        if value != Value::ABSENT && cell.kind != CellKind::TextDeletion {
+            self.check_source(cell, value, counts)?;
+        }
+        if index != PRESENCE_CELL && self.item.has_conflict(self.reader.edit_count) {
+            return Ok(());
+        }
+        let expectations = [
+            self.find_own_write(cell),
+            self.find_shown_write(self.shown_cells, index),
+        ];
+        for expectation in expectations.into_iter().flatten() {
+            let check = match expectation {
+                Expectation::Own(_) => Check::OwnEditMissing,
+                Expectation::Shown(_) => Check::ReadRegressed,
+            };
+            counts[check as usize] += 1;
+            if cell.writes[expectation.get_write_index()].value != value
+                && self.evidence.contract.is_check_enabled(check)
+                && !self.is_excused(index, expectation, value)
+            {
+                return Err(self.report_unmet_expectation(check, cell, expectation, value));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that some write of `value` can have reached the reader, and that it has not rejected all.
+    fn check_source(
+        &self,
+        cell: &Cell,
+        value: Value,
+        counts: &mut CheckCounts,
+    ) -> Result<(), Box<Violation>> {
+        let contract = self.evidence.contract;
+        let list_sources = || {
+            self.list_writes(cell)
+                .iter()
+                .filter(|write| write.value == value)
+        };
+        let Some(first) = list_sources().next() else {
+            return Ok(());
+        };
+        counts[Check::InvalidRead as usize] += 1;
+        if list_sources().all(|write| self.has_rejected(write))
+            && contract.is_check_enabled(Check::InvalidRead)
+        {
+            return Err(self.report_rejected_write(cell, first));
+        }
+        if list_sources().any(|write| self.has_made(write)) {
+            return Ok(());
+        }
+        counts[Check::LeakedState as usize] += 1;
+        if first.origin.index >= self.reader.reachable_edit_count
+            && contract.is_check_enabled(Check::LeakedState)
+        {
+            return Err(self.report_unreachable_write(cell, first));
+        }
+        Ok(())
+    }
+
+    /// Returns true if the reading process itself rejected `write` long enough ago.
+    fn has_rejected(&self, write: &Write) -> bool {
+        let rejections = &self.evidence.activity.author_rejections;
+        write.origin.client == self.reader.client
+            && rejections.get(&write.origin.edit) == Some(&self.reader.start_count)
+            && (self.get_record(write).rejected_at)
+                .is_some_and(|time| self.has_run_since(time, DISPLAY_TIMEOUT))
+    }
+
+    /// Returns true if the reading process made `write`.
+    fn has_made(&self, write: &Write) -> bool {
+        write.origin.client == self.reader.client
+            && write.origin.start_count == self.reader.start_count
+    }
+
+    fn has_run_since(&self, time: VirtualTime, timeout: VirtualDuration) -> bool {
+        (self.evidence.activity).has_run_for(self.reader.client, time, self.reader.time, timeout)
+    }
+
+    /// Returns the writes of `cell` that were made before the read.
+    fn list_writes<'c>(&self, cell: &'c Cell) -> &'c [Write] {
+        cell.list_writes(self.reader.edit_count)
+    }
+
+    fn get_record(&self, write: &Write) -> &'a EditRecord {
+        &self.evidence.ledger.get_records()[write.origin.index as usize]
+    }
+}

@@ -1,0 +1,65 @@
+//! Defects that a user sees before settlement, and that the final state does not show.
+
+use syncsim_core::result::Oracle;
+
+use crate::harness::{QUICK, assert_defect_is_reported};
+
+#[test]
+fn losing_synced_notes_in_an_offline_restart_fails() {
+    assert_defect_is_reported(
+        "synced_notes_not_stored",
+        QUICK,
+        Oracle::View,
+        "read_regressed",
+    );
+}
+
+#[test]
+fn dropping_fields_of_an_unconfirmed_note_fails() {
+    assert_defect_is_reported(
+        "unconfirmed_note_lacks_fields",
+        QUICK,
+        Oracle::View,
+        "own_edit_missing",
+    );
+}
+
+#[test]
+fn hiding_the_outbox_after_a_restart_fails() {
+    let violation = assert_defect_is_reported(
+        "recovered_outbox_hidden",
+        QUICK,
+        Oracle::View,
+        "own_edit_missing",
+    );
+    assert!(
+        violation.message.contains("before its restart"),
+        "{}",
+        violation.message
+    );
+}
+
+#[test]
+fn showing_an_unconfirmed_increment_twice_fails() {
+    assert_defect_is_reported(
+        "unconfirmed_increment_doubled",
+        QUICK,
+        Oracle::View,
+        "duplicated_value",
+    );
+}
+
+#[test]
+fn showing_a_title_that_no_edit_wrote_fails() {
+    assert_defect_is_reported(
+        "unconfirmed_title_marked",
+        QUICK,
+        Oracle::View,
+        "unknown_value",
+    );
+}
+
+#[test]
+fn client_that_writes_its_storage_but_uses_a_static_fails() {
+    assert_defect_is_reported("client_prefers_static", QUICK, Oracle::View, "leaked_state");
+}
