@@ -4,7 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
-use libsqlite3_sys::{SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_SHORT_READ};
+use libsqlite3_sys::{
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_LOCK, SQLITE_IOERR_SHORT_READ,
+    SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE,
+};
 use syncsim::ambient::{try_get_node_local, try_with_context};
 use syncsim::{Context, FileId, SyncScope};
 
@@ -25,6 +28,8 @@ pub fn access_node<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> VfsResult
 pub struct SharedFile {
     pub lock: FileLock,
     memory: RefCell<Weak<SharedMemory>>,
+    /// As on Unix, a deleted file stays usable through its open handles. No crash can keep it.
+    deleted_content: RefCell<Option<Vec<u8>>>,
 }
 
 /// The open files of one start of a node.
@@ -40,11 +45,13 @@ pub struct OpenFile {
     pub shared: Rc<SharedFile>,
     memory: Option<Rc<SharedMemory>>,
     name_to_delete: Option<String>,
+    is_writable: bool,
 }
 
 #[derive(Clone, Copy)]
 pub struct OpenOptions {
     pub may_create: bool,
+    pub is_writable: bool,
     pub should_delete_on_close: bool,
 }
 
@@ -73,13 +80,21 @@ impl OpenFile {
             shared: upgrade_or_create(files.entry(file).or_default()),
             memory: None,
             name_to_delete: options.should_delete_on_close.then_some(path),
+            is_writable: options.is_writable,
+        })
+    }
+
+    fn read_content<T>(&self, function: impl FnOnce(&[u8]) -> T) -> VfsResult<T> {
+        let deleted_content = self.shared.deleted_content.borrow();
+        access_node(|context| match deleted_content.as_deref() {
+            Some(content) => function(content),
+            None => function(context.read_file(self.file)),
         })
     }
 
     /// Leaves the part of `buffer` beyond the end of the file unchanged.
     pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> VfsResult<()> {
-        access_node(|context| {
-            let content = context.read_file(self.file);
+        self.read_content(|content| {
             let available = content.get(offset as usize..).unwrap_or_default();
             let (filled, unfilled) = buffer.split_at_mut(available.len().min(buffer.len()));
             filled.copy_from_slice(&available[..filled.len()]);
@@ -91,26 +106,67 @@ impl OpenFile {
     }
 
     pub fn write_bytes(&self, offset: u64, data: &[u8]) -> VfsResult<()> {
-        access_node(|context| context.write_file(self.file, offset, data))
+        self.check_writable(SQLITE_IOERR_WRITE)?;
+        access_node(
+            |context| match &mut *self.shared.deleted_content.borrow_mut() {
+                Some(content) => {
+                    let range = offset as usize..offset as usize + data.len();
+                    content.resize(content.len().max(range.end), 0);
+                    content[range].copy_from_slice(data);
+                }
+                None => context.write_file(self.file, offset, data),
+            },
+        )
     }
 
     pub fn get_length(&self) -> VfsResult<u64> {
-        access_node(|context| context.read_file(self.file).len() as u64)
+        self.read_content(|content| content.len() as u64)
     }
 
     pub fn set_length(&self, length: u64) -> VfsResult<()> {
-        access_node(|context| context.set_file_length(self.file, length))
+        self.check_writable(SQLITE_IOERR_TRUNCATE)?;
+        access_node(
+            |context| match &mut *self.shared.deleted_content.borrow_mut() {
+                Some(content) => content.resize(length as usize, 0),
+                None => context.set_file_length(self.file, length),
+            },
+        )
     }
 
     /// Returns at once, but the node's later effects wait for the sync, as they would for `fsync`.
     pub fn sync_data(&self) -> VfsResult<()> {
-        access_node(|context| context.sync_blocking(SyncScope::File(self.file)))
+        let scope = match *self.shared.deleted_content.borrow() {
+            Some(_) => SyncScope::Directory,
+            None => SyncScope::File(self.file),
+        };
+        access_node(|context| context.sync_blocking(scope))
+    }
+
+    /// As with `fcntl`, a file that is open for reading only can have no lock above `Shared`.
+    pub fn acquire_lock(&self, level: LockLevel) -> VfsResult<()> {
+        let lock = &self.shared.lock;
+        lock.acquire(self.handle, level)
+            .then_some(())
+            .ok_or(SQLITE_BUSY)?;
+        if level > LockLevel::Shared && !self.is_writable {
+            lock.release(self.handle, LockLevel::Shared);
+            return Err(SQLITE_IOERR_LOCK);
+        }
+        Ok(())
+    }
+
+    fn check_writable(&self, error_code: i32) -> VfsResult<()> {
+        self.is_writable.then_some(()).ok_or(error_code)
     }
 
     /// Returns the file's WAL index, which is created if no handle has it mapped.
     pub fn map_memory(&mut self) -> &SharedMemory {
         let memory = &self.shared.memory;
         (self.memory).get_or_insert_with(|| upgrade_or_create(&mut memory.borrow_mut()))
+    }
+
+    pub fn get_mapped_memory(&self) -> Option<&SharedMemory> {
+        self.memory.as_deref()
     }
 
     pub fn unmap_memory(&mut self) {
@@ -131,7 +187,13 @@ impl Drop for OpenFile {
 }
 
 pub fn delete_file(name: &str, should_sync_directory: bool) -> VfsResult<()> {
+    let table = try_get_node_local::<FileTable>().ok_or(SQLITE_IOERR)?;
     access_node(|context| {
+        if let Some(file) = context.find_file(name)
+            && let Some(shared) = table.files.borrow().get(&file).and_then(Weak::upgrade)
+        {
+            (shared.deleted_content).replace(Some(context.read_file(file).to_vec()));
+        }
         context.delete_file(name);
         if should_sync_directory {
             context.sync_blocking(SyncScope::Directory);

@@ -86,8 +86,13 @@ impl SlotLocks {
     pub fn acquire(&self, handle: HandleId, slots: u32, is_exclusive: bool) -> bool {
         let mut holders = self.0.borrow_mut();
         let has_conflict = holders.iter().any(|(&other, held)| {
-            let blocking_slots = held.exclusive | if is_exclusive { held.shared } else { 0 };
-            other != handle && blocking_slots & slots != 0
+            let blocking_slots = match (is_exclusive, other == handle) {
+                // A shared lock cannot be upgraded, so a connection's own read makes its checkpoint busy.
+                (true, _) => held.exclusive | held.shared,
+                (false, true) => 0,
+                (false, false) => held.exclusive,
+            };
+            blocking_slots & slots != 0
         });
         if !has_conflict {
             let held = holders.entry(handle).or_default();

@@ -8,6 +8,7 @@ mod script;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rusqlite::types::Value;
@@ -17,10 +18,13 @@ use syncsim_core::random::RandomKey;
 use self::script::{do_nothing, record_line, run_script};
 
 const CONNECTION_COUNT: usize = 3;
-const STEP_COUNT: u64 = 120;
+const GROUP_COUNT: u64 = 24;
+const GROUP_STEP_COUNT: u64 = 5;
+/// A checkpoint behind its own read lock, a lock on an unmapped WAL index, and a deleted open file.
+const REGRESSION_SEEDS: [u64; 3] = [518, 2079, 6970];
 const REOPEN: &str = "reopen";
 const TRUNCATE: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
-const STATEMENTS: [&str; 22] = [
+const STATEMENTS: [&str; 23] = [
     REOPEN,
     "BEGIN",
     "BEGIN; SELECT count(*) FROM items",
@@ -42,6 +46,7 @@ const STATEMENTS: [&str; 22] = [
     "PRAGMA cache_size = 1",
     // The following ones are in half of the scripts, because they soon block most other statements.
     "PRAGMA locking_mode = EXCLUSIVE",
+    "PRAGMA locking_mode = NORMAL",
     "PRAGMA journal_mode = DELETE",
     "PRAGMA journal_mode = WAL",
 ];
@@ -69,41 +74,64 @@ fn execute_statements(connection: &Connection, sql: &str) -> String {
     }
 }
 
+fn open_connection(path: &Path, vfs: &str, flags: OpenFlags) -> Rc<Connection> {
+    let connection = Connection::open_with_flags_and_vfs(path, flags, vfs).unwrap();
+    connection.busy_timeout(Duration::ZERO).unwrap();
+    Rc::new(connection)
+}
+
 fn list_results(path: &Path, vfs: &str, seed: u64) -> Vec<String> {
-    let open_connection = || {
-        let connection =
-            Connection::open_with_flags_and_vfs(path, OpenFlags::default(), vfs).unwrap();
-        connection.busy_timeout(Duration::ZERO).unwrap();
-        // The real disk's syncs would only make the test slow.
-        execute_statements(&connection, "PRAGMA synchronous = OFF");
-        connection
-    };
-    let mut connections = [(); CONNECTION_COUNT].map(|()| open_connection());
+    let default_flags = OpenFlags::default();
+    let flag_choices = [
+        default_flags,
+        default_flags,
+        default_flags | OpenFlags::SQLITE_OPEN_SHARED_CACHE,
+        OpenFlags::SQLITE_OPEN_READ_ONLY,
+    ];
+    let mut connections =
+        [(); CONNECTION_COUNT].map(|()| open_connection(path, vfs, default_flags));
     let journal_mode = ["wal", "wal", "truncate", "delete"][seed as usize % 4];
     let setup = format!("PRAGMA journal_mode = {journal_mode}; CREATE TABLE items (content)");
     assert_eq!(execute_statements(&connections[0], &setup), "[]");
-    let statement_count = STATEMENTS.len() - if seed % 8 < 4 { 3 } else { 0 };
-    let execute_step = |step| {
-        let key = RandomKey(seed).derive(step);
-        let index = key.derive(0).draw_below(CONNECTION_COUNT as u64) as usize;
-        let sql = STATEMENTS[key.derive(1).draw_below(statement_count as u64) as usize];
-        if sql == REOPEN {
-            connections[index] = open_connection();
-            return format!("{index}: {sql}");
+    let statements = &STATEMENTS[..STATEMENTS.len() - if seed % 8 < 4 { 4 } else { 0 }];
+    let mut results = Vec::new();
+    for group in 0..GROUP_COUNT {
+        let key = RandomKey(seed).derive(group);
+        // Every third group runs while one connection has a query that it has not finished.
+        let reader = Rc::clone(pick_choice(&connections, key));
+        let mut query = (group % 3 == 2)
+            .then(|| reader.prepare("SELECT * FROM sqlite_schema").ok())
+            .flatten();
+        let mut rows = query.as_mut().map(|query| query.raw_query());
+        let has_cursor = rows.as_mut().is_some_and(|rows| rows.next().is_ok());
+        for key in (0..GROUP_STEP_COUNT).map(|step| key.derive(step)) {
+            let index = key.derive(0).draw_below(CONNECTION_COUNT as u64) as usize;
+            let sql = *pick_choice(statements, key.derive(1));
+            let result = if sql == REOPEN {
+                let flags = *pick_choice(&flag_choices, key.derive(2));
+                connections[index] = open_connection(path, vfs, flags);
+                format!("{flags:?}")
+            } else {
+                execute_statements(&connections[index], sql)
+            };
+            results.push(format!("{index}: {sql}: {result}, cursor: {has_cursor}"));
         }
-        format!(
-            "{index}: {sql}: {}",
-            execute_statements(&connections[index], sql)
-        )
-    };
-    (0..STEP_COUNT).map(execute_step).collect()
+    }
+    results
+}
+
+fn pick_choice<T>(choices: &[T], key: RandomKey) -> &T {
+    &choices[key.draw_below(choices.len() as u64) as usize]
 }
 
 #[test]
 fn locks_and_checkpoints_behave_as_on_the_unix_vfs() {
     let mut results = BTreeSet::new();
-    for seed in 0..200 {
-        let directory = tempfile::tempdir().unwrap();
+    for seed in (0..300).chain(REGRESSION_SEEDS) {
+        // The syncs of a real disk would only make the test slow.
+        let directory = tempfile::tempdir_in("/dev/shm")
+            .or_else(|_| tempfile::tempdir())
+            .unwrap();
         let expected = list_results(&directory.path().join("test.db"), "unix", seed);
         let has_started = Cell::new(false);
         let client = async move || {
@@ -117,7 +145,8 @@ fn locks_and_checkpoints_behave_as_on_the_unix_vfs() {
                 .for_each(record_line);
             Ok(())
         };
-        let log = run_script(vec![], client, do_nothing).unwrap();
+        let log = run_script(vec![], client, do_nothing)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.message));
         assert_eq!(log.len(), expected.len());
         for (index, (_, line)) in log.iter().enumerate() {
             assert_eq!(

@@ -9,6 +9,7 @@ use libsqlite3_sys::{sqlite3_file, sqlite3_io_methods};
 use super::{to_code, write_output};
 use crate::file::OpenFile;
 use crate::lock::LockLevel;
+use crate::shared_memory::SharedMemory;
 
 const SECTOR_BYTES: c_int = 4096;
 
@@ -114,8 +115,7 @@ unsafe extern "C" fn get_length(handle: *mut sqlite3_file, output: *mut i64) -> 
 
 unsafe extern "C" fn acquire_lock(handle: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: `handle` is open.
-    let file = unsafe { get_file(handle) };
-    to_lock_code((file.shared.lock).acquire(file.handle, LockLevel::from_code(level)))
+    to_code(unsafe { get_file(handle) }.acquire_lock(LockLevel::from_code(level)))
 }
 
 unsafe extern "C" fn release_lock(handle: *mut sqlite3_file, level: c_int) -> c_int {
@@ -166,7 +166,9 @@ unsafe extern "C" fn change_slot_locks(
     // SAFETY: `handle` is open.
     let file = unsafe { get_file(handle) };
     let (handle, slots) = (file.handle, ((1 << slot_count) - 1) << first_slot);
-    let locks = &file.map_memory().locks;
+    let Some(SharedMemory { locks, .. }) = file.get_mapped_memory() else {
+        return sqlite::SQLITE_IOERR_SHMLOCK;
+    };
     if flags & sqlite::SQLITE_SHM_UNLOCK != 0 {
         locks.release(handle, slots);
         return sqlite::SQLITE_OK;

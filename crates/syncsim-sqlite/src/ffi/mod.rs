@@ -83,6 +83,7 @@ unsafe extern "C" fn open_file(
     let name = (!name.is_null()).then(|| unsafe { read_name(name) });
     let options = OpenOptions {
         may_create: flags & sqlite::SQLITE_OPEN_CREATE != 0,
+        is_writable: flags & sqlite::SQLITE_OPEN_READWRITE != 0,
         should_delete_on_close: flags & sqlite::SQLITE_OPEN_DELETEONCLOSE != 0,
     };
     let file = OpenFile::open(name.as_deref(), options);
