@@ -40,6 +40,9 @@ def misbehave(misbehavior: str, request_id: int) -> None:
                 sys.stdout.write("x" * 65536)
         case "sleep":
             time.sleep(3600)
+        case "sleep_in_loop":
+            while True:
+                time.sleep(0.01)
         case "close_stdout":
             os.close(1)
             time.sleep(3600)

@@ -29,6 +29,7 @@ pub struct Executor {
     pub(crate) session: Session,
     mechanisms: Vec<MechanismStatus>,
     shows_output: bool,
+    locates_hang: bool,
     abort_handle: AbortHandle,
 }
 
@@ -121,6 +122,7 @@ impl Executor {
             session: Session::start(runner, build.get_configuration(), platform, report.level)?,
             mechanisms: report.mechanisms,
             shows_output: false,
+            locates_hang: true,
             abort_handle,
         })
     }
@@ -145,6 +147,12 @@ impl Executor {
         self.shows_output = is_shown;
     }
 
+    /// Whether `execute` and `trace` locate a hang even in a child process for which that costs time
+    /// in every execution. By default they do.
+    pub fn locate_hangs(&mut self, is_located: bool) {
+        self.locates_hang = is_located;
+    }
+
     pub fn get_abort_handle(&self) -> AbortHandle {
         self.abort_handle.clone()
     }
@@ -164,6 +172,7 @@ impl Executor {
     ) -> Result<Attempt, ExecutorError> {
         let settings = TaskSettings {
             shows_output: self.shows_output,
+            locates_hang: self.locates_hang,
             ..create_settings(limits)
         };
         self.session.execute_to_end(source, settings, |_| {})
@@ -179,6 +188,7 @@ impl Executor {
         let settings = TaskSettings {
             streams_trace: true,
             shows_output: self.shows_output,
+            locates_hang: self.locates_hang,
             ..create_settings(limits)
         };
         self.session

@@ -6,6 +6,7 @@ mod diagnosis;
 mod executor;
 mod extraction;
 mod fixed_address;
+mod hang_shrink;
 mod native;
 mod project;
 mod runner_file;

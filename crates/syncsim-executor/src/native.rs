@@ -95,6 +95,7 @@ impl TaskRunner for NativeRunner {
                 *address = address.saturating_sub(extraction.base_address);
             }
         }
+        self.symbolizer.attribute_crash(&mut termination);
         Ok(termination)
     }
 

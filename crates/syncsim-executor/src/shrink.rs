@@ -2,10 +2,10 @@
 
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
-use syncsim_core::result::{ExecutionResult, Outcome};
+use syncsim_core::result::ExecutionResult;
 use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_core::runner::session::Session;
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
+use syncsim_core::runner::{Attempt, ExecutionLimits, FailedAttempt};
 use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 use syncsim_core::trace::FiredFault;
 
@@ -15,14 +15,11 @@ use crate::{Executor, ExecutorError, PlanSource};
 /// A candidate may use this multiple of the original plan's CPU time, plus the margin.
 const CANDIDATE_TIMEOUT_FACTOR: u64 = 20;
 const CANDIDATE_TIMEOUT_MARGIN_MILLIS: u64 = 5_000;
-/// A handler that uses this much CPU time is taken never to return.
-const MAX_HANDLER_TIMEOUT_MILLIS: u64 = 10_000;
-const MIN_HANDLER_TIMEOUT_MILLIS: u64 = 100;
 
 /// The inner error means that the original or the shrunk plan gave no result, or that a candidate
 /// was killed.
-type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
-type Interruption = Result<FailedAttempt, ExecutorError>;
+pub(crate) type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
+pub(crate) type Interruption = Result<FailedAttempt, ExecutorError>;
 
 impl Executor {
     /// The inner error is a failed attempt, which says nothing about the failure.
@@ -37,24 +34,7 @@ impl Executor {
         convert_interruption(shrink_plan(&mut candidates, &plan, options))
     }
 
-    /// Like [`Executor::shrink`], but a handler that does not return fails the `engine_error`
-    /// oracle. That depends on CPU time, so use it only on request and never for a verdict.
-    pub fn shrink_hang(
-        &mut self,
-        source: PlanSource<'_>,
-        limits: ExecutionLimits,
-        options: ShrinkOptions,
-    ) -> ShrinkResult {
-        let plan = self.resolve_plan(source)?;
-        convert_interruption(shrink_with_handler_timeout(
-            &mut self.session,
-            &plan,
-            limits,
-            options,
-        ))
-    }
-
-    fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
+    pub(crate) fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
         match source {
             PlanSource::Seed(scenario, seed) => self.generate_plan(scenario, seed),
             PlanSource::Plan(plan) => Ok(plan.clone()),
@@ -62,47 +42,23 @@ impl Executor {
     }
 }
 
-fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) -> ShrinkResult {
+pub(crate) fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) -> ShrinkResult {
     result.map(Ok).or_else(|interruption| interruption.map(Err))
 }
 
-/// Searches with the shortest handler timeout that gives the same result as the longest one.
-fn shrink_with_handler_timeout(
+/// Executes `plan`. If `fired_faults` is given, it receives the faults that fired.
+pub(crate) fn execute_plan(
     session: &mut Session,
     plan: &Plan,
-    limits: ExecutionLimits,
-    options: ShrinkOptions,
-) -> Result<ShrinkOutcome, Interruption> {
-    let get_settings = |timeout_millis| TaskSettings {
-        handler_timeout_millis: Some(timeout_millis),
-        ..create_settings(limits)
-    };
-    let execute = |session: &mut Session, plan: &Plan, timeout_millis| {
-        Candidates::new(session, get_settings(timeout_millis)).execute_failing_plan(plan)
-    };
-    let longest_millis = MAX_HANDLER_TIMEOUT_MILLIS.min(limits.cpu_timeout_millis / 2);
-    let expected = execute(session, plan, longest_millis)?;
-    let mut timeout_millis = MIN_HANDLER_TIMEOUT_MILLIS;
-    while timeout_millis < longest_millis {
-        if execute(session, plan, timeout_millis)? == expected
-            && let outcome = shrink_plan(
-                &mut Candidates::new(session, get_settings(timeout_millis)),
-                plan,
-                options,
-            )?
-            && let ShrinkOutcome::Shrunk(failure) = &outcome
-            && let Some(result) = execute(session, &failure.plan, longest_millis)?
-            && matches!(&result.outcome, Outcome::Fail(violation) if **violation == failure.violation)
-        {
-            return Ok(outcome);
+    mut settings: TaskSettings,
+    mut fired_faults: Option<&mut Vec<FiredFault>>,
+) -> Result<Attempt, ExecutorError> {
+    settings.streams_fired_faults = fired_faults.is_some();
+    session.execute_to_end(PlanSource::Plan(plan), settings, |message| {
+        if let (TaskMessage::FiredFault(fault), Some(faults)) = (message, &mut fired_faults) {
+            faults.push(fault);
         }
-        timeout_millis *= 4;
-    }
-    shrink_plan(
-        &mut Candidates::new(session, get_settings(longest_millis)),
-        plan,
-        options,
-    )
+    })
 }
 
 struct Candidates<'a> {
@@ -132,29 +88,20 @@ impl CandidateExecutor for Candidates<'_> {
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        mut fired_faults: Option<&mut Vec<FiredFault>>,
+        fired_faults: Option<&mut Vec<FiredFault>>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
         if !self.session.is_plan_supported(plan) {
             return Ok(None);
         }
         let mut settings = self.settings;
-        settings.streams_fired_faults = fired_faults.is_some();
         let limit_millis = &mut settings.limits.cpu_timeout_millis;
         *limit_millis = (*limit_millis).min(self.candidate_timeout_millis.unwrap_or(u64::MAX));
-        let collect_fault = |message: TaskMessage<'_>| {
-            if let (TaskMessage::FiredFault(fault), Some(faults)) = (message, &mut fired_faults) {
-                faults.push(fault);
-            }
-        };
-        let attempt =
-            (self.session).execute_to_end(PlanSource::Plan(plan), settings, collect_fault);
+        let attempt = execute_plan(self.session, plan, settings, fired_faults);
         match attempt.map_err(Err)? {
             Attempt::Completed(report) => Ok(Some(report.result)),
             // A candidate that hangs does not fail in the same way. But a kill says nothing about
             // the candidate, and rejecting it would make the shrunk plan depend on the host.
-            Attempt::Failed(attempt) if attempt.cause == AttemptFailureCause::CpuTimeout => {
-                Ok(None)
-            }
+            Attempt::Failed(attempt) if attempt.cause.is_timeout() => Ok(None),
             Attempt::Failed(attempt) => Err(Ok(attempt)),
         }
     }

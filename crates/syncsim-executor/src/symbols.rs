@@ -5,22 +5,22 @@
 use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
+use syncsim_core::runner::hang::{SAMPLE_END, merge_samples};
 use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
 
 use crate::Build;
 
 const MAX_FRAME_COUNT: usize = 24;
 /// Parts of the paths and names of functions that are syncsim's, or switch to its stack.
-const HARNESS_PATTERNS: [&str; 8] = [
+const HARNESS_PATTERNS: [&str; 6] = [
     "/psm-",
     "psm::",
-    "syncsim-core/src/",
     "syncsim-sandbox/src/",
     "syncsim/src/runner/",
-    "syncsim_core::",
     "syncsim_sandbox::",
     "syncsim::runner::",
 ];
+const SIMULATOR_PATTERNS: [&str; 2] = ["syncsim-core/src/", "syncsim_core::"];
 const STANDARD_LIBRARY_PATHS: [&str; 3] = ["/rustc/", "/rust/deps/", "/rustlib/"];
 const STANDARD_LIBRARY_NAMES: [&str; 5] = ["std::", "core::", "alloc::", "__rust", "rust_"];
 
@@ -41,6 +41,7 @@ struct Tables {
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
     Harness,
+    Simulator,
     StandardLibrary,
     Dependency,
     Engine,
@@ -54,26 +55,43 @@ impl Symbolizer {
         }
     }
 
+    fn get_tables(&mut self) -> &Tables {
+        (self.tables).get_or_insert_with(|| Tables::load(self.build.get_runner()))
+    }
+
+    /// Makes a crash the harness's if it happened in a call from the engine into the simulator.
+    ///
+    /// A failure that was saved with a runner of version 1 must keep its outcome.
+    pub fn attribute_crash(&mut self, termination: &mut Termination) {
+        use TerminationCause::{Crash, Panic};
+        if !matches!(termination.cause, Crash(_) | Panic { .. })
+            || self.build.get_runner_file().protocol_version == 1
+        {
+            return;
+        }
+        let tables = self.get_tables();
+        let frames = (termination.backtrace.iter()).flat_map(|&it| tables.resolve_address(it));
+        if is_in_simulator_call(frames.map(|(origin, _)| origin)) {
+            termination.cause = termination.cause.clone().attribute_crash(true);
+        }
+    }
+
     /// Returns the frames of the engine and its dependencies, innermost first.
     pub fn resolve_backtrace(&mut self, termination: &Termination) -> Vec<SourceFrame> {
         if termination.backtrace.is_empty() {
             return Vec::new();
         }
-        let tables = (self.tables).get_or_insert_with(|| Tables::load(self.build.get_runner()));
-        let mut frames: Vec<_> = (termination.backtrace.iter())
-            .flat_map(|&address| tables.resolve_address(address))
-            .filter(|(origin, _)| matches!(origin, Origin::Dependency | Origin::Engine))
-            .map(|(_, frame)| frame)
-            .collect();
-        if frames
-            .iter()
-            .any(|frame| frame.is_engine_code && frame.location.is_some())
-        {
-            // Only the engine's own package has line tables, so the rest are its dependencies.
-            frames
-                .iter_mut()
-                .for_each(|frame| frame.is_engine_code &= frame.location.is_some());
-        }
+        let tables = self.get_tables();
+        let mut frames = match termination.cause {
+            TerminationCause::HandlerTimeout(_) => {
+                let samples = termination
+                    .backtrace
+                    .split_inclusive(|&it| it == SAMPLE_END);
+                let samples = samples.filter_map(|sample| sample.strip_suffix(&[SAMPLE_END]));
+                merge_samples(samples.map(|it| tables.list_user_frames(it)).collect())
+            }
+            _ => tables.list_user_frames(&termination.backtrace),
+        };
         if termination.cause == TerminationCause::StackOverflow {
             // Where the stack ends depends on tracing and on libc, but the recursion does not.
             frames.sort();
@@ -94,7 +112,38 @@ impl Symbolizer {
     }
 }
 
+/// `origins` are innermost first. The outermost frames of the simulator are its event loop, so only
+/// those that the engine has called count.
+fn is_in_simulator_call(origins: impl Iterator<Item = Origin>) -> bool {
+    use Origin::{Dependency, Engine, Simulator};
+    let mut origins = origins
+        .filter(|origin| matches!(origin, Simulator | Dependency | Engine))
+        .skip_while(|&origin| origin == Dependency);
+    origins.next() == Some(Simulator)
+        && origins.any(|origin| origin != Simulator)
+        && origins.any(|origin| origin == Simulator)
+}
+
 impl Tables {
+    /// Returns the frames of the engine and its dependencies at `addresses`.
+    fn list_user_frames(&self, addresses: &[u64]) -> Vec<SourceFrame> {
+        let mut frames: Vec<_> = (addresses.iter())
+            .flat_map(|&address| self.resolve_address(address))
+            .filter(|(origin, _)| matches!(origin, Origin::Dependency | Origin::Engine))
+            .map(|(_, frame)| frame)
+            .collect();
+        if frames
+            .iter()
+            .any(|frame| frame.is_engine_code && frame.location.is_some())
+        {
+            // Only the engine's own package has line tables, so the rest are its dependencies.
+            frames
+                .iter_mut()
+                .for_each(|frame| frame.is_engine_code &= frame.location.is_some());
+        }
+        frames
+    }
+
     fn load(runner: &[u8]) -> Self {
         let file = object::File::parse(runner).expect("the build has inspected its runner");
         let load_section = |id: gimli::SectionId| {
@@ -191,10 +240,12 @@ fn classify_frame(function: &str, location: Option<&str>) -> Origin {
         |prefixes: &[&str]| prefixes.iter().any(|name| function.starts_with(name));
     match location {
         Some(path) if contains_any(path, &STANDARD_LIBRARY_PATHS) => Origin::StandardLibrary,
+        Some(path) if contains_any(path, &SIMULATOR_PATTERNS) => Origin::Simulator,
         Some(path) if contains_any(path, &HARNESS_PATTERNS) => Origin::Harness,
         Some(path) if path.contains("/registry/src/") => Origin::Dependency,
         Some(_) => Origin::Engine,
         None if starts_with_any(&STANDARD_LIBRARY_NAMES) => Origin::StandardLibrary,
+        None if starts_with_any(&SIMULATOR_PATTERNS) => Origin::Simulator,
         // Unmangled names are libc overrides and the C runtime's entry points.
         None if starts_with_any(&HARNESS_PATTERNS) || !function.contains("::") => Origin::Harness,
         None => Origin::Engine,

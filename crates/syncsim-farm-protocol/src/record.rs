@@ -7,7 +7,7 @@ use syncsim_core::result::{Coverage, Outcome};
 use syncsim_core::runner::{AttemptFailureCause, Checkpoints};
 
 use crate::document::Document;
-use crate::encoding::core_value;
+use crate::encoding::{core_value, since_version_2};
 use crate::id::{CampaignId, ExecutionId, MachineId};
 
 /// Records of one campaign from one worker. A resend is identical to the original.
@@ -80,6 +80,16 @@ pub struct AttemptRecord {
     pub cause: AttemptFailureCause,
     /// The cause in words, with the node and handler where they are known.
     pub message: String,
+    /// For a handler timeout, the function and file that hangs are grouped by.
+    #[serde(default, with = "since_version_2")]
+    pub location: Option<String>,
+}
+
+/// Returns the latest of a seed's attempts to execute that the handler timeout ended.
+pub fn find_hang_attempt(attempts: &[AttemptRecord]) -> Option<&AttemptRecord> {
+    attempts.iter().rfind(|attempt| {
+        (attempt.task, attempt.cause) == (TaskKind::Execute, AttemptFailureCause::HandlerTimeout)
+    })
 }
 
 /// The end of a shrink task. The first record of a seed is kept.

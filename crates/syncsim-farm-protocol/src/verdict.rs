@@ -4,7 +4,8 @@
 //!
 //! | Condition | Verdict |
 //! | --- | --- |
-//! | A containment trap, a mismatch while shrinking, or two different results from any campaign with the same input | `nondeterminism` |
+//! | A mismatch while shrinking, or two different results from any campaign with the same input | `nondeterminism` |
+//! | Two counted attempts ended by the handler timeout | `handler_timeout` |
 //! | Three counted failed attempts | `attempts_exhausted` |
 //! | Two of this campaign's results are a harness error | that error |
 //! | Two of this campaign's results are a failure | `fail` |
@@ -22,6 +23,9 @@ use crate::encoding::core_value;
 use crate::limits::MAX_ATTEMPT_COUNT;
 use crate::record::ResultRecord;
 
+/// The second of these attempts has twice the timeout of the first.
+const MAX_HANDLER_TIMEOUT_COUNT: usize = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
@@ -33,6 +37,7 @@ pub enum Verdict {
 impl Verdict {
     pub const NONDETERMINISM: Self = Self::HarnessError(HarnessErrorReason::Nondeterminism);
     pub const ATTEMPTS_EXHAUSTED: Self = Self::HarnessError(HarnessErrorReason::AttemptsExhausted);
+    pub const HANDLER_TIMEOUT: Self = Self::HarnessError(HarnessErrorReason::HandlerTimeout);
 
     /// Returns the verdict that enough results with this outcome give.
     pub fn from_outcome(outcome: &Outcome) -> Self {
@@ -78,6 +83,8 @@ pub struct Evidence<'a> {
     pub other_results: &'a [Fingerprint],
     /// The failed attempts that were saved while the seed was pending.
     pub attempt_count: usize,
+    /// Those of them that the handler timeout ended.
+    pub handler_timeout_count: usize,
     /// Whether a mismatch is known from elsewhere: from shrinking, or from a deleted campaign.
     pub has_known_mismatch: bool,
 }
@@ -90,6 +97,9 @@ pub fn decide_verdict(execution_count: u8, evidence: Evidence<'_>) -> Option<Ver
     });
     if has_mismatch || evidence.has_known_mismatch {
         return Some(Verdict::NONDETERMINISM);
+    }
+    if evidence.handler_timeout_count >= MAX_HANDLER_TIMEOUT_COUNT {
+        return Some(Verdict::HANDLER_TIMEOUT);
     }
     if evidence.attempt_count >= MAX_ATTEMPT_COUNT {
         return Some(Verdict::ATTEMPTS_EXHAUSTED);
@@ -168,7 +178,7 @@ mod tests {
                 results,
                 other_results,
                 attempt_count,
-                has_known_mismatch: false,
+                ..Evidence::default()
             };
             assert_eq!(
                 decide_verdict(execution_count, evidence),
@@ -184,6 +194,25 @@ mod tests {
                 mismatch,
                 "{evidence:?}"
             );
+        }
+    }
+
+    #[test]
+    fn only_a_second_handler_timeout_decides_and_none_is_a_mismatch() {
+        let decide = |results, handler_timeout_count| {
+            let evidence = Evidence {
+                results,
+                attempt_count: handler_timeout_count,
+                handler_timeout_count,
+                ..Evidence::default()
+            };
+            decide_verdict(2, evidence)
+        };
+        assert_eq!(decide(&[], 1), None);
+        assert_eq!(decide(&[PASS, PASS], 1), Some(Verdict::Pass));
+        assert_eq!(decide(&[FAIL, FAIL], 1), Some(FAIL.outcome));
+        for results in [&[][..], &[PASS], &[PASS, PASS], &[FAIL, FAIL]] {
+            assert_eq!(decide(results, 2), Some(Verdict::HANDLER_TIMEOUT));
         }
     }
 

@@ -111,6 +111,7 @@ impl SimulatedBackend {
         let behavior = Behavior::for_seed(scenario, seed);
         let Some(outcome) = behavior.get_outcome() else {
             return Attempt::Failed(FailedAttempt {
+                hang: None,
                 cause: AttemptFailureCause::CpuTimeout,
                 message: "message".into(),
                 cpu_micros: 1,
@@ -172,7 +173,9 @@ impl Backend for SimulatedBackend {
                     Task::Execute { .. } => {
                         TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
                     }
-                    Task::Shrink { .. } => TaskOutcome::Shrink(shrink_seed(seed)),
+                    Task::Shrink { .. } | Task::ShrinkHang => {
+                        TaskOutcome::Shrink(shrink_seed(seed))
+                    }
                 };
                 output.outcomes.push((seed, outcome));
                 if start.elapsed() >= Job::TARGET_DURATION {

@@ -82,6 +82,15 @@ pub struct HarnessErrorGroup {
     pub seeds: Vec<Seed>,
     pub seed: Seed,
     pub message: String,
+    /// For `handler_timeout`, the function and file in which the handlers were.
+    #[serde(default)]
+    pub location: Option<String>,
+    /// The size of the shrunk plan of `seed`, if it is a hang that was shrunk.
+    #[serde(default)]
+    pub step_count: Option<usize>,
+    /// That plan's file, relative to the output directory.
+    #[serde(default)]
+    pub failure_file: Option<String>,
     pub replay_command: String,
     /// The first differing event, if the nondeterminism recurred when the seed was traced.
     pub divergence: Option<Divergence>,

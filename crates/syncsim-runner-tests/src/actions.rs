@@ -27,6 +27,7 @@ pub fn perform_action(action: &str) -> String {
         "spin" => loop {
             black_box(());
         },
+        "spin_with_calls" => spin_with_calls(),
         "compute" => (0..200_000_000_u64)
             .fold(0, |sum, term| black_box(sum ^ term))
             .to_string(),
@@ -73,6 +74,29 @@ pub fn perform_action(action: &str) -> String {
         "spawn_process" => format!("{:?}", std::process::Command::new("/bin/true").status()),
         _ => perform_platform_action(action),
     }
+}
+
+fn spin_with_calls() -> ! {
+    #[inline(never)]
+    fn sum_terms(count: u64) -> u64 {
+        (0..count).fold(0, |sum, term| black_box(sum ^ term))
+    }
+    #[inline(never)]
+    fn sort_terms(count: u64) -> Vec<u64> {
+        let mut terms = Vec::from_iter((0..count).map(|term| black_box(term * 7 % 11)));
+        terms.sort();
+        terms
+    }
+    loop {
+        black_box((sum_terms(black_box(2_000)), sort_terms(black_box(200))));
+    }
+}
+
+/// Makes the simulator read an unmapped address, as a defect of its own would.
+pub fn crash_in_simulator(context: &mut syncsim::Context<'_>) {
+    let address = std::ptr::without_provenance::<u8>(black_box(0xffff_0000));
+    // SAFETY: none; the fault is the purpose.
+    context.put_value(b"key", unsafe { std::slice::from_raw_parts(address, 100) });
 }
 
 fn recurse_forever(depth: u64) -> u64 {

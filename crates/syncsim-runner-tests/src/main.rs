@@ -66,6 +66,9 @@ impl Engine for MisbehavingEngine {
         if let Some(action) = &self.action
             && config.client == self.client
         {
+            if action == "crash_in_simulator" {
+                actions::crash_in_simulator(context);
+            }
             // Only a trace formats this, which must not change what the action observes.
             let allocating_text = std::fmt::from_fn(|formatter| {
                 formatter.write_str(format!("about to {action}").leak())

@@ -85,7 +85,7 @@ fn crashes_are_engine_errors() {
 
 #[test]
 fn crashes_of_the_model_are_harness_errors() {
-    for action in ["panic", "overflow_stack", "spin"] {
+    for action in ["panic", "overflow_stack"] {
         let mut executor = start_wasm_executor(&format!("model_action={action}"));
         let error = get_harness_error(execute_source(&mut executor, get_source(1)));
         assert_eq!(error.reason, HarnessErrorReason::InternalError, "{action}");
@@ -93,11 +93,22 @@ fn crashes_of_the_model_are_harness_errors() {
 }
 
 #[test]
-fn exhausted_fuel_is_an_engine_error() {
-    let mut executor = start_wasm_executor("action=spin");
-    let result = execute_source(&mut executor, get_source(1));
-    assert_eq!(trace_source(&mut executor, get_source(1)).0, result);
-    assert_eq!(get_violation(result).kind, "fuel exhausted");
+fn crash_in_a_call_of_the_context_is_a_harness_error() {
+    assert_simulator_is_blamed(&mut start_wasm_executor("action=crash_in_simulator"));
+}
+
+#[test]
+fn busy_loop_is_located_and_shrunk() {
+    assert_spin_is_located_and_shrunk(&mut start_wasm_executor("action=spin"));
+}
+
+#[test]
+fn hang_in_the_model_is_not_blamed_on_a_handler() {
+    let (message, _) = execute_hang(&mut start_wasm_executor("model_action=spin"), 1);
+    assert!(
+        message.starts_with("the simulator or the model"),
+        "{message}"
+    );
 }
 
 #[test]
@@ -116,14 +127,18 @@ fn host_access_is_trapped_at_its_source_line() {
 #[test]
 fn limits_apply() {
     let limits = ExecutionLimits {
-        cpu_timeout_millis: 1,
         memory_limit_bytes: 32 << 20,
+        ..ExecutionLimits::default()
     };
     let attempt = start_wasm_executor("action=allocate").execute(get_source(1), limits);
     assert_eq!(
         get_harness_error(get_result(attempt.unwrap())).reason,
         HarnessErrorReason::MemoryLimit
     );
+    let limits = ExecutionLimits {
+        cpu_timeout_millis: 1,
+        ..limits
+    };
     let scenario = Scenario::parse(include_str!("../../../scenarios/full_scale.toml")).unwrap();
     let attempt =
         start_wasm_executor("").execute(PlanSource::Seed(&scenario, syncsim::Seed(1)), limits);

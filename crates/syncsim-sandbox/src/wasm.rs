@@ -33,7 +33,7 @@ mod host {
         /// Takes an encoded `TerminationCause`.
         pub fn terminate(cause: *const u8, length: usize) -> !;
         pub safe fn set_progress_address(progress: *const super::Progress);
-        /// Refills the fuel.
+        /// Refills the fuel, if the executor meters it.
         pub safe fn enter_handler();
     }
 }

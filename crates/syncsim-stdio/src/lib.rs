@@ -9,6 +9,7 @@ mod node;
 mod process;
 mod protocol;
 mod session;
+mod stack;
 mod usage;
 
 use std::cell::RefCell;
@@ -49,7 +50,7 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
             configuration.protocol_version
         )));
     }
-    session.answers_stack_requests = configuration.answers_stack_requests;
+    session.end_configuration(configuration.answers_stack_requests);
     let session = Rc::new(RefCell::new(session));
     match configuration.model {
         ModelName::Notebook => {
@@ -102,7 +103,9 @@ fn spawn_process(task: &Task) -> Result<ChildProcess, RunnerError> {
     let mut command = Command::new(program);
     // Python randomizes the order of sets of strings unless it is told not to.
     command.args(arguments).env("PYTHONHASHSEED", "0");
-    ChildProcess::spawn(&mut command, task.get_memory_limit_bytes()).map_err(|error| {
+    // This makes Python print its stack when it is aborted at a hang.
+    command.env("PYTHONFAULTHANDLER", "1");
+    ChildProcess::spawn(&mut command, task).map_err(|error| {
         RunnerError::IncompatibleHost(format!(
             "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \
              every machine that runs this build"

@@ -1,18 +1,26 @@
 //! The child process: its pipes, and what happens when it exits, blocks or grows too large.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, PipeWriter, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
+use syncsim::runner::{Task, is_stack_requested};
 
-use crate::usage::read_usage;
+use crate::usage::{find_innermost_process, read_usage};
 
 /// The longest line that the child may write.
 pub const MAX_LINE_BYTES: usize = 256 << 20;
-/// How long the child may sleep without using CPU time while the runner waits for it.
+/// How long the child may sleep without using CPU time before it has answered `configure`.
 pub const BLOCKED_TIMEOUT_SECONDS: u32 = 10;
 const POLLS_PER_SECOND: u32 = 10;
+/// How long a hung child may take to report its stack.
+const STACK_POLL_COUNT: u32 = 3 * POLLS_PER_SECOND;
+const MAX_DUMP_BYTES: usize = 1 << 20;
+const STACK_DESCRIPTOR_VARIABLE: &str = "SYNCSIM_STACK_DESCRIPTOR";
 const STDERR_TAIL_BYTES: usize = 4096;
 /// The child's memory is also checked whenever it takes longer than one poll.
 const LINES_PER_MEMORY_CHECK: u32 = 1024;
@@ -30,6 +38,8 @@ pub enum ProcessError {
          for real I/O, and must flush stdout after each line"
     )]
     Blocked,
+    #[error("exceeded the handler timeout")]
+    Hung,
     #[error("uses {used_bytes} bytes of memory, more than the limit of {limit_bytes}")]
     MemoryLimit { used_bytes: u64, limit_bytes: u64 },
     #[error("cannot be reached: {0}")]
@@ -49,11 +59,25 @@ pub struct ChildProcess {
     read_buffer: Box<[u8]>,
     line_count: u32,
     memory_limit_bytes: u64,
+    is_configured: bool,
+    /// A line on it asks the child for its stack.
+    stack_requests: Option<PipeWriter>,
 }
 
 impl ChildProcess {
-    pub fn spawn(command: &mut Command, memory_limit_bytes: u64) -> std::io::Result<Self> {
+    pub fn spawn(command: &mut Command, task: &Task) -> std::io::Result<Self> {
         pin_to_current_core();
+        // A hung child is aborted, once for each candidate while it is shrunk.
+        let no_core_file = Rlimit {
+            current: Some(0),
+            maximum: Some(0),
+        };
+        setrlimit(Resource::Core, no_core_file)?;
+        let stack_pipe = task.should_locate_hang().then(std::io::pipe).transpose()?;
+        if let Some((reader, _)) = &stack_pipe {
+            fcntl_setfd(reader, FdFlags::empty())?;
+            command.env(STACK_DESCRIPTOR_VARIABLE, reader.as_raw_fd().to_string());
+        }
         command.stdin(Stdio::piped());
         command.stdout(Stdio::piped());
         command.stderr(Stdio::piped());
@@ -73,8 +97,53 @@ impl ChildProcess {
             returned_length: 0,
             read_buffer: vec![0; 1 << 16].into(),
             line_count: 0,
-            memory_limit_bytes,
+            memory_limit_bytes: task.get_memory_limit_bytes(),
+            is_configured: false,
+            stack_requests: stack_pipe.map(|(_, writer)| writer),
         })
+    }
+
+    /// From now on only the handler timeout limits how long the child may sleep.
+    pub fn end_configuration(&mut self, answers_stack_requests: bool) {
+        self.is_configured = true;
+        self.stack_requests.take_if(|_| !answers_stack_requests);
+    }
+
+    /// Asks a hung child for its stack, and returns its answer if it gives one.
+    pub fn request_stack_line(&mut self) -> Option<&[u8]> {
+        self.stack_requests.as_ref()?.write_all(b"\n").ok()?;
+        self.output.clear();
+        let mut timeout_count = 0;
+        while !self.output.ends_with(b"\n") && timeout_count < STACK_POLL_COUNT {
+            match wait_for_descriptors(&mut [PollFd::new(&self.stdout, PollFlags::IN)]).ok()? {
+                0 => timeout_count += 1,
+                _ => self.read_stdout().ok()?,
+            }
+        }
+        Some(&self.output)
+    }
+
+    /// Aborts a hung child, and returns what its runtime then writes to stderr.
+    pub fn abort_for_dump(&mut self) -> String {
+        // The engine's command may be a script that starts the engine.
+        let process_id = Pid::from_raw(find_innermost_process(self.child.id()) as i32);
+        let (Some(process_id), Some(stderr)) = (process_id, &mut self.stderr) else {
+            return String::new();
+        };
+        // An error means that the process has ended, which the loop notices.
+        let _ = kill_process(process_id, Signal::ABORT);
+        let mut dump = Vec::new();
+        let mut timeout_count = 0;
+        while timeout_count < STACK_POLL_COUNT && dump.len() < MAX_DUMP_BYTES {
+            match wait_for_descriptors(&mut [PollFd::new(stderr, PollFlags::IN)]) {
+                Ok(0) => timeout_count += 1,
+                _ => match stderr.read(&mut self.read_buffer) {
+                    Ok(byte_count @ 1..) => dump.extend(&self.read_buffer[..byte_count]),
+                    _ => break,
+                },
+            }
+        }
+        String::from_utf8_lossy(&dump).into_owned()
     }
 
     /// Writes `input` and returns the next line of stdout, without its newline.
@@ -87,6 +156,9 @@ impl ChildProcess {
         let mut idle_detector = IdleDetector::default();
         let mut scanned_length = 0;
         loop {
+            if is_stack_requested() {
+                return Err(ProcessError::Hung);
+            }
             self.write_input(&mut input)?;
             let unscanned = &self.output[scanned_length..];
             if let Some(index) = unscanned.iter().position(|&byte| byte == b'\n') {
@@ -191,6 +263,9 @@ impl ChildProcess {
     }
 
     fn check_usage(&self, idle_detector: &mut IdleDetector) -> Result<(), ProcessError> {
+        if is_stack_requested() {
+            return Err(ProcessError::Hung);
+        }
         let Some(usage) = read_usage(self.child.id()) else {
             return Ok(());
         };
@@ -200,7 +275,7 @@ impl ChildProcess {
                 limit_bytes: self.memory_limit_bytes,
             });
         }
-        if !usage.is_sleeping || usage.cpu_ticks != idle_detector.cpu_ticks {
+        if self.is_configured || !usage.is_sleeping || usage.cpu_ticks != idle_detector.cpu_ticks {
             idle_detector.cpu_ticks = usage.cpu_ticks;
             idle_detector.poll_count = 0;
         }
@@ -240,9 +315,11 @@ fn wait_for_descriptors(descriptors: &mut [PollFd<'_>]) -> std::io::Result<usize
         tv_sec: 0,
         tv_nsec: (1_000_000_000 / POLLS_PER_SECOND).into(),
     };
-    Ok(rustix::io::retry_on_intr(|| {
-        poll(descriptors, Some(&timeout))
-    })?)
+    match poll(descriptors, Some(&timeout)) {
+        // The server sends a signal with its request for the stack.
+        Err(Errno::INTR) => Ok(0),
+        result => Ok(result?),
+    }
 }
 
 /// The runner and its child never run at the same time, and a wake-up on the same core costs a

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use syncsim::runner::{abandon_execution, report_unsupported_call};
+use syncsim::runner::{abandon_execution, report_child_stack, report_unsupported_call};
 use syncsim_core::engine::{EngineError, EngineResult};
 use syncsim_core::id::EditId;
 
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::{Envelope, Failure, Frame, Request, Response};
+use crate::stack::parse_stack;
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;
@@ -31,8 +32,6 @@ pub struct Session {
     pub edit_data: BTreeMap<EditId, Value>,
     /// Set once the child has exited by itself.
     pub exit_status: Option<i32>,
-    /// What the child declared in its configuration.
-    pub answers_stack_requests: bool,
 }
 
 impl Session {
@@ -44,8 +43,11 @@ impl Session {
             timer_names: BTreeSet::new(),
             edit_data: BTreeMap::new(),
             exit_status: None,
-            answers_stack_requests: false,
         }
+    }
+
+    pub fn end_configuration(&mut self, answers_stack_requests: bool) {
+        self.process.end_configuration(answers_stack_requests);
     }
 
     pub fn send_request(
@@ -102,10 +104,23 @@ impl Session {
         interned
     }
 
+    fn report_hang(&mut self) -> ! {
+        let answer = self.process.request_stack_line();
+        let failure = answer.and_then(|line| serde_json::from_slice::<Response>(line).ok()?.error);
+        let dump = match failure {
+            Some(failure) => failure.details.join("\n"),
+            None => self.process.abort_for_dump(),
+        };
+        let directory = std::env::current_dir().unwrap_or_default();
+        report_child_stack(&parse_stack(&dump, &directory))
+    }
+
     /// What depends on the host, such as an external kill, is a failed attempt and never a result.
     fn convert_process_error(&mut self, error: ProcessError) -> EngineError {
-        if let ProcessError::Exited(status) = error {
-            self.exit_status = Some(status);
+        match error {
+            ProcessError::Exited(status) => self.exit_status = Some(status),
+            ProcessError::Hung => self.report_hang(),
+            _ => {}
         }
         let kind = format!("the child process {error}");
         let stderr_tail = self.process.get_stderr_tail();
@@ -118,7 +133,10 @@ impl Session {
             ProcessError::Signaled(signal) => {
                 is_crash_signal(signal) && !stderr_tail.contains("out of memory")
             }
-            ProcessError::Blocked | ProcessError::MemoryLimit { .. } | ProcessError::Io(_) => false,
+            ProcessError::Blocked
+            | ProcessError::Hung
+            | ProcessError::MemoryLimit { .. }
+            | ProcessError::Io(_) => false,
         };
         if !is_result {
             abandon_execution(&message);

@@ -15,6 +15,20 @@ pub fn read_usage(process_id: u32) -> Option<Usage> {
     parse_usage(&text, rustix::param::page_size() as u64)
 }
 
+/// Returns the process that a chain of shells, each with one child, ends in.
+pub fn find_innermost_process(mut process_id: u32) -> u32 {
+    let find_child = |id: u32| {
+        let children = std::fs::read_to_string(format!("/proc/{id}/task/{id}/children")).ok()?;
+        let name = std::fs::read_to_string(format!("/proc/{id}/comm")).ok()?;
+        name.ends_with("sh\n")
+            .then(|| children.trim().parse().ok())?
+    };
+    while let Some(child_id) = find_child(process_id) {
+        process_id = child_id;
+    }
+    process_id
+}
+
 fn parse_usage(text: &str, page_bytes: u64) -> Option<Usage> {
     // The command name, which is field 2 in proc_pid_stat(5), may contain any character.
     let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();

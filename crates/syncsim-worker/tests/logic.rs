@@ -48,11 +48,13 @@ impl Backend for FakeBackend {
                     };
                 }
                 TIMEOUT_SEED => Attempt::Failed(FailedAttempt {
+                    hang: None,
                     cause: AttemptFailureCause::CpuTimeout,
                     message: job.limits.cpu_timeout_millis.to_string(),
                     cpu_micros: 0,
                 }),
                 KILLED_SEED => Attempt::Failed(FailedAttempt {
+                    hang: None,
                     cause: AttemptFailureCause::Killed,
                     message: String::new(),
                     cpu_micros: 0,

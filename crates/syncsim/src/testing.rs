@@ -18,8 +18,9 @@ use std::path::{Path, PathBuf};
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
-use syncsim_core::result::Outcome;
+use syncsim_core::result::{HarnessError, Outcome};
 use syncsim_core::runner::Attempt;
+use syncsim_core::runner::hang::retry_after_hang;
 use syncsim_core::runner::protocol::{EngineConfiguration, TaskSettings};
 use syncsim_core::runner::server_pair::ServerPair;
 use syncsim_core::runner::session::{PlanSource, Session};
@@ -153,15 +154,21 @@ impl TestRunner {
     }
 
     fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, String> {
-        let mut execute =
-            || match self
-                .session
-                .execute_to_end(source, TaskSettings::default(), |_| {})
-            {
-                Ok(Attempt::Completed(report)) => Ok(report.result),
-                Ok(Attempt::Failed(attempt)) => Err(attempt.message),
-                Err(error) => Err(error.to_string()),
+        let mut execute_within = |limits| {
+            let settings = TaskSettings {
+                limits,
+                ..TaskSettings::default()
             };
+            self.session.execute_to_end(source, settings, |_| {})
+        };
+        let mut execute = || match retry_after_hang(Default::default(), &mut execute_within) {
+            Ok(Attempt::Completed(report)) => Ok(report.result),
+            Ok(Attempt::Failed(attempt)) => {
+                let error = HarnessError::from(attempt);
+                Err(format!("{}: {}", error.reason, error.message))
+            }
+            Err(error) => Err(error.to_string()),
+        };
         let (first, second) = (execute()?, execute()?);
         if first != second {
             return Err(format!(

@@ -32,6 +32,9 @@ pub struct EngineArguments {
     /// The CPU time after which an execution is stopped [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     cpu_timeout: Option<Duration>,
+    /// The CPU time of one handler; it may also take six times as much wall time [default: 10s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    handler_timeout: Option<Duration>,
     /// The memory of one execution, in MiB [default: 3072]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(16..=65_536))]
     memory_limit: Option<u64>,
@@ -40,9 +43,13 @@ pub struct EngineArguments {
 impl EngineArguments {
     /// Returns `limits` with the values that were given on the command line.
     pub fn override_limits(&self, limits: ExecutionLimits) -> ExecutionLimits {
-        let cpu_timeout_millis = self.cpu_timeout.map(|timeout| timeout.as_millis() as u64);
+        let to_millis = |timeout: Duration| timeout.as_millis() as u64;
         ExecutionLimits {
-            cpu_timeout_millis: cpu_timeout_millis.unwrap_or(limits.cpu_timeout_millis),
+            cpu_timeout_millis: self
+                .cpu_timeout
+                .map_or(limits.cpu_timeout_millis, to_millis),
+            handler_timeout_millis: (self.handler_timeout)
+                .map_or(limits.handler_timeout_millis, to_millis),
             memory_limit_bytes: self
                 .memory_limit
                 .map_or(limits.memory_limit_bytes, |mebibytes| mebibytes << 20),

@@ -8,6 +8,7 @@ use syncsim::runtime::tokio_calls::find_tokio_calls;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{Coverage, HarnessError, HarnessErrorReason, Outcome};
+use syncsim_core::runner::hang::retry_after_hang;
 use syncsim_core::runner::{
     Attempt, AttemptFailureCause, EngineDescription, ExecutionLimits, ExecutionReport,
 };
@@ -31,7 +32,8 @@ use crate::terminal::print_result;
 const CHECK_VERSION: u32 = 1;
 const FAULT_FREE_EDIT_COUNT: usize = 100;
 const SAMPLE_SEED_COUNT: u64 = 8;
-const DEFAULT_CPU_TIMEOUT_MILLIS: u64 = 10_000;
+/// It exceeds the default handler timeout, so that a hang is located.
+const DEFAULT_CPU_TIMEOUT_MILLIS: u64 = 15_000;
 const ESTIMATED_CAMPAIGN_SEED_COUNT: u64 = 50_000;
 
 #[derive(Serialize)]
@@ -147,9 +149,18 @@ fn remove_faults(mut plan: Plan) -> Plan {
     plan
 }
 
+fn execute_source(
+    engine: &Engine,
+    source: PlanSource<'_>,
+    limits: ExecutionLimits,
+) -> CliResult<Attempt> {
+    engine.use_executor(|executor| {
+        retry_after_hang(limits, |limits| executor.execute(source, limits))
+    })
+}
+
 fn execute_twice(engine: &Engine, plan: &Plan, limits: ExecutionLimits) -> CliResult<Outcome> {
-    let execute_plan =
-        || engine.use_executor(|executor| executor.execute(PlanSource::Plan(plan), limits));
+    let execute_plan = || execute_source(engine, PlanSource::Plan(plan), limits);
     let (first, second) = rayon::join(execute_plan, execute_plan);
     Ok(merge_attempts(first?, second?))
 }
@@ -170,7 +181,7 @@ fn merge_attempts(first: Attempt, second: Attempt) -> Outcome {
             )
         }
         (Attempt::Failed(attempt), _) | (_, Attempt::Failed(attempt)) => {
-            (HarnessErrorReason::AttemptsExhausted, attempt.message)
+            return Outcome::HarnessError(attempt.into());
         }
     };
     Outcome::HarnessError(HarnessError { reason, message })
@@ -181,11 +192,8 @@ fn sample_seeds(
     scenario: &Scenario,
     limits: ExecutionLimits,
 ) -> CliResult<SampleReport> {
-    let execute_seed = |seed| {
-        engine.use_executor(|executor| {
-            executor.execute(PlanSource::Seed(scenario, Seed(seed)), limits)
-        })
-    };
+    let execute_seed =
+        |seed| execute_source(engine, PlanSource::Seed(scenario, Seed(seed)), limits);
     let attempts: Vec<Attempt> = (0..SAMPLE_SEED_COUNT)
         .into_par_iter()
         .map(execute_seed)
@@ -226,10 +234,7 @@ fn summarize_attempts(attempts: Vec<Attempt>) -> SampleReport {
                 if attempt.cause == AttemptFailureCause::CpuTimeout {
                     sample.timeout_count += 1;
                 } else {
-                    let (reason, message) =
-                        (HarnessErrorReason::AttemptsExhausted, attempt.message);
-                    let outcome = Outcome::HarnessError(HarnessError { reason, message });
-                    sample.record_outcome(Seed(seed), outcome);
+                    sample.record_outcome(Seed(seed), Outcome::HarnessError(attempt.into()));
                 }
                 continue;
             }
@@ -405,6 +410,7 @@ mod tests {
         for (timeout_count, expected) in [(7, ExitStatus::Success), (8, ExitStatus::Incomplete)] {
             let attempts = (0..SAMPLE_SEED_COUNT).map(|seed| match seed < timeout_count {
                 true => Attempt::Failed(FailedAttempt {
+                    hang: None,
                     cause: AttemptFailureCause::CpuTimeout,
                     message: String::new(),
                     cpu_micros: 1,
@@ -423,6 +429,7 @@ mod tests {
         let attempts =
             [AttemptFailureCause::CpuTimeout, AttemptFailureCause::Killed].map(|cause| {
                 Attempt::Failed(FailedAttempt {
+                    hang: None,
                     cause,
                     message: String::new(),
                     cpu_micros: 1,

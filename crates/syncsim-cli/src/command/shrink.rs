@@ -120,7 +120,7 @@ fn shrink_hang(subject: &ReplaySubject) -> CliResult<ShrunkFailure> {
     extract_shrunk_failure(
         subject
             .engine
-            .use_executor(|executor| executor.shrink_hang(source, subject.limits, OPTIONS))?,
+            .use_executor(|executor| executor.shrink_hang(source, subject.limits))?,
     )
 }
 

@@ -7,6 +7,7 @@ use syncsim_farm_protocol::id::SeedRange;
 
 use super::directory::*;
 use super::file::{remove_files, remove_path};
+use super::hangs::{HANGS_DIRECTORY_NAME, get_relative_hang_path};
 use crate::error::{CliError, CliResult};
 use crate::local_farm::delete_local_farm;
 
@@ -39,16 +40,21 @@ pub fn delete_results(
     delete_local_farm(&directory.join(FARM_DIRECTORY_NAME))
 }
 
-/// Returns the existing paths that a campaign of `seeds` would write in `failures/`, sorted.
+/// Returns the existing paths that a campaign of `seeds` would write in `failures/` and `hangs/`, sorted.
 fn list_failure_paths(directory: &Path, seeds: SeedRange) -> Vec<PathBuf> {
     let is_result = |path: &PathBuf| {
         let seed = (path.file_stem()).and_then(|stem| stem.to_str()?.parse().ok().map(Seed));
         seed.is_some_and(|seed| {
-            seeds.get_index(seed).is_some() && path.ends_with(get_relative_failure_path(seed))
+            let names = [
+                get_relative_failure_path(seed),
+                get_relative_hang_path(seed),
+            ];
+            seeds.get_index(seed).is_some() && names.iter().any(|name| path.ends_with(name))
         })
     };
-    let entries = directory.join(FAILURES_DIRECTORY_NAME).read_dir();
-    let entries = entries.into_iter().flatten().flatten();
+    let entries =
+        [FAILURES_DIRECTORY_NAME, HANGS_DIRECTORY_NAME].map(|name| directory.join(name).read_dir());
+    let entries = entries.into_iter().flatten().flatten().flatten();
     let mut paths: Vec<_> = entries
         .map(|entry| entry.path())
         .filter(is_result)

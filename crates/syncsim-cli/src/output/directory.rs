@@ -23,6 +23,7 @@ use super::file::{
     TEMPORARY_FILE_PREFIX, remove_path, sync_path, try_lock_exclusively, write_file_atomically,
     write_json_file,
 };
+use super::hangs::HANGS_DIRECTORY_NAME;
 use super::integrity::compute_file_digests;
 use crate::error::{CliError, CliResult};
 
@@ -47,8 +48,9 @@ pub const RESULT_FILE_NAMES: [&str; 6] = [
     HTML_REPORT_FILE_NAME,
     JUNIT_REPORT_FILE_NAME,
 ];
-const RESULT_DIRECTORY_NAMES: [&str; 3] = [
+const RESULT_DIRECTORY_NAMES: [&str; 4] = [
     FAILURES_DIRECTORY_NAME,
+    HANGS_DIRECTORY_NAME,
     BUILDS_DIRECTORY_NAME,
     FARM_DIRECTORY_NAME,
 ];

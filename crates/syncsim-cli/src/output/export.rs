@@ -20,6 +20,7 @@ use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions
 use super::directory::*;
 use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
 use super::groups::GroupAnalyzer;
+use super::hangs::write_hang_file;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::verdicts::{VerdictTally, write_verdicts};
 use crate::campaign::{CampaignInput, check_identity, get_elapsed_seconds, parse_document};
@@ -152,7 +153,8 @@ async fn write_failures(
         }
         for entry in &page.entries {
             if let Verdict::HarnessError(reason) = entry.verdict {
-                let line = HarnessErrorLine::new(entry, reason);
+                let step_count = write_hang_file(entry, input, directory)?;
+                let line = HarnessErrorLine::new(entry, reason, step_count);
                 harness_errors_file.write_json_line(&line)?;
                 tally.harness_errors.add_line(line);
             }

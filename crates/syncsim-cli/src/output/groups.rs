@@ -14,8 +14,10 @@ use syncsim_report::explanation::StepExplainer;
 use syncsim_report::group::CollectedGroup;
 use syncsim_report::html::FailureGroupDetail;
 use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
+use syncsim_report::text::format_quantity;
 
 use super::directory::{OutputDirectory, SCENARIO_FILE_NAME, get_relative_failure_path};
+use super::hangs::get_relative_hang_path;
 use super::harness_error::{CollectedHarnessErrors, HarnessErrorCause};
 use crate::campaign::CampaignInput;
 use crate::engine::Engine;
@@ -190,6 +192,20 @@ impl<'a> GroupAnalyzer<'a> {
         if errors.cause == HarnessErrorCause::Mismatch {
             self.locate_mismatch(&mut group, errors.checkpoints);
         }
+        if let Some(step_count) = group.step_count {
+            let failure_file = get_relative_hang_path(group.seed);
+            let path = self.directory.path.join(&failure_file);
+            let steps = format_quantity(step_count as u64, "step");
+            let (summary, stack) =
+                (group.message).split_at(group.message.find('\n').unwrap_or(group.message.len()));
+            group.message = format!(
+                "{summary}\nSeed {} is shrunk to {steps}.{stack}",
+                group.seed
+            );
+            group.replay_command = format!("syncsim replay {}", quote_path(&path));
+            group.failure_file = Some(failure_file);
+            return group;
+        }
         let spec = &self.input.spec;
         group.replay_command = format!(
             "syncsim replay --seed {} --engine {} --scenario {}",
@@ -209,6 +225,10 @@ impl<'a> GroupAnalyzer<'a> {
             );
             group.replay_command +=
                 &format!(" --cpu-timeout {timeout_millis}ms --memory-limit {mebibytes}");
+            group.replay_command += &format!(
+                " --handler-timeout {}ms",
+                spec.limits.handler_timeout_millis
+            );
         }
         group
     }

@@ -7,7 +7,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_core::runner::Checkpoints;
 use syncsim_farm_protocol::message::{FailureEntry, ShrinkState};
-use syncsim_farm_protocol::record::{AttemptRecord, ResultRecord, ShrinkResult};
+use syncsim_farm_protocol::record::{AttemptRecord, ResultRecord, ShrinkResult, find_hang_attempt};
 use syncsim_report::summary::{HarnessErrorGroup, MAX_LISTED_SEED_COUNT};
 use syncsim_report::trace_text::describe_result;
 
@@ -29,6 +29,10 @@ pub struct HarnessErrorLine<'a> {
     seed: Seed,
     reason: HarnessErrorReason,
     message: String,
+    /// The function and file of a hang.
+    location: Option<&'a str>,
+    /// The size of a hang's shrunk plan.
+    step_count: Option<usize>,
     results: &'a [ResultRecord],
     attempts: &'a [AttemptRecord],
     version: u32,
@@ -37,13 +41,21 @@ pub struct HarnessErrorLine<'a> {
 }
 
 impl<'a> HarnessErrorLine<'a> {
-    pub fn new(entry: &'a FailureEntry, reason: HarnessErrorReason) -> Self {
+    pub fn new(
+        entry: &'a FailureEntry,
+        reason: HarnessErrorReason,
+        step_count: Option<usize>,
+    ) -> Self {
+        let hang_attempt = find_hang_attempt(&entry.attempts)
+            .filter(|_| reason == HarnessErrorReason::HandlerTimeout);
         let (cause, message) = explain_harness_error(entry, reason);
         let (results, attempts) = (&entry.results[..], &entry.attempts[..]);
         Self {
             seed: entry.seed,
             reason,
             message,
+            location: hang_attempt.and_then(|attempt| attempt.location.as_deref()),
+            step_count,
             results,
             attempts,
             version: HARNESS_ERROR_LINE_VERSION,
@@ -75,6 +87,11 @@ fn explain_harness_error(
         });
     if let Some(message) = reported_message {
         return (HarnessErrorCause::Result, message.clone());
+    }
+    if reason == HarnessErrorReason::HandlerTimeout
+        && let Some(attempt) = find_hang_attempt(&entry.attempts)
+    {
+        return (HarnessErrorCause::FailedAttempts, attempt.message.clone());
     }
     if reason == HarnessErrorReason::AttemptsExhausted {
         let lines = entry
@@ -114,27 +131,34 @@ pub struct CollectedHarnessErrors {
     pub checkpoints: Option<[Checkpoints; 2]>,
 }
 
+/// Hangs are also grouped by their location.
+type GroupKey = (HarnessErrorReason, HarnessErrorCause, Option<String>);
+
 #[derive(Default)]
 pub struct HarnessErrorGrouper {
-    groups: BTreeMap<(HarnessErrorReason, HarnessErrorCause), CollectedHarnessErrors>,
+    groups: BTreeMap<GroupKey, CollectedHarnessErrors>,
 }
 
 impl HarnessErrorGrouper {
     pub fn add_line(&mut self, line: HarnessErrorLine<'_>) {
         let (seed, reason, cause, checkpoints) =
             (line.seed, line.reason, line.cause, line.get_checkpoints());
+        let location = line.location.map(str::to_owned);
         let group = HarnessErrorGroup {
             reason,
             harness_error_count: 0,
             seeds: Vec::new(),
             seed,
-            message: line.message,
+            message: line.message.clone(),
+            location: location.clone(),
+            step_count: line.step_count,
+            failure_file: None,
             replay_command: String::new(),
             divergence: None,
         };
         let group = &mut self
             .groups
-            .entry((reason, cause))
+            .entry((reason, cause, location))
             .or_insert(CollectedHarnessErrors {
                 group,
                 cause,
@@ -142,6 +166,11 @@ impl HarnessErrorGrouper {
             })
             .group;
         group.harness_error_count += 1;
+        if line.step_count.unwrap_or(usize::MAX) < group.step_count.unwrap_or(usize::MAX) {
+            group.seed = seed;
+            group.step_count = line.step_count;
+            group.message = line.message;
+        }
         if group.seeds.len() < MAX_LISTED_SEED_COUNT {
             group.seeds.push(seed);
         }

@@ -5,6 +5,7 @@ mod directory;
 mod export;
 mod file;
 mod groups;
+mod hangs;
 mod harness_error;
 mod integrity;
 mod saved_verdict;

@@ -21,9 +21,6 @@ use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::load_failure;
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord, SavedVerdict, find_saved_verdict};
 
-const HANG_KIND: &str = "hang";
-const HANG_CPU_TIMEOUT_MILLIS: u64 = 5_000;
-
 type EngineKey = (BuildDigest, Option<ContainmentLevel>);
 /// The digest of a build, and the options that are applied to it.
 type BuildKey = (BuildDigest, EngineOptions);
@@ -54,9 +51,9 @@ impl ReplaySubject {
         }
     }
 
-    /// Returns what the plan gave on the build that it was saved with.
+    /// Returns what the plan gave on the build that it was saved with. A hang gave no result.
     pub fn get_saved_result(&self) -> Option<(&Violation, TraceHash)> {
-        let (_, failure) = self.saved_failure.as_ref()?;
+        let (_, failure) = self.saved_failure.as_ref().filter(|_| !self.is_hang())?;
         Some(match self.get_shrunk_failure() {
             Some(shrunk) => (&shrunk.violation, shrunk.trace_hash),
             None => (&failure.violation, failure.trace_hash),
@@ -71,23 +68,11 @@ impl ReplaySubject {
             is_original: false,
             ..self
         }
-        .limit_hang()
     }
 
-    /// Returns true for a plan that was shrunk from a seed that timed out.
+    /// Returns true for the file of a seed that timed out.
     pub fn is_hang(&self) -> bool {
-        self.get_shrunk_failure()
-            .is_some_and(|shrunk| shrunk.violation.kind == HANG_KIND)
-    }
-
-    /// A shrunk hang is known not to end, so the default timeout would only waste minutes.
-    fn limit_hang(mut self) -> Self {
-        if self.is_hang()
-            && self.limits.cpu_timeout_millis == ExecutionLimits::default().cpu_timeout_millis
-        {
-            self.limits.cpu_timeout_millis = HANG_CPU_TIMEOUT_MILLIS;
-        }
-        self
+        (self.saved_failure.as_ref()).is_some_and(|(_, failure)| failure.is_hang())
     }
 
     /// Returns `None` if there is no saved failure.
@@ -191,8 +176,7 @@ impl<'a> SubjectLoader<'a> {
             saved_failure: Some((path.to_owned(), failure)),
             saved_verdict,
             is_original: self.is_original,
-        }
-        .limit_hang())
+        })
     }
 
     /// Returns the given or saved build with the saved options and then those of the command line.

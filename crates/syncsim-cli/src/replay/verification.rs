@@ -7,6 +7,7 @@ use std::path::Path;
 use serde::Serialize;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome};
+use syncsim_core::runner::hang::retry_after_hang;
 use syncsim_core::runner::{Attempt, BuildDigest, Divergence};
 use syncsim_executor::locate_divergence;
 use syncsim_farm_protocol::verdict::Verdict;
@@ -50,10 +51,7 @@ impl<'a> Replay<'a> {
                 compare_with_saved_result(subject, &report.result),
                 Some(report.result),
             ),
-            Attempt::Failed(attempt) => (
-                create_error(HarnessErrorReason::AttemptsExhausted, attempt.message),
-                None,
-            ),
+            Attempt::Failed(attempt) => (Outcome::HarnessError(attempt.into()), None),
         };
         Self {
             subject,
@@ -71,23 +69,31 @@ impl<'a> Replay<'a> {
         let explained_plan = shrunk_plan
             .filter(|plan| should_explain && plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
         let mut explainer = StepExplainer::default();
-        let first_attempt = engine.use_executor_with_output(should_explain, |executor| {
-            if explained_plan.is_none() {
-                return executor.execute(source, limits);
-            }
-            let attempt = executor.trace(source, limits, &mut |record| {
-                explainer.add_record(&record);
-                ControlFlow::Continue(())
-            })?;
-            Ok(attempt.expect("the trace was not ended early"))
-        })?;
+        let mut execute_first = |limits| {
+            engine.use_executor_with_output(should_explain, |executor| {
+                explainer = StepExplainer::default();
+                if explained_plan.is_none() {
+                    return executor.execute(source, limits);
+                }
+                let attempt = executor.trace(source, limits, &mut |record| {
+                    explainer.add_record(&record);
+                    ControlFlow::Continue(())
+                })?;
+                Ok(attempt.expect("the trace was not ended early"))
+            })
+        };
+        // A saved hang has had its second attempt.
+        let first_attempt = match subject.is_hang() {
+            true => execute_first(limits)?,
+            false => retry_after_hang(limits, execute_first)?,
+        };
         let mut replay = Self::from_attempt(subject, first_attempt);
-        if subject.is_saved_build() != Some(true)
+        if (subject.is_saved_build() != Some(true) || subject.is_hang())
             && !matches!(replay.outcome, Outcome::HarnessError(_))
         {
-            replay.compare_with_attempt(
-                engine.use_executor(|executor| executor.execute(source, limits))?,
-            );
+            replay.compare_with_attempt(engine.use_executor(|executor| {
+                retry_after_hang(limits, |limits| executor.execute(source, limits))
+            })?);
         }
         if let Some(plan) = explained_plan {
             let witness = match &replay.outcome {
@@ -114,9 +120,7 @@ impl<'a> Replay<'a> {
             return;
         };
         match attempt {
-            Attempt::Failed(attempt) => {
-                self.outcome = create_error(HarnessErrorReason::AttemptsExhausted, attempt.message)
-            }
+            Attempt::Failed(attempt) => self.outcome = Outcome::HarnessError(attempt.into()),
             Attempt::Completed(report)
                 if summarize_result(&report.result) != summarize_result(first) =>
             {

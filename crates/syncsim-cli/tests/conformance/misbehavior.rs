@@ -107,15 +107,34 @@ fn endless_loop_is_a_cpu_timeout() {
 }
 
 #[test]
-fn sleeping_child_is_a_failed_attempt() {
-    let attempt = expect_failed_attempt("sleep", ExecutionLimits::default());
-    assert_contains(&attempt.message, "was blocked");
-}
-
-#[test]
-fn closed_stdout_is_a_failed_attempt() {
-    let attempt = expect_failed_attempt("close_stdout", ExecutionLimits::default());
-    assert_contains(&attempt.message, "was blocked");
+fn hung_child_is_located_at_its_source_line() {
+    let limits = ExecutionLimits {
+        handler_timeout_millis: 300,
+        ..ExecutionLimits::default()
+    };
+    for (misbehavior, is_sleeping) in [
+        ("spin", false),
+        ("sleep", true),
+        ("sleep_in_loop", true),
+        ("close_stdout", true),
+    ] {
+        let attempt = expect_failed_attempt(misbehavior, limits);
+        let hang = attempt.hang.expect(&attempt.message);
+        assert_eq!(hang.get_location(), "misbehave in child.py");
+        assert!(hang.limit.is_wall_time() || !is_sleeping);
+        let source = include_str!("../../../../conformance/misbehaving/child.py");
+        let case = format!("case \"{misbehavior}\"");
+        let index = source
+            .lines()
+            .position(|line| line.contains(&case))
+            .unwrap();
+        let has_line = |line| {
+            attempt
+                .message
+                .contains(&format!("at child.py:{line} in the edit"))
+        };
+        assert!((index + 2..index + 4).any(has_line), "{}", attempt.message);
+    }
 }
 
 #[test]

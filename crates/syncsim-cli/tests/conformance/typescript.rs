@@ -298,3 +298,25 @@ fn invalid_project_is_invalid_input() {
         assert_contains(&message, expected);
     }
 }
+
+#[test]
+fn hang_is_located_at_its_source_line() {
+    let limits = ExecutionLimits {
+        handler_timeout_millis: 3_000,
+        ..ExecutionLimits::default()
+    };
+    for (misuse, function) in [
+        ("busy_loop", "spin"),
+        ("endless_microtasks", "awaitForever"),
+    ] {
+        let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
+        let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
+        let attempt = executor.execute(source, limits).unwrap();
+        let location = attempt.get_hang().map(|hang| hang.get_location());
+        assert_eq!(
+            location,
+            Some(format!("{function} in src/misuses.ts")),
+            "{attempt:?}"
+        );
+    }
+}

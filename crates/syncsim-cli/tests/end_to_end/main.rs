@@ -3,8 +3,11 @@
 mod bad_input;
 mod campaign_identity;
 mod certificates;
+#[cfg(target_os = "linux")]
+mod containers;
 mod farm;
 mod fault_tolerance;
+mod hangs;
 mod init;
 mod nondeterminism;
 #[cfg(target_os = "linux")]

@@ -12,6 +12,7 @@ use crate::id::{Seed, TraceHash};
 use crate::plan::{Plan, Step};
 use crate::result::{Oracle, Violation};
 use crate::runner::BuildDigest;
+use crate::runner::hang::HANG_KIND;
 use crate::scenario::Scenario;
 
 /// A failing seed. The serde form is for messages; files use `to_json` and `from_json`.
@@ -72,6 +73,11 @@ impl ShrunkFailure {
 }
 
 impl Failure {
+    /// Returns true for a shrunk hang, whose original plan has no trace hash.
+    pub fn is_hang(&self) -> bool {
+        self.violation.kind == HANG_KIND && self.trace_hash == TraceHash::default()
+    }
+
     /// Returns the options for executing the plan on another build: the saved ones, unless
     /// `overrides` has their key.
     pub fn merge_engine_options(&self, overrides: &EngineOptions) -> EngineOptions {

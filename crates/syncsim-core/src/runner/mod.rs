@@ -2,6 +2,7 @@
 
 mod digest;
 mod divergence;
+pub mod hang;
 pub mod layout;
 pub mod progress;
 pub mod protocol;
@@ -9,6 +10,7 @@ pub mod server_pair;
 pub mod session;
 mod source_path;
 pub mod termination;
+pub mod watchdog;
 
 use std::fmt;
 
@@ -16,9 +18,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::digest::BuildDigest;
 pub use self::divergence::{Checkpoints, Divergence, DivergenceWindow, HashSeedSensitivity};
+use self::hang::Hang;
 use self::layout::UnknownMembers;
 use crate::contract::Contract;
-use crate::result::ExecutionResult;
+use crate::result::{ExecutionResult, HarnessError, HarnessErrorReason};
 
 /// What a runner says about itself and its host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,24 @@ pub struct ExecutionLimits {
     pub cpu_timeout_millis: u64,
     /// Exceeding it is the result `memory_limit`.
     pub memory_limit_bytes: u64,
+    /// The CPU time of one handler. Exceeding it, or six times as much wall time, is a failed attempt.
+    #[serde(default = "get_default_handler_timeout")]
+    pub handler_timeout_millis: u64,
+}
+
+fn get_default_handler_timeout() -> u64 {
+    10_000
+}
+
+impl ExecutionLimits {
+    /// Returns the limits of a later attempt.
+    pub fn multiply_timeouts(self, factor: u64) -> Self {
+        Self {
+            cpu_timeout_millis: self.cpu_timeout_millis.saturating_mul(factor),
+            handler_timeout_millis: self.handler_timeout_millis.saturating_mul(factor),
+            ..self
+        }
+    }
 }
 
 impl Default for ExecutionLimits {
@@ -76,6 +97,7 @@ impl Default for ExecutionLimits {
         Self {
             cpu_timeout_millis: 300_000,
             memory_limit_bytes: 3 << 30,
+            handler_timeout_millis: get_default_handler_timeout(),
         }
     }
 }
@@ -97,6 +119,15 @@ pub enum Attempt {
     Failed(FailedAttempt),
 }
 
+impl Attempt {
+    pub fn get_hang(&self) -> Option<&Hang> {
+        match self {
+            Self::Completed(_) => None,
+            Self::Failed(attempt) => attempt.hang.as_deref(),
+        }
+    }
+}
+
 /// An execution that ended without a result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailedAttempt {
@@ -104,6 +135,20 @@ pub struct FailedAttempt {
     /// Names the node and handler that were running.
     pub message: String,
     pub cpu_micros: u64,
+    /// Set if `cause` is `HandlerTimeout`.
+    pub hang: Option<Box<Hang>>,
+}
+
+/// The error of a command that makes no further attempt.
+impl From<FailedAttempt> for HarnessError {
+    fn from(attempt: FailedAttempt) -> Self {
+        let reason = match attempt.cause {
+            AttemptFailureCause::HandlerTimeout => HarnessErrorReason::HandlerTimeout,
+            _ => HarnessErrorReason::AttemptsExhausted,
+        };
+        let message = attempt.message;
+        Self { reason, message }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,4 +157,12 @@ pub enum AttemptFailureCause {
     CpuTimeout,
     Killed,
     WorkerLost,
+    HandlerTimeout,
+}
+
+impl AttemptFailureCause {
+    /// Returns true if the next attempt gets doubled timeouts.
+    pub fn is_timeout(self) -> bool {
+        matches!(self, Self::CpuTimeout | Self::HandlerTimeout)
+    }
 }

@@ -94,7 +94,8 @@ impl Progress {
         self.store(DRAW_COUNT, 0);
     }
 
-    /// Records that the model or an oracle runs from now until the next frame.
+    /// Records that the simulator, the model or an oracle runs from now until the next frame.
+    #[inline]
     pub fn enter_model(&self) {
         self.store(
             NODE_AND_HANDLER,

@@ -100,7 +100,7 @@ pub struct TaskSettings {
     pub limits: ExecutionLimits,
     /// Values other than 0 change the keys of hash maps and the addresses of heap and stack.
     pub hash_seed: u32,
-    /// The CPU time after which one handler ends the task as a hang.
+    /// Where a runner of version 1 expects `limits.handler_timeout_millis`. The session sets it.
     pub handler_timeout_millis: Option<u64>,
     /// Whether the engine's stdout and stderr go to the runner's stderr instead of being discarded.
     pub shows_output: bool,
@@ -109,6 +109,8 @@ pub struct TaskSettings {
     pub streams_fired_faults: bool,
     /// The event at whose entry a task stops in the attached debugger.
     pub breakpoint_event_index: Option<u64>,
+    /// Whether a child process is to be ready for a request for its stack, which may cost it time.
+    pub locates_hang: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use super::protocol::{
     EngineConfiguration, MessageBuffer, PlanRequest, RunnerError, TaskInput, TaskMessage,
     TaskOutput, TaskRequest, TaskSettings,
 };
-use super::termination::{SourceFrame, Termination};
+use super::termination::{SourceFrame, Termination, TerminationCause};
 use super::{Attempt, ContainmentLevel, EngineDescription};
 use crate::id::Seed;
 use crate::plan::Plan;
@@ -213,7 +213,10 @@ impl Session {
         let request = TaskRequest {
             configuration: &self.configuration,
             input: self.build_input(&self.description, source)?,
-            settings,
+            settings: TaskSettings {
+                handler_timeout_millis: Some(settings.limits.handler_timeout_millis),
+                ..settings
+            },
         };
         let ended_task = run_task(&mut *self.runner, request, visit_message)?;
         self.total_cpu_micros =
@@ -280,8 +283,11 @@ fn run_task(
         output: None,
         is_canceled: false,
     };
+    let timeout_millis = request.settings.limits.handler_timeout_millis;
+    let mut termination = runner.run_task(request, &mut stream)?;
+    termination.convert_version_1_hang(timeout_millis);
     Ok(EndedTask {
-        termination: runner.run_task(request, &mut stream)?,
+        termination,
         output: stream.output.transpose()?,
         is_canceled: stream.is_canceled,
     })
@@ -289,7 +295,10 @@ fn run_task(
 
 impl EndedTask {
     fn into_attempt(self, runner: &mut dyn TaskRunner) -> Attempt {
-        if let Some(TaskOutput::Result(result)) = self.output {
+        // Sampling the stack of a hung task interrupts it, so what it writes afterwards is void.
+        if let Some(TaskOutput::Result(result)) = self.output
+            && !matches!(self.termination.cause, TerminationCause::HandlerTimeout(_))
+        {
             return self.termination.into_attempt(Some(result), &[]);
         }
         let frames = runner.resolve_backtrace(&self.termination);

@@ -20,7 +20,7 @@ pub fn remove_machine_paths(outcome: &mut Outcome) {
     }
 }
 
-fn shorten_locations(mut text: &str) -> String {
+pub fn shorten_locations(mut text: &str) -> String {
     let mut result = String::with_capacity(text.len());
     while let Some(end) = find_path_end(text) {
         let (head, tail) = text.split_at(end);

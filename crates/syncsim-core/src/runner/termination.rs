@@ -5,14 +5,17 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::progress::{Progress, ProgressSnapshot};
+use super::hang::Hang;
+use super::progress::ProgressSnapshot;
 use super::protocol::encode_value;
-use super::source_path::remove_machine_paths;
+use super::source_path::{remove_machine_paths, shorten_locations};
+use super::watchdog::HandlerLimit;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
 use crate::id::{NodeId, TraceHash};
 use crate::result::{
     Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome, Violation,
 };
+use crate::trace::HandlerFrame;
 
 /// A part of the path of every source file of this crate, also in a vendored copy.
 const CORE_SOURCE_DIRECTORY: &str = "syncsim-core/src/";
@@ -20,7 +23,8 @@ const CORE_SOURCE_DIRECTORY: &str = "syncsim-core/src/";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Termination {
     pub cause: TerminationCause,
-    /// Innermost first: addresses in the runner file of the instructions that were executing.
+    /// Innermost first: addresses in the runner file of the instructions that were executing. For
+    /// `HandlerTimeout` it holds several backtraces, each followed by `SAMPLE_END`.
     pub backtrace: Vec<u64>,
     pub progress: ProgressSnapshot,
     pub cpu_micros: u64,
@@ -38,9 +42,9 @@ pub enum TerminationCause {
     /// The engine ended the process. The text holds no ID, such as `abort` or `exit with status 0`.
     Crash(String),
     StackOverflow,
-    /// One handler of a wasm build used up its fuel.
+    /// One handler of a wasm build of version 1 used up its fuel.
     FuelExhausted,
-    /// One handler exceeded `TaskSettings::handler_timeout_millis`.
+    /// One handler of a runner of version 1 exceeded `TaskSettings::handler_timeout_millis`.
     Hang,
     /// Containment stopped an operation, which the text describes: `spawned a thread`.
     Trap(String),
@@ -55,29 +59,38 @@ pub enum TerminationCause {
     HarnessCrash(String),
     /// The name of a cause that only a newer runner knows. Further variants follow this one.
     Unknown(String),
+    /// The executor resolves the stack from the backtrace, unless it is that of a child process.
+    HandlerTimeout(Box<Hang>),
+    /// A task's answer to the server's request for the stack of its child process.
+    ChildStack(Vec<SourceFrame>),
 }
 
 impl TerminationCause {
     /// Returns `HarnessCrash` for a crash that was not in the engine's code, and otherwise `self`.
-    pub fn attribute_crash(self, progress: &Progress) -> Self {
-        let is_in_model = progress.is_in_model();
+    pub fn attribute_crash(self, is_in_harness: bool) -> Self {
         Self::HarnessCrash(match self {
             Self::Panic { location, message }
-                if is_in_model || location.contains(CORE_SOURCE_DIRECTORY) =>
+                if is_in_harness || location.contains(CORE_SOURCE_DIRECTORY) =>
             {
                 format!("panic at {location}: {message}")
             }
-            Self::Crash(name) if is_in_model => name,
-            Self::StackOverflow if is_in_model => "stack overflow".into(),
-            Self::FuelExhausted if is_in_model => "fuel exhausted".into(),
-            Self::Hang if is_in_model => "hang".into(),
+            Self::Crash(name) if is_in_harness => name,
+            Self::StackOverflow if is_in_harness => "stack overflow".into(),
+            Self::FuelExhausted if is_in_harness => "fuel exhausted".into(),
             cause => return cause,
         })
     }
 
     /// Returns false if the cause depends on the host, so that it makes a failed attempt.
     pub fn has_result(&self) -> bool {
-        !matches!(self, Self::Timeout(_) | Self::Killed(_))
+        !matches!(
+            self,
+            Self::Timeout(_)
+                | Self::Killed(_)
+                | Self::Hang
+                | Self::HandlerTimeout(_)
+                | Self::ChildStack(_)
+        )
     }
 
     /// Returns the timeout of a task that has used `cpu_micros`, if it has expired.
@@ -102,13 +115,25 @@ impl TerminationCause {
 }
 
 /// A resolved frame of a backtrace.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SourceFrame {
     pub function: String,
     /// `file:line`, if the runner has line tables.
     pub location: Option<String>,
     /// False for frames of the standard library and of dependencies from a registry.
     pub is_engine_code: bool,
+}
+
+impl SourceFrame {
+    /// Returns the location without its line number.
+    pub fn get_file(&self) -> Option<&str> {
+        let location = self.location.as_deref()?;
+        Some(location.rsplit_once(':').map_or(location, |(file, _)| file))
+    }
+
+    pub fn is_same_function(&self, other: &Self) -> bool {
+        self.function == other.function && self.get_file() == other.get_file()
+    }
 }
 
 impl fmt::Display for SourceFrame {
@@ -121,6 +146,35 @@ impl fmt::Display for SourceFrame {
 }
 
 impl Termination {
+    /// A runner of version 1 reports a hang without its limit, and one in the model as a crash.
+    pub(super) fn convert_version_1_hang(&mut self, timeout_millis: u64) {
+        let is_in_model = match &self.cause {
+            TerminationCause::Hang => false,
+            TerminationCause::HarnessCrash(description) if description == "hang" => true,
+            _ => return,
+        };
+        self.cause = TerminationCause::HandlerTimeout(Box::new(Hang {
+            limit: HandlerLimit::CpuTime(timeout_millis),
+            frame: self.progress.frame,
+            is_in_model,
+            stack: Vec::new(),
+        }));
+    }
+
+    fn create_hang_attempt(&self, hang: &Hang, frames: &[SourceFrame]) -> FailedAttempt {
+        let mut hang = hang.clone();
+        hang.stack.extend_from_slice(frames);
+        for location in hang.stack.iter_mut().flat_map(|frame| &mut frame.location) {
+            *location = shorten_locations(location);
+        }
+        FailedAttempt {
+            cause: AttemptFailureCause::HandlerTimeout,
+            message: hang.describe_timeout(&describe_handler(hang.frame)),
+            cpu_micros: self.cpu_micros,
+            hang: Some(Box::new(hang)),
+        }
+    }
+
     /// Returns the attempt of a task that wrote `result` before it ended, or did not.
     pub fn into_attempt(self, result: Option<ExecutionResult>, frames: &[SourceFrame]) -> Attempt {
         let mut result = match (result, self.classify(frames)) {
@@ -145,7 +199,7 @@ impl Termination {
 
     /// Engine crashes and deterministic limits are outcomes. Everything else is a failed attempt.
     fn classify(&self, frames: &[SourceFrame]) -> Result<Outcome, FailedAttempt> {
-        let handler = self.describe_handler();
+        let handler = describe_handler(self.progress.frame);
         let source_line = describe_source_line(frames);
         let fail = |kind: String, detail: &str| {
             let message = format!("{kind} {handler}{detail}");
@@ -163,6 +217,7 @@ impl Termination {
                 cause,
                 message: format!("{detail} {handler}"),
                 cpu_micros: self.cpu_micros,
+                hang: None,
             })
         };
         match &self.cause {
@@ -172,7 +227,7 @@ impl Termination {
             TerminationCause::Crash(name) => fail(format!("{name}{source_line}"), ""),
             TerminationCause::StackOverflow => fail("stack overflow".into(), ""),
             TerminationCause::FuelExhausted => fail("fuel exhausted".into(), ""),
-            TerminationCause::Hang => fail("hang".into(), ""),
+            TerminationCause::HandlerTimeout(hang) => Err(self.create_hang_attempt(hang, frames)),
             TerminationCause::Trap(operation) => {
                 let mut message = format!("the engine {operation}{source_line} {handler}");
                 message.extend(frames.iter().map(|frame| format!("\n  {frame}")));
@@ -204,7 +259,9 @@ impl Termination {
                 fail_attempt(AttemptFailureCause::CpuTimeout, detail)
             }
             TerminationCause::Killed(detail) => fail_attempt(AttemptFailureCause::Killed, detail),
-            TerminationCause::Finished => {
+            TerminationCause::Finished
+            | TerminationCause::Hang
+            | TerminationCause::ChildStack(_) => {
                 fail_attempt(AttemptFailureCause::Killed, "the result was lost")
             }
         }
@@ -228,15 +285,15 @@ impl Termination {
             coverage: Coverage::default(),
         }
     }
+}
 
-    fn describe_handler(&self) -> String {
-        match self.progress.frame {
-            Some(frame) => format!(
-                "in the {} handler of {} (event {}, virtual time {})",
-                frame.handler, frame.node, frame.event_index, frame.time
-            ),
-            None => "before the first handler".into(),
-        }
+fn describe_handler(frame: Option<HandlerFrame>) -> String {
+    match frame {
+        Some(frame) => format!(
+            "in the {} handler of {} (event {}, virtual time {})",
+            frame.handler, frame.node, frame.event_index, frame.time
+        ),
+        None => "before the first handler".into(),
     }
 }
 
@@ -251,11 +308,12 @@ fn describe_source_line(frames: &[SourceFrame]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::runner::progress::Progress;
 
     #[test]
     fn greatest_event_index_does_not_overflow_the_event_count() {
         let mut snapshot = Progress::new().take_snapshot();
-        snapshot.frame = Some(crate::trace::HandlerFrame {
+        snapshot.frame = Some(HandlerFrame {
             event_index: u64::MAX,
             time: Default::default(),
             node: crate::id::NodeId::Backend,
@@ -292,7 +350,7 @@ mod tests {
                 location: location.into(),
                 message: String::new(),
             };
-            let cause = panic.attribute_crash(&Progress::new());
+            let cause = panic.attribute_crash(false);
             assert_eq!(
                 matches!(cause, TerminationCause::HarnessCrash(_)),
                 is_harness_crash

@@ -175,6 +175,8 @@ impl<'a, E: Engine> Simulation<'a, E> {
             let key = self.world.seed_key.derive_named("stop");
             let cause = Cause::from_key(key.derive(node.into()).derive(start_count.into()));
             self.world.enter_handler(node, Handler::Stop, cause, 0);
+            drop(instance);
+            self.world.exit_handler();
         }
     }
 
@@ -397,6 +399,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     /// Turns a handler's error, failed assertion or misuse of the context into a violation.
     #[inline(always)]
     pub(super) fn finish_handler<T>(&mut self, result: EngineResult<T>) -> Result<T, Abort> {
+        self.world.exit_handler();
         match result {
             Ok(value) if self.world.violation.is_none() => return Ok(value),
             Ok(_) => {}

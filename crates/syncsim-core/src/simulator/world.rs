@@ -214,6 +214,15 @@ impl World {
         self.event_count += 1;
     }
 
+    /// Records that the engine has returned, so that a crash is no longer blamed on it.
+    #[inline(always)]
+    pub(super) fn exit_handler(&mut self) {
+        match self.frame_target {
+            Some((progress, _)) => progress.enter_model(),
+            None => self.observer.enter_model(),
+        }
+    }
+
     #[inline(always)]
     fn create_frame(&self, handler: Handler) -> HandlerFrame {
         let node = self.handler.node;

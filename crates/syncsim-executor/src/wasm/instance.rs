@@ -1,5 +1,8 @@
 //! One wasm instance: its imports, its limits and how it ended.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -8,10 +11,11 @@ use syncsim_core::runner::layout::Codec;
 use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::termination::{Termination, TerminationCause};
 use wasmtime::{
-    ExternType, Linker, Memory, Module, Store, StoreLimits, StoreLimitsBuilder, Trap,
-    WasmBacktrace, format_err,
+    AsContext, ExternType, Linker, Memory, Module, Store, StoreContextMut, StoreLimits,
+    StoreLimitsBuilder, Trap, UpdateDeadline, WasmBacktrace, format_err,
 };
 
+use super::hang_detector::HangDetector;
 use super::module::{LinkedModule, MAX_BACKTRACE_LENGTH};
 use crate::{AbortHandle, ExecutorError};
 
@@ -30,6 +34,8 @@ pub struct InstanceInput {
     pub limits: ExecutionLimits,
     pub sender: SyncSender<Vec<u8>>,
     pub abort_handle: AbortHandle,
+    /// Set once the reader of the output has gone.
+    pub is_canceled: Arc<AtomicBool>,
 }
 
 pub struct InstanceState {
@@ -38,9 +44,11 @@ pub struct InstanceState {
     memory_limits: StoreLimits,
     progress_address: Option<usize>,
     output: Vec<u8>,
-    uninspected_fuel: u64,
+    /// `None` unless the module uses fuel.
+    uninspected_fuel: Option<u64>,
     /// Set by an import that ends the instance.
     cause: Option<TerminationCause>,
+    hang_samples: Vec<u64>,
 }
 
 type Caller<'a> = wasmtime::Caller<'a, InstanceState>;
@@ -49,6 +57,17 @@ impl InstanceState {
     fn terminate(&mut self, cause: TerminationCause) -> wasmtime::Result<()> {
         self.cause = Some(cause);
         Err(format_err!("the task was terminated"))
+    }
+
+    fn check_interruptions(&mut self) -> wasmtime::Result<()> {
+        self.input.abort_handle.check_not_aborted()?;
+        if self.input.is_canceled.load(Relaxed) {
+            return self.terminate(TerminationCause::Killed("canceled".into()));
+        }
+        match TerminationCause::check_cpu_timeout(read_thread_cpu_micros(), self.input.limits) {
+            Some(cause) => self.terminate(cause),
+            None => Ok(()),
+        }
     }
 
     fn flush_output(&mut self) -> wasmtime::Result<()> {
@@ -111,19 +130,51 @@ fn set_progress_address(mut caller: Caller<'_>, address: u32) {
 }
 
 fn enter_handler(mut caller: Caller<'_>) -> wasmtime::Result<()> {
-    let used_fuel = HANDLER_FUEL - caller.get_fuel()?;
+    let Some(earlier_fuel) = caller.data().uninspected_fuel else {
+        return Ok(());
+    };
+    let fuel = earlier_fuel + HANDLER_FUEL - caller.get_fuel()?;
     caller.set_fuel(HANDLER_FUEL)?;
     let state = caller.data_mut();
-    state.uninspected_fuel += used_fuel;
-    if state.uninspected_fuel < INSPECTION_FUEL {
+    if fuel < INSPECTION_FUEL {
+        state.uninspected_fuel = Some(fuel);
         return Ok(());
     }
-    state.uninspected_fuel = 0;
-    state.input.abort_handle.check_not_aborted()?;
-    match TerminationCause::check_cpu_timeout(read_thread_cpu_micros(), state.input.limits) {
-        Some(cause) => state.terminate(cause),
-        None => Ok(()),
-    }
+    state.uninspected_fuel = Some(0);
+    state.check_interruptions()
+}
+
+fn read_progress(store: impl AsContext<Data = InstanceState>) -> Progress {
+    let store = store.as_context();
+    let state = store.data();
+    let image = (state.memory.zip(state.progress_address))
+        .and_then(|(memory, address)| memory.data(&store).get(address..)?.first_chunk());
+    image.map(Progress::from_image).unwrap_or_default()
+}
+
+/// Returns addresses that are relative to the code section.
+fn list_addresses(backtrace: &WasmBacktrace, code_offset: u64) -> Vec<u64> {
+    (backtrace.frames().iter())
+        .filter_map(|frame| (frame.module_offset()? as u64).checked_sub(code_offset))
+        .collect()
+}
+
+/// Has each epoch interrupt the instance, and end it if it hangs or must end for another reason.
+fn watch_epochs(store: &mut Store<InstanceState>, code_offset: u64) {
+    let mut detector = HangDetector::new(store.data().input.limits.handler_timeout_millis);
+    store.set_epoch_deadline(1);
+    store.epoch_deadline_callback(move |mut store: StoreContextMut<'_, InstanceState>| {
+        let capture_backtrace = || list_addresses(&WasmBacktrace::capture(&store), code_offset);
+        let progress = read_progress(&store);
+        let hang = detector.check_progress(&progress, read_thread_cpu_micros(), capture_backtrace);
+        let state = store.data_mut();
+        if let Some(hang) = hang {
+            state.hang_samples = std::mem::take(&mut detector.samples);
+            state.terminate(TerminationCause::HandlerTimeout(Box::new(hang)))?;
+        }
+        state.check_interruptions()?;
+        Ok(UpdateDeadline::Continue(1))
+    });
 }
 
 /// Links the runner's own imports. Any other, such as one from JavaScript, traps when it is called.
@@ -172,8 +223,9 @@ pub fn run_instance(
         memory_limits: StoreLimits::default(),
         progress_address: None,
         output: Vec::new(),
-        uninspected_fuel: 0,
+        uninspected_fuel: module.uses_fuel.then_some(0),
         cause: None,
+        hang_samples: Vec::new(),
     };
     let mut store = Store::new(module.instantiator.module().engine(), state);
     let (main, memory) = instantiate(module, &mut store).map_err(|error| {
@@ -185,22 +237,18 @@ pub fn run_instance(
     // A reader that has gone needs no more output.
     let _ = store.data_mut().flush_output();
 
-    let backtrace = (error
-        .iter()
-        .filter_map(|error| error.downcast_ref::<WasmBacktrace>()))
-    .flat_map(WasmBacktrace::frames)
-    .filter_map(|frame| (frame.module_offset()? as u64).checked_sub(module.code_offset));
-    let mut backtrace: Vec<u64> = backtrace.collect();
+    let mut backtrace = (error.as_ref().and_then(|error| error.downcast_ref()))
+        .map_or_else(Vec::new, |it| list_addresses(it, module.code_offset));
     let cause = cause.unwrap_or_else(|| describe_error(error.as_ref(), backtrace.len()));
-    if cause == TerminationCause::FuelExhausted {
+    match cause {
         // The instruction at which the fuel ends depends on tracing.
-        backtrace.clear();
+        TerminationCause::FuelExhausted => backtrace.clear(),
+        TerminationCause::HandlerTimeout(_) => backtrace.clone_from(&store.data().hang_samples),
+        _ => {}
     }
-    let image = (store.data().progress_address)
-        .and_then(|address| memory.data(&store).get(address..)?.first_chunk());
-    let progress = image.map(Progress::from_image).unwrap_or_default();
+    let progress = read_progress(&store);
     Ok(Termination {
-        cause: cause.attribute_crash(&progress),
+        cause: cause.attribute_crash(progress.is_in_model()),
         backtrace,
         progress: progress.take_snapshot(),
         cpu_micros: read_thread_cpu_micros(),
@@ -214,7 +262,10 @@ fn instantiate(
     module: &LinkedModule,
     store: &mut Store<InstanceState>,
 ) -> wasmtime::Result<(MainFunction, Memory)> {
-    store.set_fuel(HANDLER_FUEL)?;
+    match module.uses_fuel {
+        true => store.set_fuel(HANDLER_FUEL)?,
+        false => watch_epochs(store, module.code_offset),
+    }
     let instance = module.instantiator.instantiate(&mut *store)?;
     let memory = (instance.get_memory(&mut *store, "memory"))
         .ok_or_else(|| format_err!("it exports no memory"))?;

@@ -1,11 +1,16 @@
 //! Runs a wasm runner under wasmtime, with a new instance for each task.
 
+mod hang_detector;
 mod instance;
 mod module;
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
-use std::sync::mpsc::sync_channel;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::time::Duration;
 
 use syncsim_core::runner::ExecutionLimits;
 use syncsim_core::runner::layout::Codec;
@@ -22,6 +27,8 @@ use crate::{AbortHandle, Build, ExecutorError};
 
 /// The number of output chunks by which an instance may run ahead of their reader.
 const CHANNEL_CAPACITY: usize = 4;
+/// How often an instance is interrupted, to check its timeouts or to sample its stack.
+const EPOCH_DURATION: Duration = Duration::from_millis(4);
 
 pub struct WasmRunner {
     module: LinkedModule,
@@ -34,7 +41,10 @@ impl WasmRunner {
     pub fn start(build: &Build, abort_handle: &AbortHandle) -> Result<Self, ExecutorError> {
         let mut runner = Self {
             codec: Codec::default(),
-            module: load_module(build.get_runner())?,
+            module: load_module(
+                build.get_runner(),
+                build.get_runner_file().protocol_version == 1,
+            )?,
             abort_handle: abort_handle.clone(),
             symbolizer: Symbolizer::new(build),
         };
@@ -55,7 +65,9 @@ impl WasmRunner {
         mut receive_chunk: impl FnMut(&[u8]) -> ControlFlow<()>,
     ) -> Result<Termination, ExecutorError> {
         let (sender, receiver) = sync_channel(CHANNEL_CAPACITY);
+        let is_canceled = Arc::new(AtomicBool::new(false));
         let input = InstanceInput {
+            is_canceled: is_canceled.clone(),
             inputs: [request, plan],
             codec: self.codec.clone(),
             limits,
@@ -63,15 +75,24 @@ impl WasmRunner {
             abort_handle: self.abort_handle.clone(),
         };
         let module = &self.module;
+        let engine = module.instantiator.module().engine();
         let termination = std::thread::scope(|scope| {
             let thread = std::thread::Builder::new()
                 .stack_size(MAX_NATIVE_STACK_BYTES + (1 << 20))
                 .spawn_scoped(scope, || run_instance(module, input))
                 .map_err(|error| ExecutorError::Host(format!("cannot start a thread: {error}")))?;
-            // Dropping the receiver ends the instance at its next output.
-            let _ = receiver
-                .into_iter()
-                .try_for_each(|chunk| receive_chunk(&chunk));
+            loop {
+                match receiver.recv_timeout(EPOCH_DURATION) {
+                    Ok(chunk) if receive_chunk(&chunk).is_continue() => {}
+                    Err(RecvTimeoutError::Timeout) => {}
+                    _ => break,
+                }
+                engine.increment_epoch();
+            }
+            // This ends the instance at its next output, or at its next interruption.
+            drop(receiver);
+            is_canceled.store(true, Relaxed);
+            engine.increment_epoch();
             thread.join().expect("the instance's thread does not panic")
         });
         self.abort_handle.check_not_aborted()?;
@@ -137,6 +158,7 @@ impl TaskRunner for WasmRunner {
         let mut termination =
             self.run_request(request, plan, limits, |chunk| stream.push_chunk(chunk))?;
         termination.cpu_micros += generator_micros;
+        self.symbolizer.attribute_crash(&mut termination);
         Ok(termination)
     }
 

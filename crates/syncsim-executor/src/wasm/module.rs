@@ -21,12 +21,19 @@ pub struct LinkedModule {
     pub instantiator: InstancePre<InstanceState>,
     /// The offset of the code section, to which the addresses in line tables are relative.
     pub code_offset: u64,
+    /// A runner of version 1 keeps its limit on fuel, on which its saved failures may rest. Later
+    /// ones are interrupted by epochs, and have the handler timeout instead.
+    pub uses_fuel: bool,
 }
 
-static ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| {
+static FUEL_ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| create_engine(true));
+static EPOCH_ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| create_engine(false));
+
+fn create_engine(uses_fuel: bool) -> wasmtime::Result<Engine> {
     let mut config = Config::new();
     config
-        .consume_fuel(true)
+        .consume_fuel(uses_fuel)
+        .epoch_interruption(!uses_fuel)
         .cranelift_nan_canonicalization(true)
         .relaxed_simd_deterministic(true)
         .max_wasm_stack(MAX_NATIVE_STACK_BYTES)
@@ -35,25 +42,30 @@ static ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| {
         // Without a writable cache directory, every process compiles for itself.
         .cache(Cache::new(CacheConfig::new()).ok());
     Engine::new(&config)
-});
+}
 
 static MODULES: Mutex<VecDeque<(blake3::Hash, LinkedModule)>> = Mutex::new(VecDeque::new());
 
-pub fn load_module(runner: &[u8]) -> Result<LinkedModule, ExecutorError> {
+pub fn load_module(runner: &[u8], uses_fuel: bool) -> Result<LinkedModule, ExecutorError> {
     let digest = blake3::hash(runner);
     // The lock is held during compilation, so that the executors of one worker compile once.
     let mut modules = MODULES.lock().expect("no holder panicked");
     if let Some((_, module)) = modules.iter().find(|(cached, _)| *cached == digest) {
         return Ok(module.clone());
     }
-    let module = compile_module(runner)?;
+    let module = compile_module(runner, uses_fuel)?;
     modules.push_front((digest, module.clone()));
     modules.truncate(MAX_CACHED_MODULE_COUNT);
     Ok(module)
 }
 
-fn compile_module(runner: &[u8]) -> Result<LinkedModule, ExecutorError> {
-    let engine = (ENGINE.as_ref())
+fn compile_module(runner: &[u8], uses_fuel: bool) -> Result<LinkedModule, ExecutorError> {
+    let engine = if uses_fuel {
+        &FUEL_ENGINE
+    } else {
+        &EPOCH_ENGINE
+    };
+    let engine = (engine.as_ref())
         .map_err(|error| IncompatibleHost(format!("this host cannot run wasm: {error:#}")))?;
     let module = Module::new(engine, runner)
         .map_err(|error| InvalidInput(format!("invalid wasm runner: {error:#}")))?;
@@ -66,5 +78,6 @@ fn compile_module(runner: &[u8]) -> Result<LinkedModule, ExecutorError> {
         instantiator: instantiator
             .map_err(|error| InvalidInput(format!("cannot link the wasm runner: {error:#}")))?,
         code_offset: code_range.map_or(0, |(offset, _)| offset),
+        uses_fuel,
     })
 }

@@ -76,6 +76,8 @@ impl CampaignSpec {
             )
         } else if self.limits.cpu_timeout_millis == 0 {
             "the CPU timeout is 0, but must be positive".to_owned()
+        } else if self.limits.handler_timeout_millis == 0 {
+            "the handler timeout is 0, but must be positive".to_owned()
         } else if document_bytes > MAX_DOCUMENT_BYTES {
             format!(
                 "the scenario or engine description has {document_bytes} bytes; the limit is {MAX_DOCUMENT_BYTES}"

@@ -171,7 +171,7 @@ pub struct Lease {
     pub task: Task,
     /// The failed attempts that were saved when the lease was granted.
     pub attempt_count: u8,
-    /// The CPU timeout is the campaign's, doubled this many times.
+    /// The timeouts are the campaign's, doubled this many times.
     pub timeout_count: u8,
     /// The worker runs this lease while it runs nothing else, so that its loss counts as an attempt.
     pub is_isolated: bool,
@@ -184,13 +184,15 @@ pub enum Task {
     Execute { is_first: bool },
     /// A thorough task also runs the costly shrink passes.
     Shrink { is_thorough: bool },
+    /// Shrinks a seed whose verdict is `handler_timeout`.
+    ShrinkHang,
 }
 
 impl Task {
     pub fn get_kind(self) -> TaskKind {
         match self {
             Self::Execute { .. } => TaskKind::Execute,
-            Self::Shrink { .. } => TaskKind::Shrink,
+            Self::Shrink { .. } | Self::ShrinkHang => TaskKind::Shrink,
         }
     }
 }

@@ -1,10 +1,15 @@
 //! Whatever an engine does to its process, the executor returns an attempt and stays usable.
 
+use syncsim::{Engine, Seed};
+use syncsim_core::plan::generate_plan;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::runner::ContainmentLevel::{self, Full, Off, Reduced};
 use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::{HandlerFrame, Observer};
 use syncsim_executor::{Executor, ExecutorError};
+use syncsim_reference::ReferenceEngine;
 
 use crate::fixture::*;
 
@@ -51,6 +56,41 @@ fn crashes_of_the_model_are_harness_errors() {
             assert_eq!(error.reason, HarnessErrorReason::InternalError);
             assert!(error.message.contains(expected), "{level} {error:?}");
         }
+    }
+}
+
+#[test]
+fn crash_in_a_call_of_the_context_is_a_harness_error() {
+    for level in [Full, Reduced, Off] {
+        assert_simulator_is_blamed(&mut start_executor("action=crash_in_simulator", level));
+    }
+}
+
+#[test]
+fn simulator_is_marked_as_running_after_every_handler() {
+    struct MarkerObserver {
+        is_in_handler: bool,
+    }
+    impl Observer for MarkerObserver {
+        fn enter_handler(&mut self, frame: &HandlerFrame) {
+            assert!(!self.is_in_handler, "before {frame:?}");
+            self.is_in_handler = true;
+        }
+
+        fn enter_model(&mut self) {
+            self.is_in_handler = false;
+        }
+    }
+    let engine = ReferenceEngine::configure(&Default::default()).unwrap();
+    for seed in 0..20 {
+        let plan = generate_plan(&SCENARIO, &engine.get_contract(), Seed(seed)).unwrap();
+        let observer = Box::new(MarkerObserver {
+            is_in_handler: false,
+        });
+        assert_eq!(
+            execute_plan(&engine, &plan, observer).outcome,
+            Outcome::Pass
+        );
     }
 }
 
@@ -152,7 +192,6 @@ fn hangs_and_kills_are_failed_attempts() {
             CpuTimeout,
             "CPU timeout of 300 ms",
         ),
-        ("block", Reduced, CpuTimeout, "without using the CPU"),
         ("kill_self", Full, Killed, "signal 9"),
         ("kill_self", Off, Killed, "signal 9"),
     ] {
@@ -194,23 +233,6 @@ fn crash_is_shrunk() {
         panic!("expected a shrunk failure: {outcome:?}");
     };
     assert_eq!(failure.violation.kind, original.kind);
-    assert!(failure.plan.steps.len() <= 1, "{:?}", failure.plan);
-}
-
-#[test]
-fn hang_is_shrunk_only_on_request() {
-    let mut executor = start_executor("action=spin", Full);
-    let limits = ExecutionLimits {
-        cpu_timeout_millis: 1_000,
-        ..ExecutionLimits::default()
-    };
-    let outcome = executor.shrink(get_source(1), limits, ShrinkOptions::default());
-    assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
-    let outcome = executor.shrink_hang(get_source(1), limits, ShrinkOptions::default());
-    let Ok(Ok(ShrinkOutcome::Shrunk(failure))) = outcome else {
-        panic!("expected a shrunk failure: {outcome:?}");
-    };
-    assert_eq!(failure.violation.kind, "hang");
     assert!(failure.plan.steps.len() <= 1, "{:?}", failure.plan);
 }
 

@@ -5,9 +5,13 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 use syncsim_core::id::Seed;
-use syncsim_core::result::{ExecutionResult, HarnessError, Outcome, Violation};
-use syncsim_core::runner::{Attempt, ContainmentLevel, ExecutionLimits};
+use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
+use syncsim_core::runner::hang::Hang;
+use syncsim_core::runner::{
+    Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits, FailedAttempt,
+};
 use syncsim_core::scenario::Scenario;
+use syncsim_core::shrink::ShrinkOutcome;
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{Build, Executor, PlanSource};
 
@@ -125,4 +129,53 @@ pub fn create_subprocess() -> Command {
 
 pub fn is_subprocess() -> bool {
     std::env::var_os(SUBPROCESS_VARIABLE).is_some()
+}
+
+pub fn create_hang_limits() -> ExecutionLimits {
+    ExecutionLimits {
+        handler_timeout_millis: 400,
+        ..ExecutionLimits::default()
+    }
+}
+
+/// Executes a seed that must exceed the handler timeout.
+#[track_caller]
+pub fn execute_hang(executor: &mut Executor, seed: u64) -> (String, Hang) {
+    match executor.execute(get_source(seed), create_hang_limits()) {
+        Ok(Attempt::Failed(FailedAttempt {
+            cause: AttemptFailureCause::HandlerTimeout,
+            message,
+            hang: Some(hang),
+            ..
+        })) => (message, *hang),
+        attempt => panic!("expected a handler timeout: {attempt:?}"),
+    }
+}
+
+/// Checks that the action `spin` is located at its loop, and shrunk to a plan that still hangs.
+#[track_caller]
+pub fn assert_spin_is_located_and_shrunk(executor: &mut Executor) {
+    let (message, hang) = execute_hang(executor, 1);
+    let line = find_line(include_str!("../../src/actions.rs"), "\"spin\" => loop");
+    let describe_line = |line| format!("actions.rs:{line} in the start handler of client 1");
+    assert!(
+        (line..line + 3).any(|line| message.contains(&describe_line(line))),
+        "{message}"
+    );
+    let outcome = executor.shrink_hang(get_source(1), create_hang_limits());
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
+        panic!("expected a shrunk hang: {outcome:?}");
+    };
+    assert!(shrunk.plan.steps.len() <= 1, "{:?}", shrunk.plan);
+    let attempt = executor.execute(PlanSource::Plan(&shrunk.plan), create_hang_limits());
+    let location = attempt.unwrap().get_hang().map(Hang::get_location);
+    assert_eq!(location, Some(hang.get_location()));
+}
+
+/// Checks the result of the action `crash_in_simulator`.
+#[track_caller]
+pub fn assert_simulator_is_blamed(executor: &mut Executor) {
+    let error = get_harness_error(execute_every_way(executor, 1));
+    assert_eq!(error.reason, HarnessErrorReason::InternalError, "{error:?}");
+    assert!(error.message.contains("crash_in_simulator"), "{error:?}");
 }

@@ -8,6 +8,7 @@ mod containment;
 mod crashes;
 mod diagnosis;
 mod fixture;
+mod hangs;
 mod leaks;
 mod process_tree;
 mod processes;

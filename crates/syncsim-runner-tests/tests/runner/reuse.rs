@@ -158,13 +158,13 @@ fn timeout_ends_a_reused_process() {
     execute_source(&mut executor, get_source(1));
     kill_process(wait_for_child(runner), Signal::STOP).unwrap();
     let limits = ExecutionLimits {
-        cpu_timeout_millis: 1_000,
+        handler_timeout_millis: 100,
         ..ExecutionLimits::default()
     };
     let Attempt::Failed(attempt) = executor.execute(get_source(0), limits).unwrap() else {
         panic!("expected a failed attempt");
     };
-    assert_eq!(attempt.cause, AttemptFailureCause::CpuTimeout);
+    assert_eq!(attempt.cause, AttemptFailureCause::HandlerTimeout);
     assert_eq!(list_children(runner), []);
     assert_eq!(execute_source(&mut executor, get_source(0)), expected);
 }

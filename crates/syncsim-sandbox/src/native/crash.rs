@@ -8,7 +8,8 @@ use std::{io, mem, ptr};
 use syncsim_core::runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
-use super::shared::get_shared_state;
+use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};
+use super::stack_sampling::{SAMPLE_SIGNAL, record_sample};
 use super::task::is_task;
 use super::{check_status, debugger, map_memory, platform, run_on_observer_heap};
 
@@ -49,6 +50,9 @@ pub fn install_crash_handlers() -> io::Result<()> {
         for (signal, _) in CRASH_SIGNALS {
             check_status(libc::sigaction(signal, &action, ptr::null_mut()))?;
         }
+        action.sa_sigaction = record_sample as *const () as usize;
+        action.sa_flags = libc::SA_ONSTACK | libc::SA_RESTART;
+        check_status(libc::sigaction(SAMPLE_SIGNAL, &action, ptr::null_mut()))?;
         check_status(libc::atexit(handle_exit))?;
     }
     Ok(())
@@ -124,21 +128,26 @@ unsafe extern "C" {
 }
 
 /// Records the frames in the runner file. Those of shared libraries would differ between hosts.
-fn record_backtrace() {
-    extern "C" fn record_frame(context: *mut c_void, _: *mut c_void) -> c_int {
+pub fn record_backtrace() {
+    extern "C" fn record_frame(context: *mut c_void, frame_count: *mut c_void) -> c_int {
         const URC_END_OF_STACK: c_int = 5;
         let mut is_before_instruction = 0;
         // SAFETY: the unwinder passes a valid context.
         let address = unsafe { _Unwind_GetIPInfo(context, &mut is_before_instruction) };
         // A return address is one past the call, which may belong to the next source line.
         let address = address.wrapping_sub(usize::from(is_before_instruction == 0));
-        match platform::find_file_address(address) {
-            Some(address) if !get_shared_state().push_backtrace_address(address) => {
-                URC_END_OF_STACK
-            }
+        // SAFETY: the argument is the counter of `record_backtrace`.
+        let frame_count = unsafe { &mut *frame_count.cast::<usize>() };
+        if let Some(address) = platform::find_file_address(address) {
+            get_shared_state().push_backtrace_address(address);
+            *frame_count += 1;
+        }
+        match *frame_count {
+            MAX_BACKTRACE_LENGTH => URC_END_OF_STACK,
             _ => 0,
         }
     }
-    // SAFETY: the callback ignores its argument. A fault on a corrupt stack ends the task.
-    unsafe { _Unwind_Backtrace(record_frame, ptr::null_mut()) };
+    let mut frame_count = 0_usize;
+    // SAFETY: the callback expects a pointer to a `usize`. A fault on a corrupt stack ends the task.
+    unsafe { _Unwind_Backtrace(record_frame, (&raw mut frame_count).cast()) };
 }

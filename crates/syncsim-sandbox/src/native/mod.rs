@@ -15,6 +15,7 @@ mod running_task;
 mod self_test;
 mod server;
 mod shared;
+mod stack_sampling;
 mod supervisor;
 mod task;
 
@@ -28,6 +29,7 @@ pub use self::platform::advise_huge_pages;
 pub use self::platform::overrides;
 pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::shared::{get_progress, write_message};
+pub use self::stack_sampling::is_stack_requested;
 pub use self::task::spawn_child_process;
 use crate::RunnerDefinition;
 

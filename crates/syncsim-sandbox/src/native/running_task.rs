@@ -8,14 +8,15 @@ use std::{mem, ptr};
 use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::protocol::TaskSettings;
 use syncsim_core::runner::termination::TerminationCause;
+use syncsim_core::runner::watchdog::{Activity, HandlerWatchdog};
 
 use super::shared::get_shared_state;
+use super::stack_sampling::locate_hang;
 use super::{check_status, platform};
 
 const POLL_INTERVAL_MILLIS: u64 = 50;
-/// A task may use no CPU for this fraction of its CPU timeout.
-const BLOCKED_TIMEOUT_DIVISOR: u64 = 10;
-const MIN_BLOCKED_TIMEOUT_MILLIS: u64 = 2_000;
+/// A short handler timeout is checked at least this often.
+const MIN_CHECK_COUNT: u64 = 8;
 
 pub type OutputSink<'a> = &'a mut dyn FnMut(&[u8]) -> io::Result<()>;
 
@@ -27,11 +28,6 @@ pub struct RunningTask {
     pub received_bytes: usize,
     /// The CPU time that the process had used before this task.
     start_cpu_micros: u64,
-    cpu_micros: u64,
-    /// Counted in poll intervals, so that a pause of the whole machine does not add to it.
-    blocked_millis: u64,
-    /// The event count at the latest check, and the CPU time when it was first seen.
-    latest_event: (u64, u64),
 }
 
 impl RunningTask {
@@ -41,9 +37,6 @@ impl RunningTask {
             pipe: Some(pipe),
             received_bytes: 0,
             start_cpu_micros,
-            cpu_micros: 0,
-            blocked_millis: 0,
-            latest_event: (0, 0),
         }
     }
 
@@ -58,10 +51,12 @@ impl RunningTask {
         forward_output: OutputSink<'_>,
         has_ended: fn(&Self) -> bool,
     ) -> io::Result<Option<TerminationCause>> {
+        let timeout_millis = settings.limits.handler_timeout_millis;
+        let mut watchdog = HandlerWatchdog::new(timeout_millis);
         loop {
             // After the end of the stream the process is usually about to exit.
             let interval_millis = if self.pipe.is_some() {
-                POLL_INTERVAL_MILLIS
+                (timeout_millis / MIN_CHECK_COUNT).clamp(1, POLL_INTERVAL_MILLIS)
             } else {
                 1
             };
@@ -78,10 +73,16 @@ impl RunningTask {
                 }
             } else if has_exited(self.process_id)? {
                 return Ok(None);
-            } else {
-                self.blocked_millis += interval_millis;
             }
-            if let Some(timeout) = self.check_timeouts(settings) {
+            let cpu_micros = self.read_cpu_micros();
+            let activity = Activity::from(&get_shared_state().progress);
+            let waited_millis = if has_output { 0 } else { interval_millis };
+            if let Some(limit) = watchdog.check_limits(activity, cpu_micros, waited_millis) {
+                let hang = locate_hang(self.process_id, limit)?;
+                return Ok(Some(TerminationCause::HandlerTimeout(Box::new(hang))));
+            }
+            if let Some(timeout) = TerminationCause::check_cpu_timeout(cpu_micros, settings.limits)
+            {
                 return Ok(Some(timeout));
             }
         }
@@ -116,38 +117,15 @@ impl RunningTask {
         self.pipe.as_ref().map_or(-1, AsRawFd::as_raw_fd)
     }
 
-    /// Returns the timeout that has expired, if any.
-    fn check_timeouts(&mut self, settings: &TaskSettings) -> Option<TerminationCause> {
-        let limits = settings.limits;
+    /// Returns the CPU time of this task and its child process.
+    fn read_cpu_micros(&self) -> u64 {
         let child_id = get_shared_state().child_process_id.load(Relaxed);
         let total_micros: u64 = [self.process_id, child_id]
             .into_iter()
             .filter(|&id| id != 0)
             .filter_map(platform::read_cpu_micros)
             .sum();
-        let cpu_micros = total_micros.saturating_sub(self.start_cpu_micros);
-        if mem::replace(&mut self.cpu_micros, cpu_micros) != cpu_micros {
-            self.blocked_millis = 0;
-        }
-        let event_count = get_shared_state().progress.get_event_count();
-        if event_count != self.latest_event.0 {
-            self.latest_event = (event_count, cpu_micros);
-        }
-        let handler_millis = cpu_micros.saturating_sub(self.latest_event.1) / 1_000;
-        if settings
-            .handler_timeout_millis
-            .is_some_and(|timeout| handler_millis > timeout)
-        {
-            return Some(TerminationCause::Hang);
-        }
-        let blocked_timeout_millis =
-            (limits.cpu_timeout_millis / BLOCKED_TIMEOUT_DIVISOR).max(MIN_BLOCKED_TIMEOUT_MILLIS);
-        if self.blocked_millis > blocked_timeout_millis {
-            return Some(TerminationCause::Timeout(format!(
-                "the execution was blocked for {blocked_timeout_millis} ms without using the CPU"
-            )));
-        }
-        TerminationCause::check_cpu_timeout(cpu_micros, limits)
+        total_micros.saturating_sub(self.start_cpu_micros)
     }
 }
 
@@ -190,7 +168,7 @@ pub fn poll_descriptors<const N: usize>(
 }
 
 /// Returns true if the process has ended. It does not reap it.
-fn has_exited(process_id: libc::pid_t) -> io::Result<bool> {
+pub fn has_exited(process_id: libc::pid_t) -> io::Result<bool> {
     // SAFETY: all zeros is a valid `siginfo_t`, and `waitid` leaves it so if nothing has ended.
     unsafe {
         let mut details: libc::siginfo_t = mem::zeroed();

@@ -7,18 +7,21 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
 
 use syncsim_core::runner::progress::Progress;
 use syncsim_core::runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
 use syncsim_core::runner::termination::TerminationCause;
 
+use super::stack_sampling::SAMPLE_COUNT;
 use super::{map_memory, terminate_task};
 
 const RING_BYTES: usize = 64 << 10;
 const MESSAGE_CAPACITY_BYTES: usize = 512;
 const MAX_CAUSE_BYTES: usize = 32 << 10;
-const MAX_BACKTRACE_LENGTH: usize = 128;
+/// The frames of one backtrace.
+pub const MAX_BACKTRACE_LENGTH: usize = 128;
+const BACKTRACE_CAPACITY: usize = SAMPLE_COUNT * (MAX_BACKTRACE_LENGTH + 1);
 
 /// All zeros is the initial state. A task that passes touches only the first page.
 #[repr(C)]
@@ -31,9 +34,11 @@ pub struct SharedState {
     written_bytes: AtomicUsize,
     cause_bytes: AtomicUsize,
     backtrace_length: AtomicUsize,
-    backtrace: [AtomicU64; MAX_BACKTRACE_LENGTH],
+    /// Set by the server, and cleared by the task once it has recorded a sample.
+    pub is_stack_requested: AtomicBool,
     ring: [AtomicU8; RING_BYTES],
     cause: [AtomicU8; MAX_CAUSE_BYTES],
+    backtrace: [AtomicU64; BACKTRACE_CAPACITY],
 }
 
 static SHARED_STATE: OnceLock<&SharedState> = OnceLock::new();
@@ -81,6 +86,7 @@ impl SharedState {
     pub fn reset(&self) {
         self.progress.reset();
         self.child_process_id.store(0, Relaxed);
+        self.is_stack_requested.store(false, Relaxed);
         for length in [
             &self.heap_bytes,
             &self.written_bytes,
@@ -136,15 +142,12 @@ impl SharedState {
         decode_value(&bytes).ok()
     }
 
-    /// Returns false if the backtrace is full.
-    pub fn push_backtrace_address(&self, address: u64) -> bool {
+    pub fn push_backtrace_address(&self, address: u64) {
         let length = self.backtrace_length.load(Relaxed);
-        let Some(slot) = self.backtrace.get(length) else {
-            return false;
-        };
-        slot.store(address, Relaxed);
-        self.backtrace_length.store(length + 1, Release);
-        true
+        if let Some(slot) = self.backtrace.get(length) {
+            slot.store(address, Relaxed);
+            self.backtrace_length.store(length + 1, Release);
+        }
     }
 
     pub fn get_backtrace(&self) -> Vec<u64> {

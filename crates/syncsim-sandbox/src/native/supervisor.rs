@@ -98,8 +98,11 @@ impl Supervisor {
     ) -> Termination {
         let server_micros = platform::read_cpu_micros(self.process_id).unwrap_or(0);
         let charged_micros = mem::replace(&mut self.charged_cpu_micros, server_micros);
+        // At the level `sdk`, this process runs none of the engine's code.
+        let is_in_harness =
+            self.level == ContainmentLevel::Sdk || get_shared_state().progress.is_in_model();
         Termination {
-            cause: cause.attribute_crash(&get_shared_state().progress),
+            cause: cause.attribute_crash(is_in_harness),
             backtrace: get_shared_state().get_backtrace(),
             progress: get_shared_state().progress.take_snapshot(),
             cpu_micros: usage.cpu_micros + server_micros.saturating_sub(charged_micros),

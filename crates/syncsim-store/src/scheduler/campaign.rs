@@ -169,6 +169,7 @@ impl Campaign {
             *failure_count += 1;
             let mut state = TaskState::new(1);
             state.class.is_urgent = *failure_count <= URGENT_SHRINK_COUNT;
+            state.class.is_hang = shrink.is_hang;
             self.shrinks.insert_tasks(indexes.clone(), state);
         }
         self.shrinks
@@ -206,12 +207,11 @@ impl Campaign {
             )
             .clamp(1, MAX_LEASE_SEED_COUNT);
         let as_shrink = |run: TaskRun| {
-            (
-                Task::Shrink {
-                    is_thorough: run.class.is_urgent,
-                },
-                run,
-            )
+            let is_thorough = run.class.is_urgent;
+            match run.class.is_hang {
+                true => (Task::ShrinkHang, run),
+                false => (Task::Shrink { is_thorough }, run),
+            }
         };
         let as_execution = |run: TaskRun| {
             (

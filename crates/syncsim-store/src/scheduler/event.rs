@@ -63,8 +63,9 @@ pub struct SeedProgress {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PendingShrink {
     pub oracle: Oracle,
-    /// The violation's failure kind.
+    /// The violation's failure kind, or the location of a hang.
     pub kind: String,
+    pub is_hang: bool,
     pub attempts: AttemptCounts,
 }
 

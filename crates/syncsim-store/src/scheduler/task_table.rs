@@ -31,6 +31,8 @@ pub(super) struct TaskClass {
     pub loss_count: u8,
     /// Whether the task goes to the front of the queue.
     pub is_urgent: bool,
+    /// Whether a shrink task is that of a hang.
+    pub is_hang: bool,
 }
 
 impl TaskClass {

@@ -102,6 +102,7 @@ fn create_lost_attempt(lease: &Lease, worker: WorkerId, machine: MachineId) -> R
         task: lease.task.get_kind(),
         cause: AttemptFailureCause::WorkerLost,
         message: format!("worker {worker} stopped responding while it ran only this seed"),
+        location: None,
     });
     batch
 }

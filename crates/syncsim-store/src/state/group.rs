@@ -18,6 +18,8 @@ use crate::error::StoreError;
 
 /// A status lists the largest groups up to this count, so that its size is bounded.
 const MAX_LISTED_GROUP_COUNT: usize = 1000;
+/// How many hangs of each location are shrunk. Each takes at least one whole handler timeout.
+const SHRUNK_HANG_COUNT: u64 = 2;
 const MAX_EXAMPLE_MESSAGE_BYTES: usize = 4096;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -96,6 +98,19 @@ impl Rows {
             _ => self.remove(member_key),
         }
         Ok(())
+    }
+
+    /// Counts a new hang, and returns whether it is one of the first at `location`.
+    pub(super) fn count_hang(
+        &mut self,
+        campaign: CampaignId,
+        location: &str,
+    ) -> Result<bool, StoreError> {
+        let digest = Digest::from_content(location.as_bytes());
+        let key = key::encode_group_data(campaign, CampaignData::HangCounts, &digest);
+        let hang_count = self.get::<u64>(&key)?.unwrap_or(0) + 1;
+        self.put(key, &hang_count);
+        Ok(hang_count <= SHRUNK_HANG_COUNT)
     }
 
     /// Returns the groups, largest first.

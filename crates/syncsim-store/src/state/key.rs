@@ -30,6 +30,7 @@ pub enum CampaignData {
     GroupMembers,
     PendingShrinks,
     BlockStates,
+    HangCounts,
 }
 
 /// Enough of a digest to make a collision infeasible.

@@ -183,7 +183,11 @@ impl Transaction<'_> {
             (before.verdict, state.slot.verdict),
             (None, Some(Verdict::Fail(_)))
         );
-        if is_new_failure && campaign.remaining_shrink_count > 0 {
+        let is_early_hang = match state.detail.get_hang_location() {
+            Some(location) if before.verdict.is_none() => self.rows.count_hang(id, location)?,
+            _ => false,
+        };
+        if (is_new_failure || is_early_hang) && campaign.remaining_shrink_count > 0 {
             campaign.remaining_shrink_count -= 1;
             state.detail.shrink = ShrinkState::Pending;
         }

@@ -2,12 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
-use syncsim_core::result::{Outcome, Violation};
+use syncsim_core::result::{Oracle, Outcome, Violation};
 use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm_protocol::id::MachineId;
 use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm_protocol::message::ShrinkState;
-use syncsim_farm_protocol::record::{AttemptRecord, ResultRecord, ShrinkResult, TaskKind};
+use syncsim_farm_protocol::record::{
+    AttemptRecord, ResultRecord, ShrinkResult, TaskKind, find_hang_attempt,
+};
 use syncsim_farm_protocol::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
 };
@@ -55,16 +57,28 @@ impl SeedDetail {
         let mut counts = AttemptCounts::default();
         for attempt in self.attempts.iter().filter(|attempt| attempt.task == task) {
             counts.total_count += 1;
-            counts.cpu_timeout_count += u8::from(attempt.cause == AttemptFailureCause::CpuTimeout);
+            counts.cpu_timeout_count += u8::from(attempt.cause.is_timeout());
         }
         counts
     }
 
+    /// Returns `None` unless the verdict is `handler_timeout`.
+    pub fn get_hang_location(&self) -> Option<&str> {
+        let attempt = find_hang_attempt(&self.attempts)?;
+        (self.verdict == Some(Verdict::HANDLER_TIMEOUT))
+            .then(|| attempt.location.as_deref().unwrap_or_default())
+    }
+
     pub fn get_pending_shrink(&self) -> Option<PendingShrink> {
-        let violation = self.get_violation()?;
+        let hang_location = self.get_hang_location();
+        let (oracle, kind) = match hang_location {
+            Some(location) => (Oracle::EngineError, location),
+            None => (self.get_violation()).map(|it| (it.oracle, it.kind.as_str()))?,
+        };
         (self.shrink == ShrinkState::Pending).then(|| PendingShrink {
-            oracle: violation.oracle,
-            kind: violation.kind.clone(),
+            oracle,
+            kind: kind.to_owned(),
+            is_hang: hang_location.is_some(),
             attempts: self.count_attempts(TaskKind::Shrink),
         })
     }
@@ -203,8 +217,11 @@ impl SeedState {
 
     /// Returns whether the result is kept. A mismatch is kept even after the task has ended.
     pub fn add_shrink(&mut self, result: &ShrinkResult) -> bool {
-        let Some(Verdict::Fail(oracle)) = self.slot.verdict else {
-            return false;
+        let oracle = match (self.slot.verdict, result) {
+            (Some(Verdict::Fail(oracle)), _) => oracle,
+            // Shrinking a hang rests on real time, so it can show no mismatch.
+            (Some(Verdict::HANDLER_TIMEOUT), ShrinkResult::Shrunk { group, .. }) => group.oracle,
+            _ => return false,
         };
         self.detail.shrink = ShrinkState::Ended(match result {
             ShrinkResult::Shrunk { group, .. } if group.oracle != oracle => {
@@ -241,6 +258,10 @@ impl SeedState {
                 .count_attempts(TaskKind::Execute)
                 .total_count
                 .into(),
+            handler_timeout_count: (self.detail.attempts.iter())
+                .filter(|it| it.task == TaskKind::Execute)
+                .filter(|it| it.cause == AttemptFailureCause::HandlerTimeout)
+                .count(),
             has_known_mismatch: matches!(
                 self.detail.shrink,
                 ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })

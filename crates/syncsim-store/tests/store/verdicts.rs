@@ -27,6 +27,7 @@ fn create_failure(seed: u64, execution_id: u64) -> ResultRecord {
 
 fn create_attempt(seed: u64, execution_id: u64, task: TaskKind) -> AttemptRecord {
     AttemptRecord {
+        location: None,
         seed: Seed(seed),
         execution_id: ExecutionId(execution_id),
         task,

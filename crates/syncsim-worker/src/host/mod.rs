@@ -5,6 +5,7 @@ mod chunk_server;
 mod core_claim;
 mod download;
 mod history;
+mod known_hangs;
 mod metrics;
 mod native_backend;
 mod protection;

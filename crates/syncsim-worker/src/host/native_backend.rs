@@ -13,6 +13,7 @@ use super::cache::{BuildCache, CacheLookup};
 use super::chunk_server::ChunkServer;
 use super::download::download_build;
 use super::history::HistoryFile;
+use super::known_hangs::BuildHangs;
 use super::metrics::WorkerMetrics;
 use super::slot::{Slot, start_executor};
 use crate::backend::{Backend, ExchangeEvent, Job, JobOutput};
@@ -30,6 +31,7 @@ pub(super) struct NativeBackend {
 
 pub(super) struct ReadyBuild {
     build: Build,
+    hangs: BuildHangs,
     /// The executor that tested the build. While it lives, a slot that returns to the build need not
     /// extract or compile it again.
     _executor: Executor,
@@ -65,8 +67,11 @@ impl NativeBackend {
                 cache.save_build(offer.manifest.digest, &content);
             }
             let build = Build::from_bytes(content).map_err(|error| error.to_string())?;
-            start_executor(&build, &offer.environment)
-                .map(|_executor| ReadyBuild { build, _executor })
+            start_executor(&build, &offer.environment).map(|_executor| ReadyBuild {
+                build,
+                hangs: BuildHangs::default(),
+                _executor,
+            })
         };
         let build = run_blocking(start_build).await??;
         let total_seconds = started_at.elapsed().as_secs_f64();
@@ -97,9 +102,9 @@ impl Backend for NativeBackend {
         let build = self
             .lock_builds()
             .get(&BuildKey::from(&*job.spec))
-            .map(|ready| ready.build.clone());
-        let build = build.expect("a job starts only while its build is ready");
-        let output = self.slots[job.slot_index].run_job(job, build);
+            .map(|ready| (ready.build.clone(), ready.hangs.clone()));
+        let (build, hangs) = build.expect("a job starts only while its build is ready");
+        let output = self.slots[job.slot_index].run_job(job, build, hangs);
         Box::pin(async {
             let output = output.await;
             self.metrics.record_job(&output);

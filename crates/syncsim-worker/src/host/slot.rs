@@ -12,10 +12,11 @@ use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, PlanSource};
 use syncsim_farm_protocol::document::Document;
 use syncsim_farm_protocol::message::{BuildKey, Environment, Task};
-use syncsim_farm_protocol::record::ShrinkResult;
+use syncsim_farm_protocol::record::{ShrinkResult, TaskKind};
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;
+use super::known_hangs::{BuildHangs, KnownHangs};
 use crate::backend::{Job, JobOutput, TaskOutcome};
 
 /// How often a task is tried on a new runner before the runner's death is blamed on the task.
@@ -26,7 +27,13 @@ const MIN_PINNED_SEED_COUNT: u64 = 64;
 const CORE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Message {
-    RunJob(Job, Build, Cancellation, oneshot::Sender<JobOutput>),
+    RunJob(
+        Job,
+        Build,
+        BuildHangs,
+        Cancellation,
+        oneshot::Sender<JobOutput>,
+    ),
     ReleaseBuild(BuildKey),
 }
 
@@ -80,12 +87,17 @@ impl Slot {
     }
 
     /// Dropping the future cancels the job.
-    pub fn run_job(&self, job: Job, build: Build) -> impl Future<Output = JobOutput> + use<> {
+    pub fn run_job(
+        &self,
+        job: Job,
+        build: Build,
+        hangs: BuildHangs,
+    ) -> impl Future<Output = JobOutput> + use<> {
         let (sender, receiver) = oneshot::channel();
         let guard = CancelOnDrop(Cancellation::default());
         _ = self
             .sender
-            .send(Message::RunJob(job, build, guard.0.clone(), sender));
+            .send(Message::RunJob(job, build, hangs, guard.0.clone(), sender));
         async move {
             let _guard = guard;
             let host_error = Some("the job slot's thread has ended".to_owned());
@@ -124,8 +136,9 @@ impl SlotThread {
     fn serve_messages(&mut self, receiver: mpsc::Receiver<Message>) {
         while let Some(message) = self.receive_message(&receiver) {
             match message {
-                Message::RunJob(job, build, cancellation, sender) => {
-                    let output = self.run_job(&job, &build, &cancellation);
+                Message::RunJob(job, build, hangs, cancellation, sender) => {
+                    let hangs = hangs.get_campaign_hangs(&job);
+                    let output = self.run_job(&job, &build, &hangs, &cancellation);
                     _ = sender.send(output);
                 }
                 Message::ReleaseBuild(key) => _ = self.executor.take_if(|(held, _)| *held == key),
@@ -151,7 +164,13 @@ impl SlotThread {
         self.core_claim = core_claim;
     }
 
-    fn run_job(&mut self, job: &Job, build: &Build, cancellation: &Cancellation) -> JobOutput {
+    fn run_job(
+        &mut self,
+        job: &Job,
+        build: &Build,
+        hangs: &KnownHangs,
+        cancellation: &Cancellation,
+    ) -> JobOutput {
         let started_at = Instant::now();
         let key = BuildKey::from(&*job.spec);
         self.executor.take_if(|(held, _)| *held != key);
@@ -162,7 +181,7 @@ impl SlotThread {
         let mut output = JobOutput::default();
         for seed in job.seeds.iter() {
             let outcome = match &scenario {
-                Ok(scenario) => self.run_task(job, build, scenario, seed, cancellation),
+                Ok(scenario) => self.run_task(job, build, hangs, scenario, seed, cancellation),
                 Err(error) => Ok(reject_input(job.task, format!("invalid scenario: {error}"))),
             };
             match outcome {
@@ -185,6 +204,7 @@ impl SlotThread {
         &mut self,
         job: &Job,
         build: &Build,
+        hangs: &KnownHangs,
         scenario: &Scenario,
         seed: Seed,
         cancellation: &Cancellation,
@@ -193,8 +213,9 @@ impl SlotThread {
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
             cancellation.set_running_call(Some(executor.get_abort_handle()))?;
-            let call =
-                AssertUnwindSafe(|| call_executor(executor, job, PlanSource::Seed(scenario, seed)));
+            let call = AssertUnwindSafe(|| {
+                call_executor(executor, job, hangs, PlanSource::Seed(scenario, seed))
+            });
             let result = catch_unwind(call);
             // An aborted executor refuses all later calls.
             cancellation
@@ -230,31 +251,34 @@ impl SlotThread {
 fn call_executor(
     executor: &mut Executor,
     job: &Job,
+    hangs: &KnownHangs,
     source: PlanSource<'_>,
 ) -> Result<TaskOutcome, ExecutorError> {
-    let Task::Shrink { is_thorough } = job.task else {
-        return executor
-            .execute(source, job.limits)
-            .map(TaskOutcome::Attempt);
+    let result = match job.task {
+        Task::Execute { .. } => {
+            return (hangs.execute_seed(executor, job, source)).map(TaskOutcome::Attempt);
+        }
+        Task::Shrink { is_thorough } => {
+            executor.shrink(source, job.limits, ShrinkOptions { is_thorough })?
+        }
+        Task::ShrinkHang => executor.shrink_hang(source, job.limits)?,
     };
-    Ok(
-        match executor.shrink(source, job.limits, ShrinkOptions { is_thorough })? {
-            Ok(ShrinkOutcome::Shrunk(shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
-                group: shrunk.get_group_key(),
-                step_count: shrunk.plan.steps.len() as u32,
-                shrunk_failure: Document::from_value(&shrunk),
-            }),
-            Ok(ShrinkOutcome::Nondeterministic { message }) => {
-                TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message })
-            }
-            Err(attempt) => TaskOutcome::Attempt(Attempt::Failed(attempt)),
-        },
-    )
+    Ok(match result {
+        Ok(ShrinkOutcome::Shrunk(shrunk)) => TaskOutcome::Shrink(ShrinkResult::Shrunk {
+            group: shrunk.get_group_key(),
+            step_count: shrunk.plan.steps.len() as u32,
+            shrunk_failure: Document::from_value(&shrunk),
+        }),
+        Ok(ShrinkOutcome::Nondeterministic { message }) => {
+            TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message })
+        }
+        Err(attempt) => TaskOutcome::Attempt(Attempt::Failed(attempt)),
+    })
 }
 
 /// Input that the build cannot run fails alike on every worker, so it is a result.
 fn reject_input(task: Task, message: String) -> TaskOutcome {
-    if let Task::Shrink { .. } = task {
+    if task.get_kind() == TaskKind::Shrink {
         return create_killed_attempt(message);
     }
     let reason = HarnessErrorReason::InvalidPlan;
@@ -280,6 +304,7 @@ fn create_killed_attempt(message: String) -> TaskOutcome {
         cause: AttemptFailureCause::Killed,
         message,
         cpu_micros: 0,
+        hang: None,
     };
     TaskOutcome::Attempt(Attempt::Failed(attempt))
 }

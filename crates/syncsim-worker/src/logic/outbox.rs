@@ -183,7 +183,10 @@ fn add_attempt(
     lease: &Lease,
     seed: Seed,
     FailedAttempt {
-        cause, mut message, ..
+        cause,
+        mut message,
+        hang,
+        ..
     }: FailedAttempt,
 ) -> usize {
     let task = lease.task.get_kind();
@@ -191,13 +194,16 @@ fn add_attempt(
     // a shared ID they count once, so an attempt counts only if it began after the previous one ended.
     let execution_id =
         ExecutionId(seed.0 << 16 | (task as u64) << 8 | u64::from(lease.attempt_count));
-    let text_bytes = truncate_text(&mut message, MAX_TEXT_BYTES);
+    let mut location = hang.map(|hang| hang.get_location());
+    let text_bytes = truncate_text(&mut message, MAX_TEXT_BYTES)
+        + (location.as_mut()).map_or(0, |location| truncate_text(location, MAX_KIND_BYTES));
     batch.attempts.push(AttemptRecord {
         seed,
         execution_id,
         task,
         cause,
         message,
+        location,
     });
     text_bytes
 }
@@ -225,6 +231,7 @@ fn add_shrink(
             cause: AttemptFailureCause::Killed,
             message,
             cpu_micros: 0,
+            hang: None,
         };
         return add_attempt(batch, lease, seed, attempt);
     }

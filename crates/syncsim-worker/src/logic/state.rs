@@ -310,9 +310,8 @@ impl WorkerLogic {
                 timeout_count,
                 ..
             } = local.lease;
-            let mut limits = local.spec.limits;
             let timeout_factor = 2u64.saturating_pow(timeout_count.into());
-            limits.cpu_timeout_millis = limits.cpu_timeout_millis.saturating_mul(timeout_factor);
+            let limits = local.spec.limits.multiply_timeouts(timeout_factor);
             let spec = local.spec.clone();
             self.commands.push(Command::RunJob(Job {
                 slot_index,

@@ -13,16 +13,19 @@ use syncsim_core::runner::protocol::{
     EngineConfiguration, TaskMessage, TaskSettings, decode_value,
 };
 pub use syncsim_core::runner::protocol::{RunnerError, TaskOutput};
+pub use syncsim_core::runner::termination::SourceFrame;
 use syncsim_core::runner::termination::TerminationCause;
 use syncsim_core::simulator::execute_plan_without_cleanup;
-#[cfg(unix)]
-pub use syncsim_sandbox::spawn_child_process;
 #[doc(hidden)]
 pub use syncsim_sandbox::{RunnerDefinition, define_runner};
 use syncsim_sandbox::{TaskBytes, get_progress, terminate_task, write_message};
+#[cfg(unix)]
+pub use syncsim_sandbox::{is_stack_requested, spawn_child_process};
 
 use self::observer::TaskObserver;
 use crate::{Engine, EngineOptions};
+
+const MAX_CHILD_FRAME_COUNT: usize = 24;
 
 /// Defines the `main` function of a runner for an [`Engine`].
 ///
@@ -83,6 +86,11 @@ impl Task {
 
     pub fn get_memory_limit_bytes(&self) -> u64 {
         self.settings.limits.memory_limit_bytes
+    }
+
+    /// Returns true if a child process should be ready to report its stack, even at some cost.
+    pub fn should_locate_hang(&self) -> bool {
+        self.settings.locates_hang
     }
 
     /// Runs the task on `engine`. The engine's nodes are not dropped, as the process is reset or exits next.
@@ -155,4 +163,21 @@ pub fn report_unsupported_call(text: &str) -> ! {
 /// Ends the execution with the harness error `internal_error`, for a model that cannot give an answer.
 pub fn report_model_error(message: &str) -> ! {
     terminate_task(|| TerminationCause::HarnessCrash(format!("{message:.4000}")))
+}
+
+/// Ends a hung execution with the stack of its child process, innermost frame first. Call it once
+/// `is_stack_requested` returns true.
+pub fn report_child_stack(stack: &[SourceFrame]) -> ! {
+    let truncate_frame = |frame: &SourceFrame| SourceFrame {
+        function: format!("{:.100}", frame.function),
+        location: (frame.location.as_ref()).map(|location| format!("{location:.200}")),
+        is_engine_code: frame.is_engine_code,
+    };
+    // A long chain of library frames must not displace the engine's line.
+    let engine_index = stack.iter().position(|frame| frame.is_engine_code);
+    let skipped_count = engine_index
+        .unwrap_or(0)
+        .saturating_sub(MAX_CHILD_FRAME_COUNT / 2);
+    let frames = stack.iter().skip(skipped_count).take(MAX_CHILD_FRAME_COUNT);
+    terminate_task(|| TerminationCause::ChildStack(frames.clone().map(truncate_frame).collect()))
 }

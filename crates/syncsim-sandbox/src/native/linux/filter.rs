@@ -17,6 +17,7 @@ use seccompiler::{
 use super::check_status;
 use super::policy::{ENTROPY_DESCRIPTOR, FUTEX_OPERATION_MASK};
 use crate::native::allocator::ENGINE_ADDRESSES;
+use crate::native::stack_sampling::SAMPLE_SIGNAL;
 
 /// Calls of a task or the server that leave the state of the process as it is.
 const STATELESS_CALLS: &[c_long] = &[
@@ -84,12 +85,14 @@ fn compile_filter() -> Result<BpfProgram, BackendError> {
         (libc::SYS_clone, 0, Eq, libc::SIGCHLD),
         (libc::SYS_sched_getaffinity, 0, Ne, 0),
         (libc::SYS_kill, 1, Eq, libc::SIGKILL),
+        (libc::SYS_kill, 1, Eq, SAMPLE_SIGNAL),
         // The CPU clock of a process has a negative ID.
         (libc::SYS_clock_gettime, 0, Gt, i32::MAX),
     ] {
         let length = SeccompCmpArgLen::Dword;
         let condition = SeccompCondition::new(argument_index, length, comparison, value as u64)?;
-        rules.insert(number, vec![SeccompRule::new(vec![condition])?]);
+        let rule = SeccompRule::new(vec![condition])?;
+        rules.entry(number).or_default().push(rule);
     }
     let architecture = std::env::consts::ARCH.try_into()?;
     SeccompFilter::new(rules, Trap, Allow, architecture)?.try_into()

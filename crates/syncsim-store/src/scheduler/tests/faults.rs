@@ -73,6 +73,7 @@ fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
     for HeldLease { lease, .. } in std::mem::take(&mut worker.leases) {
         let mut batch = RecordBatch::new(lease.campaign, worker.machine);
         batch.attempts = Vec::from_iter(lease.seeds.iter().map(|seed| AttemptRecord {
+            location: None,
             seed,
             execution_id: ExecutionId(lease.attempt_count.into()),
             task: TaskKind::Execute,

@@ -16,6 +16,7 @@ const THOROUGH_SHRINK: Task = Task::Shrink { is_thorough: true };
 fn add_failure(fixture: &mut Fixture, campaign: CampaignId, seed: u64, kind: &str) {
     let seed = Seed(seed);
     let task = PendingShrink {
+        is_hang: false,
         oracle: Oracle::Model,
         kind: kind.to_owned(),
         attempts: AttemptCounts::default(),

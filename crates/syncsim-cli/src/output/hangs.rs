@@ -1,0 +1,51 @@
+//! Saves the shrunk plans of seeds whose verdict is `handler_timeout`.
+//!
+//! They are failure files, but are kept apart from `failures/`, which has one for each `fail`.
+
+use syncsim_core::failure::{Failure, ShrunkFailure};
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_farm_protocol::message::{FailureEntry, ShrinkState};
+use syncsim_farm_protocol::record::ShrinkResult;
+use syncsim_farm_protocol::verdict::Verdict;
+
+use super::directory::OutputDirectory;
+use super::file::{sync_path, write_file_atomically};
+use crate::campaign::{CampaignInput, parse_document};
+use crate::error::{CliError, CliResult};
+
+pub const HANGS_DIRECTORY_NAME: &str = "hangs";
+
+pub fn get_relative_hang_path(seed: Seed) -> String {
+    format!("{HANGS_DIRECTORY_NAME}/{seed}.json")
+}
+
+/// Writes the file of `entry` if it is a shrunk hang, and returns its number of steps.
+pub fn write_hang_file(
+    entry: &FailureEntry,
+    input: &CampaignInput,
+    directory: &OutputDirectory,
+) -> CliResult<Option<usize>> {
+    let (Verdict::HANDLER_TIMEOUT, ShrinkState::Ended(ShrinkResult::Shrunk { shrunk_failure, .. })) =
+        (entry.verdict, &entry.shrink)
+    else {
+        return Ok(None);
+    };
+    let shrunk: ShrunkFailure = parse_document(shrunk_failure, "shrunk hang")?;
+    let step_count = shrunk.plan.steps.len();
+    let failure = Failure {
+        seed: entry.seed,
+        build: input.spec.build,
+        engine_options: Some(input.build.get_options().clone()),
+        scenario: input.scenario.clone(),
+        violation: shrunk.violation.clone(),
+        trace_hash: TraceHash::default(),
+        shrunk_failure: Some(shrunk),
+    };
+    let hangs_directory = directory.path.join(HANGS_DIRECTORY_NAME);
+    std::fs::create_dir_all(&hangs_directory)
+        .map_err(CliError::from_io("create", &hangs_directory))?;
+    let path = directory.path.join(get_relative_hang_path(entry.seed));
+    write_file_atomically(&path, failure.to_json().as_bytes())?;
+    sync_path(&hangs_directory)?;
+    Ok(Some(step_count))
+}
