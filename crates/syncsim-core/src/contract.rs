@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::optional_edit_kind::OptionalEditKind;
 use crate::time::VirtualDuration;
 
 /// The guarantees that an engine gives and the environment that it needs.
@@ -172,6 +173,9 @@ pub enum DeletionPolicy {
     DeleteWins,
     /// An update that is concurrent with a deletion keeps the item.
     UpdateWins,
+    /// A deletion and an update are ordered as two writes to a register are: by logical timestamps,
+    /// by the backend's order or, under [`RegisterPolicy::WallClock`], by the wall clock.
+    LastWriterWins,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -188,7 +192,7 @@ pub enum EditKind {
     InsertRow,
     UpdateRow,
     DeleteRow,
-    /// An edit kind of an engine's own model.
+    /// An edit kind of an engine's own model, or an [`OptionalEditKind`] of a built-in one.
     Custom(String),
 }
 

@@ -11,6 +11,7 @@ pub mod failure;
 pub mod id;
 pub mod ledger;
 pub mod model;
+mod optional_edit_kind;
 mod oracle;
 pub mod plan;
 pub mod random;

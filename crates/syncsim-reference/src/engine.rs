@@ -1,9 +1,10 @@
 //! The engine's entry point and contract.
 
+use syncsim::model::Model;
 use syncsim::model::notebook::NotebookModel;
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim::{
-    BackendConfig, ClientConfig, Context, Contract, Engine, EngineOptions, EngineResult,
+    BackendConfig, ClientConfig, Context, Contract, EditKind, Engine, EngineOptions, EngineResult,
 };
 
 use crate::backend::ReferenceBackend;
@@ -65,6 +66,7 @@ impl Engine for ReferenceEngine {
     /// and every fault kind.
     fn get_contract(&self) -> Contract {
         Contract {
+            edit_kinds: EditKind::list_model_kinds(NotebookModel::NAME),
             sometimes_assertions: sometimes::ALL.map(String::from).into(),
             fault_points: fault_point::ALL.map(String::from).into(),
             ..Contract::default()

@@ -143,6 +143,7 @@ fn list_records(ledger: &Ledger, notebook: NotebookId) -> impl Iterator<Item = &
 
 impl Model for CustomModel {
     const NAME: &'static str = "custom";
+    const ALLOWS_UNREADABLE_ITEMS: bool = true;
     /// One entry, whose key is the edit kind.
     type Edit = BTreeMap<String, EditArguments>;
     type Item = JsonState;

@@ -6,8 +6,11 @@ use syncsim_core::engine::{
     BackendConfig, ClientConfig, Context, Engine, EngineError, EngineOptions, EngineResult,
 };
 use syncsim_core::model::Model;
+use syncsim_core::model::notebook::NotebookModel;
+use syncsim_core::model::rows::RowModel;
 use syncsim_core::plan::Plan;
 
+use crate::custom_model::CustomModel;
 use crate::node::ChildNode;
 use crate::protocol::{ModelName, Request};
 use crate::session::SharedSession;
@@ -76,12 +79,13 @@ pub fn parse_contract(
     model: ModelName,
     mut fields: Map<String, Value>,
 ) -> Result<Contract, String> {
-    let model_kinds: &[EditKind] = match model {
-        ModelName::Notebook => &EditKind::NOTEBOOK_KINDS,
-        ModelName::Rows => &EditKind::ROW_KINDS,
-        ModelName::Custom => &[],
+    let (default_kinds, model_name): (&[EditKind], _) = match model {
+        ModelName::Notebook => (&EditKind::NOTEBOOK_KINDS, NotebookModel::NAME),
+        ModelName::Rows => (&EditKind::ROW_KINDS, RowModel::NAME),
+        ModelName::Custom => (&[], CustomModel::NAME),
     };
-    let declared_names = fields.remove("edit_kinds").unwrap_or(json!(model_kinds));
+    let model_kinds = EditKind::list_model_kinds(model_name);
+    let declared_names = fields.remove("edit_kinds").unwrap_or(json!(default_kinds));
     let names: Vec<String> = serde_json::from_value(declared_names)
         .map_err(|error| format!("invalid edit_kinds: {error}"))?;
     if names.is_empty() {
@@ -96,7 +100,12 @@ pub fn parse_contract(
         .ok_or_else(|| {
             format!(
                 "unknown edit kind {name:?}, expected one of {}",
-                json!(model_kinds)
+                json!(
+                    model_kinds
+                        .iter()
+                        .map(ToString::to_string)
+                        .collect::<Vec<_>>()
+                )
             )
         }),
     };
@@ -125,6 +134,15 @@ mod tests {
         );
         let contract = parse(ModelName::Rows, json!({})).unwrap();
         assert_eq!(contract.edit_kinds, EditKind::ROW_KINDS.into());
+        let names = [
+            "insert_row",
+            "update_row",
+            "delete_row",
+            "rewrite_value",
+            "delete_absent",
+        ];
+        let contract = parse(ModelName::Rows, json!({"edit_kinds": names})).unwrap();
+        assert_eq!(contract.edit_kinds, EditKind::list_model_kinds("rows"));
     }
 
     #[test]

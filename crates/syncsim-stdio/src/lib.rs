@@ -8,6 +8,7 @@ mod engine;
 mod node;
 mod process;
 mod protocol;
+mod read;
 mod session;
 mod stack;
 mod usage;

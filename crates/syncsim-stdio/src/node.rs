@@ -12,6 +12,7 @@ use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
+use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result};
 
 pub struct ChildNode {
@@ -243,7 +244,7 @@ impl<M: Model> Client<M> for ChildNode {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        self.run_handler(context, &Request::ReadItem { notebook, item })
+        parse_item::<M>(self.run_handler(context, &Request::ReadItem { notebook, item })?)
     }
 
     fn read_notebook(
@@ -251,10 +252,7 @@ impl<M: Model> Client<M> for ChildNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        let items: BTreeMap<ItemId, Option<M::Item>> =
-            self.run_handler(context, &Request::ReadNotebook { notebook })?;
-        let visible = items.into_iter().filter_map(|(id, item)| Some((id, item?)));
-        Ok(visible.collect())
+        parse_notebook::<M>(self.run_handler(context, &Request::ReadNotebook { notebook })?)
     }
 }
 

@@ -171,7 +171,11 @@ pub fn parse_result<T: DeserializeOwned>(response: Response) -> EngineResult<T> 
     if let Some(failure) = response.error {
         return Err(convert_failure(failure));
     }
-    let text = response.result.as_ref().map_or("null", |raw| raw.get());
+    parse_json(response.result.as_ref().map_or("null", |raw| raw.get()))
+}
+
+/// Parses a result or a part of one.
+pub fn parse_json<T: DeserializeOwned>(text: &str) -> EngineResult<T> {
     serde_json::from_str(text).map_err(|error| {
         create_protocol_error(format!("invalid result ({error}): {}", quote_text(text)))
     })

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use syncsim::model::notebook::NoteEdit;
 use syncsim::{
     ConnectionId, Context, EditId, EngineError, EngineResult, Event, Node, NotebookId, SyncScope,
 };
@@ -51,8 +52,15 @@ impl NotesBackend {
         context: &mut Context<'_>,
         operation: Operation,
     ) -> EngineResult<()> {
+        let is_deduplicated = match self.defect {
+            Defect::RetryAppliedTwice => false,
+            Defect::RetriedNoteListedTwice => {
+                !matches!(operation.edit, NoteEdit::CreateNote { .. })
+            }
+            _ => true,
+        };
         // A client that reconnects pushes its whole outbox again.
-        if self.committed_ids.contains(&operation.id) && self.defect != Defect::RetryAppliedTwice {
+        if self.committed_ids.contains(&operation.id) && is_deduplicated {
             return Ok(());
         }
         self.journal.append_record(context, &operation)?;

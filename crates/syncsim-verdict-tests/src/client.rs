@@ -123,7 +123,9 @@ impl NotesClient {
         let replica = self.get_replica(notebook);
         let mut notes = Cow::Borrowed(&replica.notes);
         for operation in list_shown_operations(&replica.outbox, &replica.recovered_edits, defect) {
-            notes.to_mut().apply_operation(&operation, defect);
+            if !(defect == Defect::OlderTitleWins && is_title_write(&operation)) {
+                notes.to_mut().apply_operation(&operation, defect);
+            }
         }
         notes
     }
@@ -151,7 +153,16 @@ impl NotesClient {
                 connection,
                 &Request::Subscribe { notebook, cursor },
             )?;
-            for operation in &replica.outbox {
+            let is_postponed = |operation: &&Operation| {
+                self.defect == Defect::OlderTitleWins && is_title_write(operation)
+            };
+            let postponed_operations = replica.outbox.iter().filter(is_postponed).rev();
+            for operation in (replica
+                .outbox
+                .iter()
+                .filter(|operation| !is_postponed(operation)))
+            .chain(postponed_operations)
+            {
                 send_message(context, connection, &Request::Push(operation.clone()))?;
             }
         }
@@ -172,6 +183,10 @@ impl NotesClient {
         // No sync is needed: a crash also sets the cursor back, so the backend sends this again.
         self.save_record(context, Record::Committed(operation))
     }
+}
+
+fn is_title_write(operation: &Operation) -> bool {
+    matches!(operation.edit, NoteEdit::SetTitle { .. })
 }
 
 impl Node for NotesClient {
@@ -228,6 +243,26 @@ impl Client<NotebookModel> for NotesClient {
         id: EditId,
         edit: &NoteEdit,
     ) -> EngineResult<()> {
+        if matches!(
+            self.defect,
+            Defect::UnchangedTitleNotAcknowledged | Defect::AbsentNoteDeletionFails
+        ) {
+            match (
+                self.defect,
+                edit,
+                self.read_item(context, notebook, edit.get_note_id())?,
+            ) {
+                (
+                    Defect::UnchangedTitleNotAcknowledged,
+                    NoteEdit::SetTitle { title, .. },
+                    Some(note),
+                ) if note.title == *title => return Ok(()),
+                (Defect::AbsentNoteDeletionFails, NoteEdit::DeleteNote { note }, None) => {
+                    return Err(syncsim::EngineError::with_kind("no such note", note));
+                }
+                _ => {}
+            }
+        }
         let operation = Operation {
             id,
             notebook,
@@ -270,6 +305,7 @@ impl Client<NotebookModel> for NotesClient {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<Note>> {
-        Ok(self.build_view(notebook).read_note(item))
+        let defect = self.defect;
+        self.build_view(notebook).read_note(item, defect)
     }
 }

@@ -15,6 +15,30 @@ pub enum Defect {
     // Conflict resolution and the form of reads.
     /// The backend appends an operation again when a client retries it.
     RetryAppliedTwice,
+    /// The backend appends a retried creation again, and clients list its note twice.
+    RetriedNoteListedTwice,
+    /// The addition of a tag does not look whether the note has it.
+    TagShownTwice,
+    /// A deletion leaves its note in the list.
+    DeletedNoteListed,
+    /// A deletion only removes its note from the list.
+    DeletedNoteReadable,
+    /// A client shows a title only once it is confirmed, and pushes its waiting titles newest first.
+    OlderTitleWins,
+    /// A title that the note has had before counts as a retry.
+    RepeatedTitleDropped,
+    /// The check for cycles never forgets a parent.
+    FormerChildRefusedAsParent,
+    /// The tombstone of a tag wins over every later addition.
+    RemovedTagNeverReturns,
+    /// A client returns early from a write of the title that the note has.
+    UnchangedTitleNotAcknowledged,
+    /// The deletion of a note that is not visible is an error.
+    AbsentNoteDeletionFails,
+    /// An update that the backend orders after a deletion brings the note back.
+    UpdateRevivesNote,
+    /// No defect: the same behavior under a contract that declares it.
+    DeclaredLastWriterWins,
     //
     // Acknowledgements and reads before settlement.
     /// The outbox is never stored, and no edit is acknowledged `local`.

@@ -14,8 +14,8 @@ mod view;
 
 use syncsim::model::notebook::NotebookModel;
 use syncsim::{
-    BackendConfig, ClientConfig, Context, Contract, EditKind, Engine, EngineError, EngineOptions,
-    EngineResult, TransportMode,
+    BackendConfig, ClientConfig, ConflictPolicy, Context, Contract, DeletionPolicy, EditKind,
+    Engine, EngineError, EngineOptions, EngineResult, OptionalEditKind, TransportMode,
 };
 
 use crate::backend::NotesBackend;
@@ -58,9 +58,19 @@ impl Engine for NotesEngine {
                 EditKind::SetTitle,
                 EditKind::SetTag,
                 EditKind::IncrementCounter,
+                OptionalEditKind::ReaddTag.into(),
+                OptionalEditKind::RewriteValue.into(),
+                OptionalEditKind::DeleteAbsent.into(),
             ]
             .into(),
             rejects_edits: self.defect == Defect::EveryEditRejected,
+            conflict_policy: ConflictPolicy {
+                deletion: match self.defect {
+                    Defect::DeclaredLastWriterWins => DeletionPolicy::LastWriterWins,
+                    _ => DeletionPolicy::DeleteWins,
+                },
+                ..ConflictPolicy::default()
+            },
             ..Contract::default()
         }
     }

@@ -9,7 +9,7 @@ pub mod testing;
 
 pub use syncsim_core::contract::{
     AcknowledgementLevel, ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind,
-    FaultKind, RegisterPolicy, TransportMode,
+    FaultKind, OptionalEditKind, RegisterPolicy, TransportMode,
 };
 pub use syncsim_core::engine::*;
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId, Seed};

@@ -43,7 +43,7 @@ export interface ConflictPolicy {
   /** The unit that a conflict replaces. The default is `per_field`. */
   scope?: "per_field" | "per_row" | "server_wins";
   /** The default is `delete_wins`. */
-  deletion?: "delete_wins" | "update_wins";
+  deletion?: "delete_wins" | "update_wins" | "last_writer_wins";
 }
 
 export interface Contract<EditKind extends string = string> {
@@ -54,7 +54,10 @@ export interface Contract<EditKind extends string = string> {
    * `maxConvergenceTime`. The default is `"60s"`.
    */
   transportTimeout?: Duration;
-  /** The edit kinds that the engine implements. The default is all of a built-in model's. */
+  /**
+   * The edit kinds that the engine implements. The default is all of a built-in model's but
+   * `readd_tag`, `rewrite_value` and `delete_absent`.
+   */
   editKinds?: readonly EditKind[];
   /** The levels at which the engine acknowledges every edit. The default is both. */
   acknowledgementLevels?: readonly AcknowledgementLevel[];

@@ -9,6 +9,7 @@ import type {
   NotebookId,
   NoteEdit,
   NoteEditKind,
+  RedundantEditKind,
   Row,
   RowEdit,
   Violation,
@@ -65,7 +66,7 @@ export interface NotebookEngine<OptionName extends string = string> extends Engi
 
 export interface RowEngine<OptionName extends string = string> extends EngineBase<
   OptionName,
-  RowEdit["kind"],
+  RowEdit["kind"] | RedundantEditKind,
   RowClient
 > {
   model: "rows";

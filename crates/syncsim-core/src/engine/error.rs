@@ -3,11 +3,13 @@
 use std::fmt;
 use std::panic::Location;
 
+use super::InvalidRead;
+
 pub type EngineResult<T> = Result<T, EngineError>;
 
 /// Any `std::error::Error` converts into this type with `?`, which records the source location.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EngineError(Box<(String, String)>);
+pub struct EngineError(Box<(String, String, Option<InvalidRead>)>);
 
 impl EngineError {
     /// Creates an error whose failure kind is the caller's source location.
@@ -22,11 +24,26 @@ impl EngineError {
 
     /// Creates an error with an explicit failure kind, which must hold no ID, time or count.
     pub fn with_kind(kind: impl Into<String>, message: impl fmt::Display) -> Self {
-        Self(Box::new((kind.into(), message.to_string())))
+        Self(Box::new((kind.into(), message.to_string(), None)))
     }
 
     pub fn get_kind(&self) -> &str {
         &self.0.0
+    }
+
+    /// Returns the defect of a read, if this error is one. It then fails the `model` oracle.
+    pub(crate) fn get_invalid_read(&self) -> Option<&InvalidRead> {
+        self.0.2.as_ref()
+    }
+}
+
+impl From<InvalidRead> for EngineError {
+    fn from(read: InvalidRead) -> Self {
+        Self(Box::new((
+            read.get_kind().into(),
+            read.to_string(),
+            Some(read),
+        )))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod error;
 mod event;
+mod read;
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::error::{EngineError, EngineResult};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
+pub(crate) use self::read::validate_item_list;
+pub use self::read::{InvalidRead, collect_items};
 use crate::contract::Contract;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::model::{Model, NotebookState};
@@ -87,7 +90,8 @@ pub trait Client<M: Model>: Node {
         edit: &M::Edit,
     ) -> EngineResult<()>;
 
-    /// Returns the visible notes or rows, in any order.
+    /// Returns the visible notes or rows, each once and in any order. Do not remove duplicates: a
+    /// user would see them, so they fail the `model` oracle.
     fn list_items(
         &mut self,
         context: &mut Context<'_>,
@@ -102,18 +106,17 @@ pub trait Client<M: Model>: Node {
         item: ItemId,
     ) -> EngineResult<Option<M::Item>>;
 
-    /// Returns every visible item. Override it where one call is cheaper than many.
+    /// Returns every visible item. Override it where one call is cheaper than many, and build the
+    /// result with [`collect_items`].
     fn read_notebook(
         &mut self,
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        let mut state = BTreeMap::new();
+        let mut entries = Vec::new();
         for id in self.list_items(context, notebook)? {
-            if let Some(item) = self.read_item(context, notebook, id)? {
-                state.insert(id, item);
-            }
+            entries.push((id, self.read_item(context, notebook, id)?));
         }
-        Ok(state)
+        Ok(collect_items::<M>(entries)?)
     }
 }

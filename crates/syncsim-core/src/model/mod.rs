@@ -13,6 +13,7 @@ use std::fmt::{Debug, Display};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::history::quote_text;
 pub use self::view::ViewSchema;
 use crate::contract::Contract;
 use crate::engine::EngineResult;
@@ -37,6 +38,8 @@ pub trait Model: Sized + 'static {
     const CHECKS_CONVERGENCE_ONLY: bool = false;
     /// What the `view` oracle knows about the items. Only the built-in models have one.
     const VIEW_SCHEMA: Option<ViewSchema<Self>> = None;
+    /// Whether a listed item may read as absent, as one whose whole content is JSON's `null` does.
+    const ALLOWS_UNREADABLE_ITEMS: bool = false;
     /// An edit as the engine receives it.
     type Edit: Clone + Debug + Serialize + DeserializeOwned;
     /// The visible state of a note or row. Its postcard encoding is the canonical view that the
@@ -58,6 +61,12 @@ pub trait Model: Sized + 'static {
     /// is a harness error.
     fn shows_any_edit(&self, _notebook: NotebookId, state: &NotebookState<Self>) -> bool {
         !state.is_empty()
+    }
+
+    /// Returns the items that edits created in `notebook`. After settlement, the harness tries to
+    /// read some of those that a client does not list.
+    fn list_created_items(&self, _notebook: NotebookId) -> Vec<ItemId> {
+        Vec::new()
     }
 
     /// The `durability` oracle for one notebook. It adds to `coverage.checked_edit_count`.

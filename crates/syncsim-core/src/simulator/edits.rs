@@ -6,10 +6,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::Context;
 use super::pending::Cause;
+use super::read_consistency::read_loaded_items;
 use super::simulation::{Abort, Simulation};
 use super::world::World;
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{Client, Engine, EngineResult};
+use crate::engine::{Client, Engine, EngineResult, InvalidRead, validate_item_list};
 use crate::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::view::{Reader, ViewLog};
@@ -18,7 +19,7 @@ use crate::plan::Action;
 use crate::trace::{Handler, TraceEvent};
 
 /// One notebook of one running client.
-struct ClientReader<'a, C> {
+pub(super) struct ClientReader<'a, C> {
     world: &'a mut World,
     instance: &'a mut C,
     client: ClientId,
@@ -26,7 +27,7 @@ struct ClientReader<'a, C> {
 }
 
 impl<'a, C> ClientReader<'a, C> {
-    fn new(
+    pub(super) fn new(
         world: &'a mut World,
         clients: &'a mut [Option<C>],
         client: ClientId,
@@ -67,7 +68,9 @@ impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
         let context = &mut Context { world: self.world };
         let items = self.instance.list_items(context, self.notebook);
         self.world.observer.enter_model();
-        items
+        let items = items?;
+        validate_item_list(&items)?;
+        Ok(items)
     }
 
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
@@ -172,6 +175,13 @@ impl<E: Engine> Simulation<'_, E> {
             },
             notebook,
         );
+        let result = match result.as_ref().map_err(|error| error.get_invalid_read()) {
+            // After settlement, `check_read_consistency` still reports the item.
+            Err(Some(InvalidRead::UnreadableItem(_))) if self.contract.partial_cache => {
+                read_loaded_items(&mut reader)
+            }
+            _ => result,
+        };
         let state = self.finish_handler(result)?;
         self.world.observer.enter_model();
         self.has_visible_edit |= self.model.shows_any_edit(notebook, &state);

@@ -37,6 +37,7 @@ impl<E: Engine> Simulation<'_, E> {
             self.model.check_state(notebook, state, ledger)?;
         }
         acknowledgement::check_edits(self.get_evidence())?;
+        self.check_read_consistency(&settled)?;
         self.check_recovery(&settled)?;
         let mut coverage = std::mem::take(&mut self.world.counters.coverage);
         let result = self.check_history(&settled, &mut coverage);

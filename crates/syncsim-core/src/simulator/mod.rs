@@ -16,6 +16,7 @@ mod network;
 mod node;
 mod pending;
 mod queue;
+mod read_consistency;
 mod reads;
 mod recovery;
 mod settlement;

@@ -403,11 +403,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
         match result {
             Ok(value) if self.world.violation.is_none() => return Ok(value),
             Ok(_) => {}
-            Err(error) => self.world.report_engine_error(
-                self.world.handler.node,
-                error.get_kind(),
-                &error.to_string(),
-            ),
+            Err(error) => self.world.report_returned_error(&error),
         }
         Err(self
             .world

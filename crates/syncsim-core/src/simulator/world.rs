@@ -297,6 +297,19 @@ impl World {
         }
     }
 
+    /// Reports an error that the running handler returned.
+    #[cold]
+    pub(super) fn report_returned_error(&mut self, error: &crate::engine::EngineError) {
+        let node = self.handler.node;
+        match error.get_invalid_read() {
+            Some(read) if self.violation.is_none() => {
+                self.violation =
+                    Some(read.create_violation(NodeId::from_number(node), self.now, &self.ledger));
+            }
+            _ => self.report_engine_error(node, error.get_kind(), &error.to_string()),
+        }
+    }
+
     #[cold]
     pub(super) fn report_engine_error(&mut self, node: u32, kind: &str, message: &str) {
         if self.violation.is_none() {

@@ -52,6 +52,7 @@ impl Execution {
                 |other: &usize| delivery_key.derive(*other as u64).draw_below(100) < percent;
             if draw("wipe", 40) == 0 {
                 received[client].clear();
+                execution.harness.restart_client(client as u32, true);
             }
             received[client].extend((0..edit).filter(is_delivered));
             let kind = match draw("kind", 24) as usize {

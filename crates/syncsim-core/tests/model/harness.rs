@@ -1,5 +1,7 @@
 //! Drives a model directly: the test states what each author sees and what is required.
 
+use std::collections::BTreeMap;
+
 use syncsim_core::contract::{ConflictPolicy, Contract, EditKind};
 use syncsim_core::engine::EngineResult;
 use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId, Seed, StepId};
@@ -63,6 +65,8 @@ pub struct Harness<M> {
     pub ledger: Ledger,
     /// The wall clock of the next edit.
     pub wall_clock_millis: u64,
+    restart_counts: BTreeMap<ClientId, u32>,
+    wipe_counts: BTreeMap<ClientId, u32>,
 }
 
 impl<M: LocalEdits> Harness<M> {
@@ -91,12 +95,15 @@ impl<M: LocalEdits> Harness<M> {
         };
         let contract = Contract {
             conflict_policy,
+            edit_kinds: EditKind::list_model_kinds(M::NAME),
             ..Contract::default()
         };
         Self {
             model: M::new(&plan, &contract),
             ledger: Ledger::default(),
             wall_clock_millis: 1_000_000,
+            restart_counts: BTreeMap::new(),
+            wipe_counts: BTreeMap::new(),
         }
     }
 
@@ -108,10 +115,10 @@ impl<M: LocalEdits> Harness<M> {
             id,
             client: intent.client,
             notebook: intent.notebook,
-            time: VirtualTime(0),
+            time: VirtualTime(id.0.into()),
             wall_clock_micros: self.wall_clock_millis * 1_000,
-            start_count: 1,
-            disk_replacement_count: 0,
+            start_count: 1 + self.restart_counts.get(&intent.client).unwrap_or(&0),
+            disk_replacement_count: *self.wipe_counts.get(&intent.client).unwrap_or(&0),
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
             rejected_at: None,
@@ -126,6 +133,18 @@ impl<M: LocalEdits> Harness<M> {
         let mut state = seen.clone();
         M::apply_edit(&self.prepare_edit(&intent, seen), &mut state);
         state
+    }
+
+    /// Gives the later edits of `client` a new process and, if `is_wiped`, a new disk.
+    pub fn restart_client(&mut self, client: u32, is_wiped: bool) {
+        *self.restart_counts.entry(ClientId(client)).or_default() += 1;
+        *self.wipe_counts.entry(ClientId(client)).or_default() += u32::from(is_wiped);
+    }
+
+    /// Acknowledges `edit` at the level `local` when it was made.
+    pub fn acknowledge_locally(&mut self, edit: u32) {
+        let record = self.ledger.get_record_mut(EditId(edit)).unwrap();
+        record.acknowledged_local_at = Some(record.time);
     }
 
     pub fn set_requirement(&mut self, edit: u32, requirement: Requirement) {

@@ -2,8 +2,11 @@
 
 mod differences;
 mod generated;
+mod generated_policies;
+mod happens_before;
 mod harness;
 mod notebook_checks;
 mod policies;
+mod policy_replica;
 mod replica;
 mod rows;

@@ -87,7 +87,7 @@ fn a_violation_names_the_values_and_the_authors() {
     assert_eq!(violation.witness.clients, [ClientId(1), ClientId(2)]);
     assert_eq!(
         violation.details[0],
-        "client 2 made edit 2 in notebook 0 at 0s"
+        "client 2 made edit 2 in notebook 0 at 2us"
     );
 }
 
@@ -106,13 +106,14 @@ fn a_repeated_title_is_valid_if_any_of_its_writes_is() {
     let (mut harness, states) = run_default_sequence(&vec![(CreateNote, 0); 2]);
     let set_title = create_intent(0, SetTitle, 2, 0);
     let first = harness.make_edit(&states[2], set_title.clone());
-    let second = harness.make_edit(&first, set_title.clone());
+    let second = harness.make_edit(&first, set_title);
     assert_eq!(
         [&first, &second].map(|state| &state[&ItemId(2)].title),
         ["open", "done"]
     );
     assert_eq!(harness.get_outcome(&first), "durability missing_edit 4");
-    assert_eq!(harness.make_edit(&states[2], set_title), first);
+    let concurrent_write = create_intent(1, SetTitle, 2, 0);
+    assert_eq!(harness.make_edit(&states[2], concurrent_write), first);
     assert_eq!(harness.check_state(&first), Ok(3));
     assert_eq!(harness.check_state(&second), Ok(4));
     assert_eq!(harness.get_outcome(&states[2]), "durability missing_edit 3");
@@ -124,9 +125,38 @@ fn an_optional_edit_is_atomic() {
     assert_eq!(states[1][&ItemId(0)].body, "1a 1b ");
     let partial = set_body(&states[1], "1a ");
     harness.set_requirement(2, Optional);
-    assert_eq!(harness.get_outcome(&partial), "durability missing_edit 1");
+    assert_eq!(harness.get_outcome(&partial), "model partial_edit 2");
+    harness.set_requirement(2, Rejected);
+    let violation = harness.check_state(&partial).unwrap_err();
+    assert_eq!(violation.kind, "missing_edit");
+    assert!(
+        violation
+            .message
+            .ends_with("its deletion by edit 2 was rejected."),
+        "{violation:?}"
+    );
     harness.set_requirement(1, Optional);
     assert_eq!(harness.get_outcome(&partial), "model partial_edit 1");
+}
+
+#[test]
+fn a_duplicate_is_not_reported_as_the_deletion_that_it_escaped() {
+    let (mut harness, states) = run_default_sequence(&[(InsertText, END), (DeleteText, END)]);
+    let duplicated = set_body(&states[1], "1a 1a ");
+    assert_eq!(harness.get_outcome(&duplicated), "model duplicated_value 1");
+    harness.set_requirement(2, Optional);
+    assert_eq!(harness.get_outcome(&duplicated), "model duplicated_value 1");
+}
+
+#[test]
+fn a_resurrected_note_is_not_reported_for_the_moves_that_it_lost() {
+    let (mut harness, states) =
+        run_default_sequence(&[(CreateNote, 0), (MoveNote, 0), (DeleteNote, 0)]);
+    assert_eq!(harness.get_outcome(&states[1]), "model resurrected_item 3");
+
+    let (mut harness, states) = run_default_sequence(&[(CreateNote, 0), (MoveNote, 0)]);
+    harness.make_edit(&states[2], create_intent(0, DeleteNote, 1, 0));
+    assert_eq!(harness.get_outcome(&states[1]), "model resurrected_item 3");
 }
 
 #[test]

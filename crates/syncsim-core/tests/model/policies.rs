@@ -150,8 +150,7 @@ fn a_deletion_must_not_win_over_a_concurrent_update() {
                     };
                     harness.make_edit(&states[2], intent);
                 }
-                // Under `PerRow`, this deletion of text repeats an earlier version, as a move does.
-                let expected = if must_keep && (scope, &kind) != (PerRow, &DeleteText) {
+                let expected = if must_keep {
                     format!("durability missing_edit {update_edit}")
                 } else {
                     "pass".into()

@@ -36,8 +36,8 @@ struct NoteState {
     title: Register<SmolStr>,
     parent: Register<Option<ItemId>>,
     is_deleted: Register<bool>,
-    /// A tag is added once and removed only by those who saw it, so it needs no ID.
-    tags: Vec<SmolStr>,
+    /// An observed-remove set: each addition that no removal has canceled.
+    tags: Vec<(OperationId, SmolStr)>,
     counter: u64,
 }
 
@@ -58,27 +58,37 @@ impl Document {
         edit: &'a NoteEdit,
     ) -> EngineResult<Operation<'a>> {
         let note = edit.get_note_id();
-        let get_body = || match self.get_visible_note(note) {
-            Some(state) => Ok(&state.body),
+        let get_state = || match self.get_visible_note(note) {
+            Some(state) => Ok(state),
             None => Err(EngineError::new(format!("{note} is not visible"))),
         };
         let change = match edit {
             NoteEdit::CreateNote { title, .. } => Change::Create { title },
+            // A deletion commutes only if it follows the creation, so this one must have no effect.
+            NoteEdit::DeleteNote { .. } if self.note_ids.search(note).is_err() => {
+                Change::Increment(0)
+            }
             NoteEdit::DeleteNote { .. } => Change::SetDeleted(true),
             NoteEdit::MoveNote { parent, .. } => Change::SetParent(*parent),
             NoteEdit::SetTitle { title, .. } => Change::SetTitle(title),
             NoteEdit::AddTag { tag, .. } => Change::AddTag(tag),
-            NoteEdit::RemoveTag { tag, .. } => Change::RemoveTag(tag),
+            NoteEdit::RemoveTag { tag, .. } => {
+                let additions = get_state()?
+                    .tags
+                    .iter()
+                    .filter(|addition| addition.1 == *tag);
+                Change::RemoveTag(additions.map(|addition| addition.0).collect())
+            }
             NoteEdit::IncrementCounter { amount, .. } => Change::Increment(*amount),
             NoteEdit::InsertText { offset, text, .. } => {
-                let anchor = get_body()?.find_anchor(offset.bytes);
+                let anchor = get_state()?.body.find_anchor(offset.bytes);
                 Change::InsertText {
                     anchor,
                     text: text.as_bytes(),
                 }
             }
             NoteEdit::DeleteText { start, end, .. } => {
-                Change::DeleteText(get_body()?.find_ranges(start.bytes..end.bytes))
+                Change::DeleteText(get_state()?.body.find_ranges(start.bytes..end.bytes))
             }
         };
         let id = self.get_next_id(author);
@@ -122,8 +132,8 @@ impl Document {
             }
             _ if note.is_deleted.value => {}
             Change::SetParent(parent) => note.parent.write_value(id, *parent),
-            Change::AddTag(tag) => note.tags.push(SmolStr::new(tag)),
-            Change::RemoveTag(tag) => note.tags.retain(|other| other != tag),
+            Change::AddTag(tag) => note.tags.push((id, SmolStr::new(tag))),
+            Change::RemoveTag(additions) => note.tags.retain(|(id, _)| !additions.contains(id)),
             Change::Increment(amount) => note.counter = note.counter.wrapping_add(*amount),
             Change::InsertText { anchor, text } => note.body.insert_text(id, *anchor, text),
             Change::DeleteText(ranges) => {
@@ -158,7 +168,7 @@ impl Document {
     fn convert_note(&self, id: ItemId, note: &NoteState) -> Note {
         // `collect` would sort the tags in a temporary vector first.
         let mut tags = BTreeSet::new();
-        tags.extend(note.tags.iter().map(|tag| tag.as_str().into()));
+        tags.extend(note.tags.iter().map(|(_, tag)| tag.as_str().into()));
         Note {
             title: note.title.value.as_str().into(),
             tags,

@@ -12,6 +12,7 @@ enum Action {
     Insert(usize, String),
     Delete(usize, usize),
     SetTitle(String),
+    SetTag(String, bool),
     /// Applies what another replica has applied, in that replica's order.
     Pull(usize),
 }
@@ -66,6 +67,8 @@ fn apply_action(replicas: &mut [TestReplica], index: usize, action: Action) {
             NoteEdit::DeleteText { note, start, end }
         }
         Action::SetTitle(title) => NoteEdit::SetTitle { note, title },
+        Action::SetTag(tag, true) => NoteEdit::AddTag { note, tag },
+        Action::SetTag(tag, false) => NoteEdit::RemoveTag { note, tag },
         Action::Pull(source) => return pull_operations(replicas, index, source),
     };
     replica.apply_edit(index, &edit);
@@ -76,6 +79,7 @@ fn generate_action() -> impl Strategy<Value = Action> {
         4 => (0..40_usize, "[a-zé😀]{1,6}").prop_map(|(at, text)| Action::Insert(at, text)),
         2 => (0..40_usize, 0..40_usize).prop_map(|(first, second)| Action::Delete(first, second)),
         1 => "[a-z]{3}".prop_map(Action::SetTitle),
+        2 => ("[ab]", any::<bool>()).prop_map(|(tag, is_added)| Action::SetTag(tag, is_added)),
         2 => (0..REPLICA_COUNT).prop_map(Action::Pull),
     ]
 }

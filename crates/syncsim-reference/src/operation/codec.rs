@@ -37,7 +37,9 @@ impl<'a> Operation<'a> {
                 .write_integer(parent.0),
             Change::SetTitle(title) => writer.write_integer(tag::SET_TITLE).write_text(title),
             Change::AddTag(name) => writer.write_integer(tag::ADD_TAG).write_text(name),
-            Change::RemoveTag(name) => writer.write_integer(tag::REMOVE_TAG).write_text(name),
+            Change::RemoveTag(additions) => {
+                writer.write_integer(tag::REMOVE_TAG).write_ids(additions)
+            }
             Change::Increment(amount) => {
                 writer.write_integer(tag::INCREMENT).write_integer(*amount)
             }
@@ -84,6 +86,14 @@ impl Writer {
     fn write_id(&mut self, id: OperationId) -> &mut Self {
         self.0.extend(id.author.0);
         self.write_integer(id.timestamp)
+    }
+
+    fn write_ids(&mut self, ids: &[OperationId]) -> &mut Self {
+        self.write_integer(ids.len() as u64);
+        for &id in ids {
+            self.write_id(id);
+        }
+        self
     }
 
     fn write_bytes(&mut self, bytes: &[u8]) -> &mut Self {
@@ -155,7 +165,7 @@ impl<'a> OperationReader<'a> {
             tag::MOVE_TO_PARENT => Change::SetParent(Some(ItemId(self.read_integer()?))),
             tag::SET_TITLE => Change::SetTitle(self.read_text()?),
             tag::ADD_TAG => Change::AddTag(self.read_text()?),
-            tag::REMOVE_TAG => Change::RemoveTag(self.read_text()?),
+            tag::REMOVE_TAG => Change::RemoveTag(self.read_ids()?),
             tag::INCREMENT => Change::Increment(self.read_integer()?),
             tag::INSERT_AT_START => Change::InsertText {
                 anchor: None,
@@ -207,6 +217,11 @@ impl<'a> OperationReader<'a> {
             timestamp: self.read_integer()?,
             author,
         })
+    }
+
+    fn read_ids(&mut self) -> Option<Vec<OperationId>> {
+        let count: usize = self.read_integer()?;
+        (0..count).map(|_| self.read_id()).collect()
     }
 
     #[inline(always)]
@@ -272,7 +287,8 @@ mod tests {
             Change::SetParent(Some(ItemId(128))),
             Change::SetTitle(""),
             Change::AddTag(text),
-            Change::RemoveTag(text),
+            Change::RemoveTag(Vec::new()),
+            Change::RemoveTag(vec![id, OperationId::default()]),
             Change::Increment(u64::MAX),
             Change::InsertText {
                 anchor: None,

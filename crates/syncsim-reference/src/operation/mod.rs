@@ -51,7 +51,8 @@ pub enum Change<'a> {
     SetParent(Option<ItemId>),
     SetTitle(&'a str),
     AddTag(&'a str),
-    RemoveTag(&'a str),
+    /// Cancels these additions, so a concurrent addition of the same tag survives.
+    RemoveTag(Vec<OperationId>),
     Increment(u64),
     /// Without an anchor the text goes to the start of the body. It is UTF-8, which is validated
     /// when the body is read: one long validation is faster than many short ones.

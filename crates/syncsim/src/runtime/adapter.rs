@@ -62,13 +62,11 @@ pub trait AsyncClient<M: Model>: 'static {
         notebook: NotebookId,
     ) -> impl Future<Output = EngineResult<NotebookState<M>>> {
         async move {
-            let mut state = NotebookState::<M>::new();
+            let mut entries = Vec::new();
             for id in self.list_items(notebook).await? {
-                if let Some(item) = self.read_item(notebook, id).await? {
-                    state.insert(id, item);
-                }
+                entries.push((id, self.read_item(notebook, id).await?));
             }
-            Ok(state)
+            Ok(crate::collect_items::<M>(entries)?)
         }
     }
 }

@@ -104,6 +104,9 @@ function startClient(node: ClientNode<"bug">): RowClient {
 export default defineEngine({
   name: "PROJECT_NAME",
   model: "rows",
+  contract: {
+    editKinds: ["insert_row", "update_row", "delete_row", "rewrite_value", "delete_absent"],
+  },
   // Try `--engine-option bug=ack_before_sync` to see a failure.
   options: { bug: "" },
   startClient,

@@ -1,6 +1,6 @@
 //! The client: it shows the backend's log with its own unconfirmed operations applied on top.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use syncsim::{
 };
 
 use crate::journal::Journal;
+use crate::note::{StoredNote, apply_edit_to_note};
 use crate::protocol::{Operation, Request, Response, send_message};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(15);
@@ -26,7 +27,7 @@ enum Record {
 #[derive(Default)]
 struct Replica {
     /// The result of the first `cursor` operations of the backend's log.
-    notes: BTreeMap<ItemId, Note>,
+    notes: BTreeMap<ItemId, StoredNote>,
     cursor: usize,
     /// Local operations that are not in that part of the log, oldest first.
     outbox: Vec<Operation>,
@@ -188,15 +189,16 @@ impl Client<NotebookModel> for NotesClient {
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
         let replica = self.get_replica(notebook);
-        let mut note_ids: BTreeSet<ItemId> = replica.notes.keys().copied().collect();
+        // A list, as the user's screen is: a set would hide a note that is shown twice.
+        let mut note_ids: Vec<ItemId> = replica.notes.keys().copied().collect();
         for operation in &replica.outbox {
             match operation.edit {
-                NoteEdit::CreateNote { note, .. } => _ = note_ids.insert(note),
-                NoteEdit::DeleteNote { note } => _ = note_ids.remove(&note),
+                NoteEdit::CreateNote { note, .. } => note_ids.push(note),
+                NoteEdit::DeleteNote { note } => note_ids.retain(|&id| id != note),
                 _ => {}
             }
         }
-        Ok(note_ids.into_iter().collect())
+        Ok(note_ids)
     }
 
     fn read_item(
@@ -211,27 +213,7 @@ impl Client<NotebookModel> for NotesClient {
             .iter()
             .map(|operation| &operation.edit)
             .filter(|edit| edit.get_note_id() == item);
-        Ok(pending_edits.fold(replica.notes.get(&item).cloned(), apply_edit_to_note))
+        let note = pending_edits.fold(replica.notes.get(&item).cloned(), apply_edit_to_note);
+        note.map(StoredNote::into_note).transpose()
     }
-}
-
-/// `None` is a note that does not exist. An edit of a deleted note has no effect.
-fn apply_edit_to_note(note: Option<Note>, edit: &NoteEdit) -> Option<Note> {
-    let mut note = match edit {
-        NoteEdit::CreateNote { .. } => Note::default(),
-        _ => note?,
-    };
-    match edit {
-        NoteEdit::DeleteNote { .. } => return None,
-        NoteEdit::CreateNote { title, .. } | NoteEdit::SetTitle { title, .. } => {
-            note.title.clone_from(title)
-        }
-        NoteEdit::AddTag { tag, .. } => _ = note.tags.insert(tag.clone()),
-        NoteEdit::RemoveTag { tag, .. } => _ = note.tags.remove(tag),
-        NoteEdit::IncrementCounter { amount, .. } => note.counter += amount,
-        NoteEdit::MoveNote { .. } | NoteEdit::InsertText { .. } | NoteEdit::DeleteText { .. } => {
-            unreachable!("the contract excludes this edit kind")
-        }
-    }
-    Some(note)
 }

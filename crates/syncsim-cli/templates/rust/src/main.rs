@@ -3,12 +3,13 @@
 mod backend;
 mod client;
 mod journal;
+mod note;
 mod protocol;
 
 use syncsim::model::notebook::NotebookModel;
 use syncsim::{
     BackendConfig, ClientConfig, Context, Contract, EditKind, Engine, EngineError, EngineOptions,
-    EngineResult, TransportMode,
+    EngineResult, OptionalEditKind, TransportMode,
 };
 
 use crate::backend::NotesBackend;
@@ -40,6 +41,9 @@ impl Engine for NotesEngine {
                 EditKind::SetTitle,
                 EditKind::SetTag,
                 EditKind::IncrementCounter,
+                OptionalEditKind::ReaddTag.into(),
+                OptionalEditKind::RewriteValue.into(),
+                OptionalEditKind::DeleteAbsent.into(),
             ]
             .into(),
             ..Contract::default()

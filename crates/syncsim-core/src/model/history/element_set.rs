@@ -24,6 +24,12 @@ struct Removal {
     elements: Vec<ElementIndex>,
 }
 
+impl Removal {
+    fn find_survivor(&self, occurrence_counts: &[u32]) -> Option<ElementIndex> {
+        (self.elements.iter().copied()).find(|&element| occurrence_counts[element as usize] > 0)
+    }
+}
+
 #[derive(Default)]
 pub struct ElementSet {
     insertions: Vec<Insertion>,
@@ -97,6 +103,13 @@ impl ElementSet {
         report: &mut Report<'_>,
         describe: &dyn Fn(ElementIndex) -> String,
     ) {
+        // A duplicate comes first: a removal of one copy also leaves the element behind.
+        if let Some((element, count)) = (0..).zip(occurrence_counts).find(|entry| *entry.1 > 1) {
+            let edit = self.get_origin(element).0;
+            report.add(FailureKind::DuplicatedValue, &[edit], || {
+                format!("it has {} of {edit} {count} times", describe(element))
+            });
+        }
         let statuses = self.classify_insertions(occurrence_counts, report);
         let removal_counts = self.check_removals(occurrence_counts, &statuses, report, describe);
         for (insertion, status) in self.insertions.iter().zip(statuses) {
@@ -105,12 +118,6 @@ impl ElementSet {
                 let mut elements = insertion.elements.clone();
                 elements.find(|&element| predicate(element as usize))
             };
-            if let Some(element) = find_element(&|index| occurrence_counts[index] > 1) {
-                let count = occurrence_counts[element as usize];
-                report.add(FailureKind::DuplicatedValue, &[edit], || {
-                    format!("it has {} of {edit} {count} times", describe(element))
-                });
-            }
             if report.is_rejected(edit) {
                 if let Some(element) = find_element(&|index| occurrence_counts[index] > 0) {
                     report.add(FailureKind::RejectedEdit, &[edit], || {
@@ -121,20 +128,92 @@ impl ElementSet {
             }
             let is_missing = |i: usize| occurrence_counts[i] == 0 && removal_counts[i] == 0;
             if let Some(element) = find_element(&is_missing).filter(|_| !status.may_be_lost) {
-                let kind = if report.is_required(edit) {
-                    FailureKind::MissingEdit
-                } else {
-                    FailureKind::PartialEdit
-                };
-                let extent = if status.has_survivor { "part of " } else { "" };
-                report.add(kind, &[edit], || {
-                    let value = describe(element);
-                    format!("{extent}{edit} is missing: {value} is absent and was not deleted")
-                });
+                self.report_absence(element, status, occurrence_counts, report, describe);
             } else if status.has_survivor {
                 report.count_checked(edit);
             }
         }
+    }
+
+    /// Reports that `element` is absent although no present removal covers it.
+    fn report_absence(
+        &self,
+        element: ElementIndex,
+        status: InsertionStatus,
+        occurrence_counts: &[u32],
+        report: &mut Report<'_>,
+        describe: &dyn Fn(ElementIndex) -> String,
+    ) {
+        let edit = self.get_origin(element).0;
+        let mut removals =
+            (self.removals.iter()).filter(|removal| removal.elements.contains(&element));
+        let partial_removal = (removals.clone())
+            .filter(|removal| !report.is_rejected(removal.edit))
+            .find_map(|removal| Some((removal.edit, removal.find_survivor(occurrence_counts)?)));
+        if let Some((removal, survivor)) = partial_removal {
+            return report.add(FailureKind::PartialEdit, &[removal, edit], || {
+                format!(
+                    "part of {removal} is missing: it deleted {}, but {} remains",
+                    describe(element),
+                    describe(survivor)
+                )
+            });
+        }
+        let kind = if report.is_required(edit) {
+            FailureKind::MissingEdit
+        } else {
+            FailureKind::PartialEdit
+        };
+        let extent = if status.has_survivor { "part of " } else { "" };
+        report.add(kind, &[edit], || {
+            let cause = match removals.next() {
+                Some(removal) => format!("its deletion by {} was rejected", removal.edit),
+                None => "was not deleted".into(),
+            };
+            format!(
+                "{extent}{edit} is missing: {} is absent and {cause}",
+                describe(element)
+            )
+        });
+    }
+
+    /// Returns the edits that the author of `reader`, who read `occurrence_counts`, had certainly
+    /// received: the insertions that it saw, and each removal that alone explains an absent element
+    /// of an insertion that it saw or made.
+    pub fn list_known_edits(
+        &self,
+        reader: EditId,
+        occurrence_counts: &[u32],
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
+        let statuses = self.classify_insertions(occurrence_counts, report);
+        let insertions = self.insertions.iter().zip(&statuses);
+        let mut edits: Vec<_> = insertions
+            .filter(|entry| entry.1.has_survivor)
+            .map(|entry| entry.0.edit)
+            .collect();
+        let earlier_removals = || {
+            (self.removals.iter())
+                .filter(|removal| report.was_executed_before(removal.edit, reader))
+        };
+        let removal_counts = self.count_occurrences(
+            earlier_removals().flat_map(|removal| removal.elements.iter().copied()),
+        );
+        let was_received = |element: ElementIndex| {
+            let status = statuses[self.get_insertion_index(element)];
+            status.has_survivor
+                || (!status.may_be_lost
+                    && report.precedes_in_program_order(self.get_origin(element).0, reader))
+        };
+        let has_one_explanation = |&element: &ElementIndex| {
+            occurrence_counts[element as usize] == 0
+                && removal_counts[element as usize] == 1
+                && was_received(element)
+        };
+        let known_removals =
+            earlier_removals().filter(|removal| removal.elements.iter().any(has_one_explanation));
+        edits.extend(known_removals.map(|removal| removal.edit));
+        edits
     }
 
     /// Returns, for each element, whether its position rests on an insertion that may be lost. An
@@ -155,9 +234,14 @@ impl ElementSet {
         is_unanchored
     }
 
-    /// Returns the required edits that would have changed a state with `occurrence_counts`, had its
-    /// reader seen them. It omits those that rest on an insertion which may be lost.
-    pub fn list_unseen_edits(&self, occurrence_counts: &[u32], report: &Report<'_>) -> Vec<EditId> {
+    /// Returns the required edits that would have changed a state with `occurrence_counts`, had the
+    /// author of `reader` seen them. It omits those that rest on an insertion which may be lost.
+    pub fn list_unseen_edits(
+        &self,
+        reader: EditId,
+        occurrence_counts: &[u32],
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
         let statuses = self.classify_insertions(&vec![0; self.get_element_count()], report);
         let is_visible = |&element: &ElementIndex| occurrence_counts[element as usize] > 0;
         let mut is_removed = vec![false; self.get_element_count()];
@@ -178,8 +262,10 @@ impl ElementSet {
         }
         for (insertion, status) in self.insertions.iter().zip(&statuses) {
             let elements = to_slice_range(&insertion.elements);
+            // A replica may hold back a received insertion until it has its neighbors.
+            let would_be_visible = insertion.neighbors.iter().flatten().all(is_visible);
             if !status.may_be_lost
-                && insertion.neighbors.iter().flatten().all(is_visible)
+                && (would_be_visible || report.was_executed_before(reader, insertion.edit))
                 && occurrence_counts[elements.clone()]
                     .iter()
                     .all(|&count| count == 0)
@@ -228,8 +314,7 @@ impl ElementSet {
         let may_be_lost = |element: &u32| statuses[self.get_insertion_index(*element)].may_be_lost;
         for removal in &self.removals {
             let edit = removal.edit;
-            let survivor = (removal.elements.iter().copied())
-                .find(|&element| occurrence_counts[element as usize] > 0);
+            let survivor = removal.find_survivor(occurrence_counts);
             if report.is_rejected(edit) || (survivor.is_some() && !report.is_required(edit)) {
                 continue;
             }

@@ -3,8 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::register::Resolution;
-use super::{FailureKind, History, Register, Report};
+use super::{FailureKind, History, Register, Report, Resolution, WriteOrder};
 use crate::contract::{ConflictPolicy, ConflictScope, DeletionPolicy};
 use crate::id::{EditId, ItemId, NotebookId};
 
@@ -16,12 +15,37 @@ pub trait FieldHistory: Sized {
 
     fn new(creation: EditId, item: &Self::Item) -> Self;
 
-    /// Returns updates that an author who sees `item` has certainly received.
-    fn list_reflected_edits(&self, item: &Self::Item) -> BTreeSet<EditId>;
+    /// Records that the author of `edit` read `item` just before it.
+    fn record_read(&mut self, edit: EditId, item: &Self::Item);
 
-    /// Returns required updates that an author who sees `item` has certainly not seen, and that
-    /// would have changed it. A move is never among them, because an engine may ignore it.
-    fn list_unseen_edits(&self, item: &Self::Item, report: &Report<'_>) -> BTreeSet<EditId>;
+    /// Returns updates that the author of `reader`, who read `item`, had certainly received.
+    fn list_known_edits(
+        &self,
+        reader: EditId,
+        item: &Self::Item,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId>;
+
+    /// Returns required updates that the author of `reader`, who read `item`, had certainly not
+    /// seen, and that would have changed it. Those that involve other items are not among them.
+    fn list_unseen_edits(
+        &self,
+        reader: EditId,
+        item: &Self::Item,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId>;
+
+    /// Like [`Self::list_unseen_edits`], for the updates of `report.item` that involve other items.
+    /// `state` is the final state.
+    fn list_unseen_relation_edits(
+        _history: &History<Self>,
+        _state: &BTreeMap<ItemId, Self::Item>,
+        _reader: EditId,
+        _item: &Self::Item,
+        _report: &Report<'_>,
+    ) -> Vec<EditId> {
+        Vec::new()
+    }
 
     /// Checks the final state of a visible item under [`ConflictScope::PerField`].
     fn check_fields(&self, item: &Self::Item, report: &mut Report<'_>);
@@ -38,23 +62,29 @@ pub trait FieldHistory: Sized {
     fn hash_version(item: &Self::Item) -> u128;
 }
 
-struct Deletion<I> {
-    edit: EditId,
-    /// The number of updates that were executed before it, on any client.
-    earlier_update_count: usize,
-    /// Recorded only under [`DeletionPolicy::UpdateWins`].
-    reflected_edits: BTreeSet<EditId>,
-    /// The version that its author saw. Recorded only under [`DeletionPolicy::UpdateWins`].
-    seen_item: Option<I>,
+/// Whether an engine applies an update that reaches an existing item.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Applicability {
+    Always,
+    /// It depends on other edits, as a move or a text edit does, or it changes nothing.
+    Conditional,
+}
+
+pub(super) struct Deletion<I> {
+    pub edit: EditId,
+    /// Whether its author read the item as absent. An engine may skip such a deletion.
+    pub is_redundant: bool,
+    /// The version that its author read. Not recorded under [`DeletionPolicy::DeleteWins`].
+    pub seen_item: Option<I>,
 }
 
 pub struct ItemHistory<F: FieldHistory> {
     pub notebook: NotebookId,
     pub creation: EditId,
     pub fields: F,
-    policy: ConflictPolicy,
-    updates: Vec<EditId>,
-    deletions: Vec<Deletion<F::Item>>,
+    pub(super) policy: ConflictPolicy,
+    pub(super) updates: Vec<(EditId, Applicability)>,
+    pub(super) deletions: Vec<Deletion<F::Item>>,
     /// The item as one register, unless the scope is per field. The value `None` is a deletion.
     versions: Option<Register<Option<u128>>>,
 }
@@ -78,15 +108,23 @@ impl<F: FieldHistory> ItemHistory<F> {
         }
     }
 
+    pub(super) fn record_read(&mut self, edit: EditId, item: &F::Item) {
+        self.fields.record_read(edit, item);
+        if let Some(versions) = &mut self.versions {
+            versions.record_read(edit, &Some(F::hash_version(item)));
+        }
+    }
+
     /// Records an edit that turns the `seen` version into `apply(seen)`. The caller records the
     /// change in `fields`.
     pub fn record_update(
         &mut self,
         edit: EditId,
+        applicability: Applicability,
         seen: F::Item,
         apply: impl FnOnce(Option<F::Item>) -> Option<F::Item>,
     ) {
-        self.updates.push(edit);
+        self.updates.push((edit, applicability));
         if let Some(versions) = &mut self.versions {
             let seen_hash = Some(F::hash_version(&seen));
             let hash = apply(Some(seen)).map(|item| F::hash_version(&item));
@@ -94,18 +132,36 @@ impl<F: FieldHistory> ItemHistory<F> {
         }
     }
 
-    pub fn record_deletion(&mut self, edit: EditId, seen: &F::Item) {
-        let seen_item = Some(seen).filter(|_| self.policy.deletion == DeletionPolicy::UpdateWins);
+    /// `seen` is `None` if the author read the item as absent.
+    pub(super) fn record_deletion(&mut self, edit: EditId, seen: Option<&F::Item>) {
         self.deletions.push(Deletion {
             edit,
-            earlier_update_count: self.updates.len(),
-            reflected_edits: (seen_item.map(|item| self.fields.list_reflected_edits(item)))
-                .unwrap_or_default(),
-            seen_item: seen_item.cloned(),
+            is_redundant: seen.is_none(),
+            seen_item: seen
+                .filter(|_| self.policy.deletion != DeletionPolicy::DeleteWins)
+                .cloned(),
         });
-        if let Some(versions) = &mut self.versions {
+        if let (Some(versions), Some(seen)) = (&mut self.versions, seen) {
             versions.record_write(edit, &Some(F::hash_version(seen)), None);
         }
+    }
+
+    /// Returns the order of the versions, unless the scope is per field.
+    pub fn create_version_order(&self) -> Option<WriteOrder<'_, Option<u128>>> {
+        let versions = self.versions.as_ref()?;
+        // An update that keeps the item may itself lose to the version that was deleted.
+        let is_deletion_conditional = self.policy.scope == ConflictScope::PerRow
+            && self.policy.deletion == DeletionPolicy::UpdateWins;
+        Some(if is_deletion_conditional {
+            WriteOrder::with_exceptions(versions, Option::is_some)
+        } else {
+            WriteOrder::new(versions)
+        })
+    }
+
+    /// Returns true if a replica may have had the item as deleted.
+    pub fn may_be_deleted(&self, report: &Report<'_>) -> bool {
+        (self.deletions.iter()).any(|deletion| !report.is_rejected(deletion.edit))
     }
 
     /// Returns the first deletion, or the creation if there is none.
@@ -113,116 +169,34 @@ impl<F: FieldHistory> ItemHistory<F> {
         (self.deletions.first()).map_or(self.creation, |deletion| deletion.edit)
     }
 
-    /// An absent item takes its updates with it, so only those that must keep it are checked.
-    pub(super) fn check_absent(&self, report: &mut Report<'_>) {
-        let deletions: Vec<_> = (self.deletions.iter())
-            .filter(|deletion| !report.is_rejected(deletion.edit))
-            .collect();
-        if let [deletion] = deletions[..] {
-            report.count_checked(deletion.edit);
-        }
-        let creation = self.creation;
-        if !report.is_required(creation) {
-            return;
-        }
-        let Some(deletion) = deletions.first().map(|deletion| deletion.edit) else {
-            return report.add(FailureKind::MissingEdit, &[creation], || {
-                format!("it is absent, but {creation} created it and no edit deleted it")
-            });
-        };
-        let winning_updates = (deletions.iter())
-            .map(|deletion| self.list_winning_updates(deletion, report))
-            .reduce(|first, second| &first & &second);
-        if let Some(&update) = winning_updates.iter().flatten().next() {
-            report.add(FailureKind::MissingEdit, &[update, deletion], || {
-                format!(
-                    "it is absent, but {update} updated it concurrently with its deletion by \
-                     {deletion}, and the conflict policy is `update_wins`"
-                )
-            });
-        }
-    }
-
-    /// Returns the updates that must keep the item in spite of `deletion`.
-    fn list_winning_updates(
-        &self,
-        deletion: &Deletion<F::Item>,
-        report: &Report<'_>,
-    ) -> BTreeSet<EditId> {
-        let mut updates = match (&deletion.seen_item, &self.versions) {
-            (Some(item), None) => self.fields.list_unseen_edits(item, report),
-            (Some(item), Some(versions)) if self.policy.scope == ConflictScope::PerRow => {
-                // A move repeats the version that its author saw, and an engine may ignore it.
-                let may_be_ignored =
-                    |hash: &Option<u128>| hash.is_none() || versions.is_repeated(hash);
-                let seen_hash = Some(F::hash_version(item));
-                (versions.list_unseen_edits(&seen_hash, report, may_be_ignored)).collect()
-            }
-            _ => BTreeSet::new(),
-        };
-        // One client's edits may be ordered by an outbox that its reads do not show.
-        updates.retain(|&update| {
-            !report.has_same_author(update, deletion.edit)
-                && (!report.uses_wall_clock() || report.has_later_wall_clock(update, deletion.edit))
-        });
-        updates
-    }
-
     pub(super) fn check_present(&self, item: &F::Item, report: &mut Report<'_>) {
         if report.is_rejected(self.creation) {
+            report.invalid_items.insert(report.item);
             return report.add(FailureKind::RejectedEdit, &[self.creation], || {
                 format!("it exists, but {} was rejected", self.creation)
             });
         }
-        // The fields of a resurrected item say nothing about the edits that it lost when deleted.
-        if let Some(deletion) = (self.deletions.iter()).find(|entry| self.must_win(entry, report)) {
-            return self.report_resurrection(deletion.edit, report);
+        if let Some(deletion) = self.find_winning_deletion(report) {
+            return self.report_resurrection(deletion, report);
         }
         report.count_checked(self.creation);
-        match &self.versions {
-            Some(versions) => self.check_version(versions, item, report),
+        match self.create_version_order() {
+            Some(order) => self.check_version(&order, item, report),
             None => self.fields.check_fields(item, report),
         }
     }
 
-    /// Returns true if the item must be absent, whichever of its versions is the final one.
-    fn must_win(&self, deletion: &Deletion<F::Item>, report: &Report<'_>) -> bool {
-        report.is_required(deletion.edit)
-            && match (self.policy.scope, self.policy.deletion) {
-                (ConflictScope::ServerWins, _) => false,
-                (_, DeletionPolicy::DeleteWins) => true,
-                (ConflictScope::PerRow, DeletionPolicy::UpdateWins) => false,
-                (ConflictScope::PerField, DeletionPolicy::UpdateWins) => {
-                    !self.has_competing_update(deletion, report)
-                }
-            }
-    }
-
-    fn has_competing_update(&self, deletion: &Deletion<F::Item>, report: &Report<'_>) -> bool {
-        let wins_by_clock =
-            |edit| report.uses_wall_clock() && !report.has_later_wall_clock(deletion.edit, edit);
-        wins_by_clock(self.creation)
-            || self.updates.iter().enumerate().any(|(index, &update)| {
-                let was_seen = deletion.reflected_edits.contains(&update)
-                    || (index < deletion.earlier_update_count
-                        && report.has_same_process(update, deletion.edit));
-                !report.is_rejected(update) && (!was_seen || wins_by_clock(update))
-            })
-    }
-
     fn check_version(
         &self,
-        versions: &Register<Option<u128>>,
+        order: &WriteOrder<'_, Option<u128>>,
         item: &F::Item,
         report: &mut Report<'_>,
     ) {
         let actual = Some(F::hash_version(item));
-        match versions.resolve(report, |hash| *hash == actual, |_| false) {
-            Resolution::Stale {
-                superseding_edit,
-                superseding_value: None,
-                ..
-            } => self.report_resurrection(superseding_edit, report),
+        match order.resolve_value(&actual, report) {
+            Resolution::Stale { superseding, .. } if superseding.value.is_none() => {
+                self.report_resurrection(superseding.edit, report);
+            }
             Resolution::Unknown => report.add(FailureKind::UnknownValue, &[], || {
                 "no client wrote this version, but the conflict policy keeps whole versions".into()
             }),
@@ -235,18 +209,13 @@ impl<F: FieldHistory> ItemHistory<F> {
                     };
                     text.to_string()
                 };
-                versions.report_resolution(
-                    resolution,
-                    report,
-                    "content",
-                    &actual,
-                    describe_version,
-                );
+                order.report_resolution(resolution, report, "content", &actual, describe_version);
             }
         }
     }
 
     fn report_resurrection(&self, deletion: EditId, report: &mut Report<'_>) {
+        report.invalid_items.insert(report.item);
         let edits = [deletion, self.creation];
         report.add(FailureKind::ResurrectedItem, &edits, || {
             format!("it exists, but {deletion} deleted it")

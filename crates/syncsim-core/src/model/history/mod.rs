@@ -4,24 +4,28 @@
 //! The history never merges edits. It derives constraints that every correct merge satisfies, and
 //! so leaves the choice among concurrent edits to the engine.
 
+mod deletion;
 mod element_set;
+mod happens_before;
 mod item;
 mod register;
 mod report;
 mod target;
 mod value;
+mod write_order;
+mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) use self::element_set::{ElementIndex, ElementSet};
-pub(super) use self::item::{FieldHistory, ItemHistory};
-pub(super) use self::register::Register;
+pub(super) use self::item::{Applicability, FieldHistory, ItemHistory};
+pub(super) use self::register::{ReadSemantics, Register, Write};
 pub(super) use self::report::{FailureKind, Report};
-pub(super) use self::value::{
-    format_value, hash_value, parse_edit_id, quote_text, select_repeated_value,
-};
+pub(crate) use self::value::quote_text;
+pub(super) use self::value::{format_value, hash_value, parse_edit_id, select_repeated_value};
+pub(super) use self::write_order::{Resolution, WriteOrder};
 use super::Difference;
-use crate::contract::ConflictPolicy;
+use crate::contract::{ConflictPolicy, Contract};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
 use crate::plan::Plan;
@@ -30,8 +34,12 @@ use crate::result::{Coverage, Violation};
 /// The edits of one execution, by item.
 pub(super) struct History<F: FieldHistory> {
     policy: ConflictPolicy,
+    /// Whether a client may list an item that it has not loaded.
+    has_partial_cache: bool,
     items: BTreeMap<ItemId, Box<ItemHistory<F>>>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
+    /// The items of each notebook that an edit has deleted, in that order.
+    deleted_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// The items that the plan both creates and deletes.
     deletion_targets: BTreeSet<ItemId>,
     /// The `model` oracle's result for each notebook that `check_durability` has evaluated.
@@ -39,11 +47,13 @@ pub(super) struct History<F: FieldHistory> {
 }
 
 impl<F: FieldHistory> History<F> {
-    pub fn new(plan: &Plan, policy: ConflictPolicy) -> Self {
+    pub fn new(plan: &Plan, contract: &Contract) -> Self {
         Self {
-            policy,
+            policy: contract.conflict_policy,
+            has_partial_cache: contract.partial_cache,
             items: BTreeMap::new(),
             notebook_items: BTreeMap::new(),
+            deleted_items: BTreeMap::new(),
             deletion_targets: target::find_deletion_targets(plan),
             model_violations: BTreeMap::new(),
         }
@@ -54,6 +64,16 @@ impl<F: FieldHistory> History<F> {
         let history = ItemHistory::new(notebook, edit, item, self.policy);
         self.items.insert(id, Box::new(history));
         self.notebook_items.entry(notebook).or_default().push(id);
+    }
+
+    /// `seen` is `None` if the author read the item as absent.
+    pub fn record_deletion(&mut self, id: ItemId, edit: EditId, seen: Option<&F::Item>) {
+        let item = self.get_item_mut(id);
+        item.record_deletion(edit, seen);
+        if item.deletions.len() == 1 {
+            let notebook = item.notebook;
+            self.deleted_items.entry(notebook).or_default().push(id);
+        }
     }
 
     pub fn get_item(&self, id: ItemId) -> Option<&ItemHistory<F>> {
@@ -153,11 +173,14 @@ impl<F: FieldHistory> History<F> {
                 }),
             }
         }
+        let list_unseen_relation_edits = |reader, item: &F::Item, report: &Report<'_>| {
+            F::list_unseen_relation_edits(self, state, reader, item, report)
+        };
         for (id, history) in self.list_items(notebook) {
             report.item = id;
             match state.get(&id) {
                 Some(item) => history.check_present(item, &mut report),
-                None => history.check_absent(&mut report),
+                None => history.check_absent(&list_unseen_relation_edits, &mut report),
             }
         }
         F::check_relations(self, state, &mut report);

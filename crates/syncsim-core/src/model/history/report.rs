@@ -1,7 +1,9 @@
 //! Collects the first violation of each of the two oracles for one notebook.
 
+use std::collections::BTreeSet;
+
 use crate::contract::{ConflictPolicy, RegisterPolicy};
-use crate::id::{EditId, ItemId, NotebookId};
+use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::ledger::{Ledger, Requirement};
 use crate::result::{Oracle, Violation, Witness};
 
@@ -47,6 +49,8 @@ pub struct Report<'a> {
     pub notebook: NotebookId,
     /// The item that is being checked.
     pub item: ItemId,
+    /// The visible items that must be absent. Their fields say nothing about the edits that they lack.
+    pub invalid_items: BTreeSet<ItemId>,
     pub durability_violation: Option<Box<Violation>>,
     pub model_violation: Option<Box<Violation>>,
     pub checked_edit_count: u64,
@@ -65,6 +69,7 @@ impl<'a> Report<'a> {
             policy,
             notebook,
             item: ItemId::default(),
+            invalid_items: BTreeSet::new(),
             durability_violation: None,
             model_violation: None,
             checked_edit_count: 0,
@@ -95,9 +100,45 @@ impl<'a> Report<'a> {
         get_millis(edit) > get_millis(other)
     }
 
+    /// Says why a write wins under the register policy.
+    pub fn describe_order(&self) -> &'static str {
+        if self.uses_wall_clock() {
+            "at a later wall-clock time"
+        } else {
+            "causally later"
+        }
+    }
+
+    pub fn find_author(&self, edit: EditId) -> Option<ClientId> {
+        Some(self.ledger.get_record(edit)?.client)
+    }
+
     pub fn has_same_author(&self, edit: EditId, other: EditId) -> bool {
-        let get_author = |edit| Some(self.ledger.get_record(edit)?.client);
-        get_author(edit) == get_author(other)
+        self.find_author(edit) == self.find_author(other)
+    }
+
+    /// Returns true if `edit` was handed to its client before `other` was handed to any.
+    pub fn was_executed_before(&self, edit: EditId, other: EditId) -> bool {
+        self.ledger.find_index(edit) < self.ledger.find_index(other)
+    }
+
+    /// Returns true if the process that made `second` had made `first`, or had it on its disk. Any
+    /// other edit may have left the device in a message and then been lost in the crash.
+    pub fn precedes_in_program_order(&self, first: EditId, second: EditId) -> bool {
+        let (Some(earlier), Some(later)) = (
+            self.ledger.get_record(first),
+            self.ledger.get_record(second),
+        ) else {
+            return false;
+        };
+        let is_on_disk = earlier
+            .acknowledged_local_at
+            .is_some_and(|time| time < later.time)
+            && earlier.disk_replacement_count == later.disk_replacement_count
+            && earlier.requirement != Requirement::Rejected;
+        earlier.client == later.client
+            && self.was_executed_before(first, second)
+            && (earlier.start_count == later.start_count || is_on_disk)
     }
 
     /// Returns true if one client made both edits without a restart in between.

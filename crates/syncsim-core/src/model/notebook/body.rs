@@ -76,14 +76,26 @@ impl BodyHistory {
         self.record_window(edit, body, range, 0..0);
     }
 
-    /// Returns the insertions of which `body` has an atom, with repetitions.
-    pub fn list_reflected_edits(&self, body: &str) -> impl Iterator<Item = EditId> {
-        list_elements(&self.runs, body).map(|element| self.atoms.get_origin(element).0)
+    /// See [`ElementSet::list_known_edits`].
+    pub fn list_known_edits(&self, reader: EditId, body: &str, report: &Report<'_>) -> Vec<EditId> {
+        self.atoms
+            .list_known_edits(reader, &self.count_atoms(body), report)
     }
 
-    pub fn list_unseen_edits(&self, body: &str, report: &Report<'_>) -> Vec<EditId> {
-        let occurrence_counts = (self.atoms).count_occurrences(list_elements(&self.runs, body));
-        self.atoms.list_unseen_edits(&occurrence_counts, report)
+    /// See [`ElementSet::list_unseen_edits`].
+    pub fn list_unseen_edits(
+        &self,
+        reader: EditId,
+        body: &str,
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
+        self.atoms
+            .list_unseen_edits(reader, &self.count_atoms(body), report)
+    }
+
+    fn count_atoms(&self, body: &str) -> Vec<u32> {
+        self.atoms
+            .count_occurrences(list_elements(&self.runs, body))
     }
 
     pub fn check_body(&self, body: &str, report: &mut Report<'_>) {

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Note;
 use super::body::BodyHistory;
+use super::moves::create_parent_order;
+use super::shared_tag::{self, SHARED_TAG};
 use crate::id::{EditId, ItemId};
 use crate::model::history::{
-    ElementIndex, ElementSet, FailureKind, FieldHistory, History, Register, Report, hash_value,
-    parse_edit_id, quote_text,
+    ElementIndex, ElementSet, FailureKind, FieldHistory, History, ReadSemantics, Register, Report,
+    WriteOrder, hash_value, parse_edit_id, quote_text,
 };
 
 /// Increment `n` of a counter is 4^n, so base-4 digit `n` of the sum tells how often it was
@@ -18,6 +20,8 @@ pub(super) struct NoteFields {
     pub title: Register<String>,
     pub parent: Register<Option<ItemId>>,
     pub body: BodyHistory,
+    pub shared_tag: Register<bool>,
+    /// The tags other than [`SHARED_TAG`].
     tags: ElementSet,
     tag_elements: BTreeMap<String, ElementIndex>,
     increments: ElementSet,
@@ -47,8 +51,9 @@ impl NoteFields {
             .then(|| self.increments.get_origin(element).0)
     }
 
-    fn list_tag_elements(&self, tags: &BTreeSet<String>) -> impl Iterator<Item = ElementIndex> {
-        (tags.iter()).filter_map(|tag| self.tag_elements.get(tag).copied())
+    fn count_tags(&self, tags: &BTreeSet<String>) -> Vec<u32> {
+        let elements = (tags.iter()).filter_map(|tag| self.tag_elements.get(tag).copied());
+        self.tags.count_occurrences(elements)
     }
 
     fn count_increments(&self, counter: u64) -> Vec<u32> {
@@ -84,7 +89,8 @@ impl NoteFields {
 
     fn check_tags(&self, tags: &BTreeSet<String>, report: &mut Report<'_>) {
         let mut counts = vec![0; self.tags.get_element_count()];
-        for tag in tags {
+        shared_tag::check_presence(&self.shared_tag, tags.contains(SHARED_TAG), report);
+        for tag in tags.iter().filter(|&tag| tag != SHARED_TAG) {
             match self.tag_elements.get(tag) {
                 Some(&element) => counts[element as usize] = 1,
                 None => report.add(
@@ -117,7 +123,12 @@ impl FieldHistory for NoteFields {
     fn new(creation: EditId, note: &Note) -> Self {
         Self {
             title: Register::new(creation, note.title.clone()),
-            parent: Register::new(creation, note.parent),
+            parent: Register::with_read_semantics(creation, note.parent, |parent| match parent {
+                Some(_) => ReadSemantics::Exact,
+                // An engine shows no parent for one that it lacks, or that is in a cycle.
+                None => ReadSemantics::Uninformative,
+            }),
+            shared_tag: shared_tag::create_register(creation),
             body: BodyHistory::default(),
             tags: ElementSet::with_timestamps(),
             tag_elements: BTreeMap::new(),
@@ -125,31 +136,59 @@ impl FieldHistory for NoteFields {
         }
     }
 
-    fn list_reflected_edits(&self, note: &Note) -> BTreeSet<EditId> {
-        let tags =
-            (self.list_tag_elements(&note.tags)).map(|element| self.tags.get_origin(element).0);
-        let increments = (0..)
-            .zip(self.count_increments(note.counter))
-            .filter(|&(_, count)| count > 0)
-            .map(|(element, _)| self.increments.get_origin(element).0);
-        (self.title.list_reflected_edits(&note.title))
-            .chain(self.parent.list_reflected_edits(&note.parent))
-            .chain(self.body.list_reflected_edits(&note.body))
-            .chain(tags)
-            .chain(increments)
-            .collect()
+    fn record_read(&mut self, edit: EditId, note: &Note) {
+        self.title.record_read(edit, &note.title);
+        self.parent.record_read(edit, &note.parent);
+        self.shared_tag
+            .record_read(edit, &note.tags.contains(SHARED_TAG));
     }
 
-    fn list_unseen_edits(&self, note: &Note, report: &Report<'_>) -> BTreeSet<EditId> {
-        let tag_counts = self
-            .tags
-            .count_occurrences(self.list_tag_elements(&note.tags));
-        let increment_counts = self.count_increments(note.counter);
-        (self.title.list_unseen_edits(&note.title, report, |_| false))
-            .chain(self.body.list_unseen_edits(&note.body, report))
-            .chain(self.tags.list_unseen_edits(&tag_counts, report))
-            .chain(self.increments.list_unseen_edits(&increment_counts, report))
-            .collect()
+    fn list_known_edits(
+        &self,
+        reader: EditId,
+        note: &Note,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId> {
+        let edits = [
+            WriteOrder::new(&self.title).list_known_edits(reader, report),
+            WriteOrder::new(&self.shared_tag).list_known_edits(reader, report),
+            create_parent_order(self).list_known_edits(reader, report),
+            self.body.list_known_edits(reader, &note.body, report),
+            self.tags
+                .list_known_edits(reader, &self.count_tags(&note.tags), report),
+            self.increments
+                .list_known_edits(reader, &self.count_increments(note.counter), report),
+        ];
+        edits.into_iter().flatten().collect()
+    }
+
+    fn list_unseen_edits(
+        &self,
+        reader: EditId,
+        note: &Note,
+        report: &Report<'_>,
+    ) -> BTreeSet<EditId> {
+        let edits = [
+            WriteOrder::new(&self.title).list_unseen_edits(&note.title, report),
+            WriteOrder::new(&self.shared_tag)
+                .list_unseen_edits(&note.tags.contains(SHARED_TAG), report),
+            self.body.list_unseen_edits(reader, &note.body, report),
+            self.tags
+                .list_unseen_edits(reader, &self.count_tags(&note.tags), report),
+            self.increments
+                .list_unseen_edits(reader, &self.count_increments(note.counter), report),
+        ];
+        edits.into_iter().flatten().collect()
+    }
+
+    fn list_unseen_relation_edits(
+        history: &History<Self>,
+        state: &BTreeMap<ItemId, Note>,
+        reader: EditId,
+        note: &Note,
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
+        super::tree::list_unseen_moves(history, state, reader, note.parent, report)
     }
 
     fn check_fields(&self, note: &Note, report: &mut Report<'_>) {

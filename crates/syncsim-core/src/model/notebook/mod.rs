@@ -8,17 +8,23 @@ mod atom;
 mod body;
 mod difference;
 mod fields;
+mod moves;
 mod note;
 mod prepare;
+mod redundant_edits;
+mod shared_tag;
 mod tree;
 mod view;
 
+use std::collections::BTreeSet;
+
 use self::fields::NoteFields;
-pub use self::note::{Note, NoteEdit, TextOffset, resolve_parent};
+pub use self::note::{Note, NoteEdit, TextOffset, collect_tags, resolve_parent};
+pub use self::shared_tag::SHARED_TAG;
 pub(super) use self::view::NoteCells;
 use super::history::History;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
-use crate::contract::{Contract, EditKind};
+use crate::contract::{Contract, EditKind, OptionalEditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
@@ -28,6 +34,8 @@ use crate::result::{Coverage, Violation};
 /// The built-in model of a note-taking application.
 pub struct NotebookModel {
     history: History<NoteFields>,
+    /// The contract's edit kinds.
+    edit_kinds: BTreeSet<EditKind>,
     /// The edit that replaces an impossible one, such as a deletion from an empty body.
     fallback_kind: Option<EditKind>,
 }
@@ -40,7 +48,8 @@ impl Model for NotebookModel {
 
     fn new(plan: &Plan, contract: &Contract) -> Self {
         Self {
-            history: History::new(plan, contract.conflict_policy),
+            history: History::new(plan, contract),
+            edit_kinds: contract.edit_kinds.clone(),
             fallback_kind: [EditKind::InsertText, EditKind::SetTag, EditKind::SetTitle]
                 .into_iter()
                 .find(|kind| contract.edit_kinds.contains(kind)),
@@ -53,10 +62,19 @@ impl Model for NotebookModel {
         intent: &EditIntent,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<NoteEdit>> {
-        if !EditKind::NOTEBOOK_KINDS.contains(&intent.kind) {
+        if !EditKind::NOTEBOOK_KINDS.contains(&intent.kind)
+            && OptionalEditKind::from_edit_kind(&intent.kind).is_none()
+        {
             return Ok(None);
         }
         self.resolve_intent(edit, intent, reader).map(Some)
+    }
+
+    fn list_created_items(&self, notebook: NotebookId) -> Vec<ItemId> {
+        self.history
+            .list_items(notebook)
+            .map(|(id, _)| id)
+            .collect()
     }
 
     fn check_durability(

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::engine::{EngineResult, InvalidRead};
 use crate::id::ItemId;
 
 /// A note as its user sees it.
@@ -12,6 +13,8 @@ use crate::id::ItemId;
 pub struct Note {
     /// A register: of concurrent writes, the engine keeps any one within its conflict policy.
     pub title: String,
+    /// If the engine stores a list, convert it with [`collect_tags`], which reports a duplicate.
+    #[serde(deserialize_with = "deserialize_tags")]
     pub tags: BTreeSet<String>,
     /// The sum of all increments. It stays below 2^53, so a JSON number holds it.
     pub counter: u64,
@@ -26,6 +29,28 @@ pub struct Note {
     pub body: String,
 }
 
+/// Converts the tags that a user would see into [`Note::tags`].
+///
+/// # Errors
+/// If a tag occurs twice, which `collect` would hide. Returned from a read, it fails `model`.
+pub fn collect_tags(
+    tags: impl IntoIterator<Item = impl Into<String>>,
+) -> EngineResult<BTreeSet<String>> {
+    let mut tag_set = BTreeSet::new();
+    for tag in tags {
+        if let Some(tag) = tag_set.replace(tag.into()) {
+            return Err(InvalidRead::DuplicatedTag(tag).into());
+        }
+    }
+    Ok(tag_set)
+}
+
+fn deserialize_tags<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeSet<String>, D::Error> {
+    collect_tags(Vec::<String>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
 /// A user's edit. Its note, tag, parent and offsets refer to the state that the client returned
 /// from its reads immediately before, with no event in between.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +62,7 @@ pub enum NoteEdit {
         note: ItemId,
         title: String,
     },
-    /// Deletes the note, but not its children.
+    /// Deletes the note, but not its children. It is visible, unless the contract has `delete_absent`.
     DeleteNote {
         note: ItemId,
     },
@@ -51,7 +76,7 @@ pub enum NoteEdit {
         note: ItemId,
         title: String,
     },
-    /// Each `tag` is added once, so a removed tag never returns.
+    /// Each `tag` is added once, so a removed tag never returns, unless the contract has `readd_tag`.
     AddTag {
         note: ItemId,
         tag: String,

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use super::atom::{find_next_boundary, find_previous_boundary};
-use super::{Note, NoteEdit, NotebookModel, TextOffset};
-use crate::contract::EditKind;
+use super::{Note, NoteEdit, NotebookModel, SHARED_TAG, TextOffset};
+use crate::contract::{EditKind, OptionalEditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId};
 use crate::model::StateReader;
-use crate::model::history::{format_value, select_repeated_value};
+use crate::model::history::{Applicability, format_value, select_repeated_value};
 use crate::plan::EditIntent;
 use crate::random::RandomKey;
 
@@ -18,11 +18,11 @@ const POPULAR_PARENT_COUNT: usize = 4;
 const MAX_PARENT_ATTEMPT_COUNT: usize = 4;
 
 /// An intent whose target is resolved.
-struct Request<'a> {
-    edit: EditId,
-    intent: &'a EditIntent,
-    id: ItemId,
-    seen: &'a Note,
+pub(super) struct Request<'a> {
+    pub edit: EditId,
+    pub intent: &'a EditIntent,
+    pub id: ItemId,
+    pub seen: &'a Note,
 }
 
 impl NotebookModel {
@@ -32,11 +32,14 @@ impl NotebookModel {
         intent: &EditIntent,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<NoteEdit> {
+        if let Some(deletion) = self.prepare_absent_note_deletion(edit, intent, reader)? {
+            return Ok(deletion);
+        }
         if intent.kind != EditKind::CreateNote
-            && let Some((id, seen)) = self.history.select_target(intent, reader)?
+            && let Some((id, seen)) = self.history.select_target(edit, intent, reader)?
         {
             if intent.kind == EditKind::DeleteNote {
-                self.history.get_item_mut(id).record_deletion(edit, &seen);
+                self.history.record_deletion(id, edit, Some(&seen));
                 return Ok(NoteEdit::DeleteNote { note: id });
             }
             let request = Request {
@@ -51,7 +54,9 @@ impl NotebookModel {
             }
             if let Some(update) = update {
                 let item = self.history.get_item_mut(id);
-                item.record_update(edit, seen, |note| update.apply_to(note));
+                item.record_update(edit, get_applicability(&update, &seen), seen, |note| {
+                    update.apply_to(note)
+                });
                 return Ok(update);
             }
         }
@@ -93,8 +98,32 @@ impl NotebookModel {
                 .map(|amount| NoteEdit::IncrementCounter { note, amount }),
             EditKind::InsertText => Some(self.prepare_text_insertion(request)),
             EditKind::DeleteText => self.prepare_text_deletion(request),
-            _ => None,
+            _ => match OptionalEditKind::from_edit_kind(kind) {
+                Some(OptionalEditKind::ReaddTag) => {
+                    Some(self.prepare_shared_tag_edit(request, !seen.tags.contains(SHARED_TAG)))
+                }
+                Some(OptionalEditKind::RewriteValue) => self.prepare_rewrite(request, reader)?,
+                Some(OptionalEditKind::DeleteAbsent) => self.prepare_absent_tag_removal(request),
+                None => None,
+            },
         })
+    }
+
+    pub(super) fn prepare_shared_tag_edit(
+        &mut self,
+        request: &Request<'_>,
+        is_addition: bool,
+    ) -> NoteEdit {
+        let note = request.id;
+        let was_present = request.seen.tags.contains(SHARED_TAG);
+        let register = &mut self.history.get_item_mut(note).fields.shared_tag;
+        register.record_write(request.edit, &was_present, is_addition);
+        let tag = SHARED_TAG.into();
+        if is_addition {
+            NoteEdit::AddTag { note, tag }
+        } else {
+            NoteEdit::RemoveTag { note, tag }
+        }
     }
 
     /// One selector in three removes a tag, if the note has one.
@@ -105,6 +134,9 @@ impl NotebookModel {
         if selector % 3 == 2
             && let Some(tag) = tags.iter().nth(selector / 3 % tags.len().max(1)).cloned()
         {
+            if tag == SHARED_TAG {
+                return self.prepare_shared_tag_edit(request, false);
+            }
             fields.record_tag_removal(request.edit, &tag);
             return NoteEdit::RemoveTag { note, tag };
         }
@@ -146,7 +178,7 @@ impl NotebookModel {
 
     /// Returns a parent other than the current one that forms no cycle on the author, if any.
     fn select_parent(
-        &self,
+        &mut self,
         request: &Request<'_>,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<Option<ItemId>>> {
@@ -163,34 +195,44 @@ impl NotebookModel {
         candidates.sort_unstable_by_key(|id| RandomKey(selector.into()).derive(id.0.into()));
         for parent in candidates.into_iter().take(MAX_PARENT_ATTEMPT_COUNT) {
             if self.history.is_item_of(request.intent.notebook, parent)
-                && is_valid_parent(request.id, parent, reader)?
+                && self.is_valid_parent(request, parent, reader)?
             {
                 return Ok(Some(Some(parent)));
             }
         }
         Ok(current_parent.map(|_| None))
     }
+
+    /// Returns true if `parent` is visible and its ancestors include neither the note nor a cycle.
+    pub(super) fn is_valid_parent(
+        &mut self,
+        request: &Request<'_>,
+        parent: ItemId,
+        reader: &mut dyn StateReader<Self>,
+    ) -> EngineResult<bool> {
+        let mut path = vec![request.id];
+        let mut ancestor = Some(parent);
+        while let Some(id) = ancestor {
+            if path.contains(&id) {
+                return Ok(false);
+            }
+            let Some(ancestor_note) = self.history.read_item(request.edit, id, reader)? else {
+                return Ok(id != parent);
+            };
+            path.push(id);
+            ancestor = ancestor_note.parent;
+        }
+        Ok(true)
+    }
 }
 
-/// Returns true if `parent` is visible and its ancestors include neither `note` nor a cycle.
-fn is_valid_parent(
-    note: ItemId,
-    parent: ItemId,
-    reader: &mut dyn StateReader<NotebookModel>,
-) -> EngineResult<bool> {
-    let mut path = vec![note];
-    let mut ancestor = Some(parent);
-    while let Some(id) = ancestor {
-        if path.contains(&id) {
-            return Ok(false);
-        }
-        let Some(ancestor_note) = reader.read_item(id)? else {
-            return Ok(id != parent);
-        };
-        path.push(id);
-        ancestor = ancestor_note.parent;
+fn get_applicability(update: &NoteEdit, seen: &Note) -> Applicability {
+    match update {
+        NoteEdit::SetTitle { title, .. } if *title != seen.title => Applicability::Always,
+        NoteEdit::AddTag { tag, .. } if tag != SHARED_TAG => Applicability::Always,
+        NoteEdit::IncrementCounter { .. } => Applicability::Always,
+        _ => Applicability::Conditional,
     }
-    Ok(true)
 }
 
 /// A quarter of the selectors choose the end and an eighth the start, so that concurrent insertions

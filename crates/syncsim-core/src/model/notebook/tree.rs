@@ -1,13 +1,12 @@
 //! Checks the parents of a notebook's notes.
 //!
-//! A parent is a register with two exceptions. A move may be ineffective, or leave its note at the
-//! top level, if its parent is absent or if it forms a cycle with any other moves.
+//! A parent is a register whose writes may be ineffective for the reasons of [`super::moves`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::Note;
 use super::fields::NoteFields;
-use crate::contract::ConflictScope;
+use super::moves::{Moves, create_parent_order};
 use crate::id::{EditId, ItemId};
 use crate::model::history::{FailureKind, History, Report};
 
@@ -17,54 +16,59 @@ pub(super) fn check_tree(
     report: &mut Report<'_>,
 ) {
     check_acyclic(history, state, report);
+    let moves = Moves::new(history, state, report);
     for (id, item) in history.list_items(report.notebook) {
-        let Some(note) = state.get(&id) else {
+        let Some(note) = state
+            .get(&id)
+            .filter(|_| !report.invalid_items.contains(&id))
+        else {
             continue;
         };
         report.item = id;
-        let may_be_ineffective = |parent: &Option<ItemId>| {
-            parent.is_some_and(|parent| {
-                !state.contains_key(&parent) || may_be_ancestor(history, id, parent)
-            })
-        };
-        // Under a whole-item scope, a move is lost with any version that loses a conflict.
-        let is_per_field = report.policy.scope == ConflictScope::PerField;
-        let register = &item.fields.parent;
-        let resolution = register.resolve(
-            report,
-            |parent| {
-                *parent == note.parent || (note.parent.is_none() && may_be_ineffective(parent))
-            },
-            |parent| !is_per_field || may_be_ineffective(parent),
-        );
-        register.report_resolution(resolution, report, "parent", &note.parent, describe_parent);
+        let writes = item.fields.parent.get_writes();
+        let explanations = (0..writes.len()).rev().filter(|&index| {
+            writes[index].value == note.parent
+                || (note.parent.is_none() && moves.may_be_ineffective(id, &writes[index], report))
+        });
+        let order = create_parent_order(&item.fields);
+        let resolution = order.resolve_writes(explanations, report, |write| {
+            moves.may_be_ignored(id, write, report)
+        });
+        order.report_resolution(resolution, report, "parent", &note.parent, describe_parent);
     }
+}
+
+/// Returns the effective moves of `report.item` that the author of `reader`, who read `parent`, had
+/// certainly not seen.
+pub(super) fn list_unseen_moves(
+    history: &History<NoteFields>,
+    state: &BTreeMap<ItemId, Note>,
+    reader: EditId,
+    parent: Option<ItemId>,
+    report: &Report<'_>,
+) -> Vec<EditId> {
+    let Some(item) = history.get_item(report.item) else {
+        return Vec::new();
+    };
+    let writes = item.fields.parent.get_writes();
+    // A replica that lacks the parent of a move shows none.
+    let explanations: Vec<usize> = (0..writes.len())
+        .filter(|&index| {
+            writes[index].value == parent
+                || (parent.is_none() && report.was_executed_before(writes[index].edit, reader))
+        })
+        .collect();
+    let mut unseen_writes =
+        create_parent_order(&item.fields).list_unseen_writes(&explanations, report);
+    if !unseen_writes.is_empty() {
+        let moves = Moves::new(history, state, report);
+        unseen_writes.retain(|write| !moves.may_be_ignored(report.item, write, report));
+    }
+    unseen_writes.iter().map(|write| write.edit).collect()
 }
 
 pub(super) fn describe_parent(parent: &Option<ItemId>) -> String {
     parent.map_or("none".into(), |parent| format!("note {}", parent.0))
-}
-
-/// Returns true if some combination of moves puts `note` below `ancestor`.
-fn may_be_ancestor(history: &History<NoteFields>, ancestor: ItemId, note: ItemId) -> bool {
-    let mut visited = BTreeSet::from([note]);
-    let mut pending = vec![note];
-    while let Some(item) = pending.pop().and_then(|id| history.get_item(id)) {
-        for parent in item
-            .fields
-            .parent
-            .list_writes()
-            .filter_map(|write| *write.1)
-        {
-            if parent == ancestor {
-                return true;
-            }
-            if visited.insert(parent) {
-                pending.push(parent);
-            }
-        }
-    }
-    false
 }
 
 fn check_acyclic(

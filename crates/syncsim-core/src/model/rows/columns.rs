@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use super::{COLUMN_NAMES, Row};
+use crate::contract::OptionalEditKind;
 use crate::id::{EditId, ItemId};
 use crate::model::Difference;
 use crate::model::history::{
-    FailureKind, FieldHistory, Register, Report, format_value, hash_value, quote_text,
+    FailureKind, FieldHistory, Register, Report, WriteOrder, format_value, hash_value, quote_text,
     select_repeated_value,
 };
 use crate::plan::EditIntent;
@@ -33,8 +34,16 @@ impl ColumnHistory {
         let index = (intent.selector % column_count) as usize;
         let column = COLUMN_NAMES[index];
         let seen_value = get_value(seen, column);
-        let value = select_repeated_value(id, seen_value, intent.selector / column_count)
-            .unwrap_or_else(|| format_value(column, edit, intent.non_ascii));
+        // To write a value that no edit wrote would excuse it.
+        let is_rewrite = OptionalEditKind::from_edit_kind(&intent.kind)
+            == Some(OptionalEditKind::RewriteValue)
+            && !self.0[index].list_write_indexes(seen_value).is_empty();
+        let value = if is_rewrite {
+            seen_value.clone()
+        } else {
+            select_repeated_value(id, seen_value, intent.selector / column_count)
+                .unwrap_or_else(|| format_value(column, edit, intent.non_ascii))
+        };
         self.0[index].record_write(edit, seen_value, value.clone());
         (column.into(), value)
     }
@@ -48,16 +57,22 @@ impl FieldHistory for ColumnHistory {
         Self(COLUMN_NAMES.map(|column| Register::new(creation, get_value(row, column).clone())))
     }
 
-    fn list_reflected_edits(&self, row: &Row) -> BTreeSet<EditId> {
-        (self.0.iter().zip(COLUMN_NAMES))
-            .flat_map(|(register, column)| register.list_reflected_edits(get_value(row, column)))
+    fn record_read(&mut self, edit: EditId, row: &Row) {
+        for (register, column) in self.0.iter_mut().zip(COLUMN_NAMES) {
+            register.record_read(edit, get_value(row, column));
+        }
+    }
+
+    fn list_known_edits(&self, reader: EditId, _: &Row, report: &Report<'_>) -> BTreeSet<EditId> {
+        (self.0.iter())
+            .flat_map(|register| WriteOrder::new(register).list_known_edits(reader, report))
             .collect()
     }
 
-    fn list_unseen_edits(&self, row: &Row, report: &Report<'_>) -> BTreeSet<EditId> {
+    fn list_unseen_edits(&self, _: EditId, row: &Row, report: &Report<'_>) -> BTreeSet<EditId> {
         (self.0.iter().zip(COLUMN_NAMES))
             .flat_map(|(register, column)| {
-                register.list_unseen_edits(get_value(row, column), report, |_| false)
+                WriteOrder::new(register).list_unseen_edits(get_value(row, column), report)
             })
             .collect()
     }

@@ -9,9 +9,9 @@ mod view;
 
 use self::columns::ColumnHistory;
 pub use self::row::{COLUMN_NAMES, Row, RowEdit};
-use super::history::{History, format_value};
+use super::history::{Applicability, History, format_value};
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
-use crate::contract::{Contract, EditKind};
+use crate::contract::{Contract, EditKind, OptionalEditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
@@ -21,6 +21,8 @@ use crate::result::{Coverage, Violation};
 /// The built-in model of a table. Its contract's `edit_kinds` are [`EditKind::ROW_KINDS`].
 pub struct RowModel {
     history: History<ColumnHistory>,
+    /// Whether the contract has `UpdateRow`, which the optional edit kinds need or fall back to.
+    has_updates: bool,
 }
 
 impl RowModel {
@@ -46,8 +48,13 @@ impl RowModel {
     ) -> RowEdit {
         let history = self.history.get_item_mut(row);
         let (column, value) = history.fields.record_write(edit, intent, row, &seen);
+        let applicability = if seen.columns.get(&column) == Some(&value) {
+            Applicability::Conditional
+        } else {
+            Applicability::Always
+        };
         let update = RowEdit::UpdateRow { row, column, value };
-        history.record_update(edit, seen, |row| update.apply_to(row));
+        history.record_update(edit, applicability, seen, |row| update.apply_to(row));
         update
     }
 }
@@ -60,7 +67,8 @@ impl Model for RowModel {
 
     fn new(plan: &Plan, contract: &Contract) -> Self {
         Self {
-            history: History::new(plan, contract.conflict_policy),
+            history: History::new(plan, contract),
+            has_updates: contract.edit_kinds.contains(&EditKind::UpdateRow),
         }
     }
 
@@ -70,21 +78,39 @@ impl Model for RowModel {
         intent: &EditIntent,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<RowEdit>> {
-        let target = match intent.kind {
-            EditKind::InsertRow => None,
-            EditKind::UpdateRow | EditKind::DeleteRow => {
-                self.history.select_target(intent, reader)?
-            }
-            _ => return Ok(None),
+        let optional_kind = OptionalEditKind::from_edit_kind(&intent.kind)
+            .filter(|kind| OptionalEditKind::ROW_KINDS.contains(kind));
+        if optional_kind.is_none() && !EditKind::ROW_KINDS.contains(&intent.kind) {
+            return Ok(None);
+        }
+        if optional_kind == Some(OptionalEditKind::DeleteAbsent)
+            && let Some(row) = self.history.select_absent_target(edit, intent, reader)?
+        {
+            self.history.record_deletion(row, edit, None);
+            return Ok(Some(RowEdit::DeleteRow { row }));
+        }
+        let is_insertion =
+            intent.kind == EditKind::InsertRow || (optional_kind.is_some() && !self.has_updates);
+        let target = if is_insertion {
+            None
+        } else {
+            self.history.select_target(edit, intent, reader)?
         };
         Ok(Some(match target {
             None => self.prepare_insertion(edit, intent),
             Some((row, seen)) if intent.kind == EditKind::DeleteRow => {
-                self.history.get_item_mut(row).record_deletion(edit, &seen);
+                self.history.record_deletion(row, edit, Some(&seen));
                 RowEdit::DeleteRow { row }
             }
             Some((row, seen)) => self.prepare_update(edit, intent, row, seen),
         }))
+    }
+
+    fn list_created_items(&self, notebook: NotebookId) -> Vec<ItemId> {
+        self.history
+            .list_items(notebook)
+            .map(|(id, _)| id)
+            .collect()
     }
 
     fn check_durability(

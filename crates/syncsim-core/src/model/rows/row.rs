@@ -17,7 +17,8 @@ pub struct Row {
     pub columns: BTreeMap<String, String>,
 }
 
-/// A user's edit. The row of an update or a deletion is visible on the client.
+/// A user's edit. The row of an update or a deletion is visible on the client, unless the contract
+/// has `delete_absent`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum RowEdit {

@@ -1,7 +1,7 @@
 //! The weights of the contract's edit kinds, whichever model the scenario was written for.
 
 use super::features::FeatureSelection;
-use crate::contract::EditKind;
+use crate::contract::{EditKind, OptionalEditKind};
 use crate::distribution::WeightedIndex;
 use crate::plan::PlanError;
 use crate::random::{Probability, RandomKey};
@@ -52,7 +52,7 @@ impl<'a> EditKinds<'a> {
             .map(|kind| match kind {
                 EditKind::Custom(name) => match workload.custom_edit_weights.get(name) {
                     Some(weight) => weight.sample(key.derive_named(name)).min(MAX_WEIGHT).into(),
-                    None => compute_mean_weight(&stated),
+                    None => compute_default_weight(&stated, kind, &kinds),
                 },
                 _ => translate_weight(&stated, kind),
             })
@@ -80,6 +80,35 @@ impl<'a> EditKinds<'a> {
     pub fn draw_kind(&self, key: RandomKey) -> &'a EditKind {
         self.kinds[self.weights.draw_index(key)]
     }
+}
+
+/// Returns the weight of a named `kind` for which the scenario states none. An optional kind of a
+/// built-in model gets a share of the weights of the related kinds among `contract_kinds`.
+fn compute_default_weight(
+    stated: &[(&EditKind, u64)],
+    kind: &EditKind,
+    contract_kinds: &[&EditKind],
+) -> u64 {
+    let has_built_in_kinds =
+        (contract_kinds.iter()).any(|kind| !matches!(kind, EditKind::Custom(_)));
+    let Some(kind) = OptionalEditKind::from_edit_kind(kind).filter(|_| has_built_in_kinds) else {
+        return compute_mean_weight(stated);
+    };
+    let (related_kinds, divisor): (&[EditKind], u64) = match kind {
+        OptionalEditKind::ReaddTag => (&[EditKind::SetTag], 2),
+        OptionalEditKind::RewriteValue => (
+            &[EditKind::SetTitle, EditKind::MoveNote, EditKind::UpdateRow],
+            8,
+        ),
+        OptionalEditKind::DeleteAbsent => (&[EditKind::DeleteNote, EditKind::DeleteRow], 2),
+    };
+    let related_kinds = related_kinds
+        .iter()
+        .filter(|kind| contract_kinds.contains(kind));
+    let total: u64 = related_kinds
+        .map(|kind| translate_weight(stated, kind))
+        .sum();
+    total.div_ceil(divisor)
 }
 
 fn compute_mean_weight(stated: &[(&EditKind, u64)]) -> u64 {

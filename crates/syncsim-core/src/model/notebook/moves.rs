@@ -1,0 +1,177 @@
+//! Decides which moves an engine need not apply.
+//!
+//! A move may be ineffective, or leave its note at the top level, if its parent may be absent or if
+//! it forms a cycle with moves that may be in effect together with it. A move is not in effect once
+//! an effective move has superseded it, so it excuses no move whose author knew the latter.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Note;
+use super::fields::NoteFields;
+use crate::contract::ConflictScope;
+use crate::id::{EditId, ItemId};
+use crate::model::history::{History, Report, Write, WriteOrder};
+
+/// Whether a move is effective depends on earlier ones. Beyond this depth they count as ineffective.
+const MAX_RECURSION_DEPTH: usize = 16;
+
+pub(super) type Move = Write<Option<ItemId>>;
+
+/// The moves of one notebook, given its final state.
+pub(super) struct Moves<'a> {
+    history: &'a History<NoteFields>,
+    state: &'a BTreeMap<ItemId, Note>,
+    orders: BTreeMap<ItemId, WriteOrder<'a, Option<ItemId>>>,
+    /// The results of `is_avoidable` so far.
+    avoidable_moves: RefCell<BTreeMap<EditId, bool>>,
+}
+
+impl<'a> Moves<'a> {
+    pub fn new(
+        history: &'a History<NoteFields>,
+        state: &'a BTreeMap<ItemId, Note>,
+        report: &Report<'_>,
+    ) -> Self {
+        let moved_items = (history.list_items(report.notebook))
+            .filter(|(_, item)| item.fields.parent.get_writes().len() > 1);
+        let orders = moved_items.map(|(id, item)| (id, create_parent_order(&item.fields)));
+        Self {
+            history,
+            state,
+            orders: orders.collect(),
+            avoidable_moves: RefCell::default(),
+        }
+    }
+
+    /// Returns true if the state need not reflect `write` to `note`, even if no move superseded it.
+    pub fn may_be_ignored(&self, note: ItemId, write: &Move, report: &Report<'_>) -> bool {
+        self.may_be_ineffective(note, write, report)
+            || self.may_lose_version_conflict(note, write, report)
+    }
+
+    /// Returns true if the engine may ignore `write` to `note`, or show the note at the top level.
+    pub fn may_be_ineffective(&self, note: ItemId, write: &Move, report: &Report<'_>) -> bool {
+        self.is_avoidable(note, write, report, 0)
+    }
+
+    /// Returns true if `write` to `note` may be lost with a version that loses a conflict.
+    fn may_lose_version_conflict(&self, note: ItemId, write: &Move, report: &Report<'_>) -> bool {
+        let Some(item) = self.history.get_item(note) else {
+            return true;
+        };
+        let Some(order) = item.create_version_order() else {
+            return false;
+        };
+        let versions = order.get_register().get_writes();
+        let Some(move_index) = versions
+            .iter()
+            .position(|version| version.edit == write.edit)
+        else {
+            return true;
+        };
+        let is_server_ordered = report.policy.scope == ConflictScope::ServerWins;
+        // An author who read the parent writes it again with the whole item.
+        let carrying_edits: BTreeSet<EditId> =
+            item.fields.parent.list_readers(&write.value).collect();
+        let is_harmless = |index: usize| {
+            let edit = versions[index].edit;
+            if is_server_ordered && index < move_index {
+                // The backend has the move's base only if it accepted each version before it.
+                return report.is_required(edit) && order.precedes(index, index + 1, report);
+            }
+            index == move_index
+                || report.is_rejected(edit)
+                || carrying_edits.contains(&edit)
+                || (!is_server_ordered && order.supersedes(move_index, index, report))
+        };
+        !(0..versions.len()).all(is_harmless)
+    }
+
+    fn is_avoidable(&self, note: ItemId, write: &Move, report: &Report<'_>, depth: usize) -> bool {
+        let Some(parent) = write.value else {
+            return false;
+        };
+        if let Some(&is_avoidable) = self.avoidable_moves.borrow().get(&write.edit) {
+            return is_avoidable;
+        }
+        let is_avoidable = depth > MAX_RECURSION_DEPTH
+            || self.may_be_absent(parent, report)
+            || self.may_be_ancestor(note, parent, write.edit, report, depth);
+        self.avoidable_moves
+            .borrow_mut()
+            .insert(write.edit, is_avoidable);
+        is_avoidable
+    }
+
+    fn may_be_absent(&self, note: ItemId, report: &Report<'_>) -> bool {
+        !self.state.contains_key(&note)
+            || (self.history.get_item(note)).is_none_or(|item| item.may_be_deleted(report))
+    }
+
+    /// Returns true if moves that may be in effect together with `edit` put `note` below `ancestor`.
+    fn may_be_ancestor(
+        &self,
+        ancestor: ItemId,
+        note: ItemId,
+        edit: EditId,
+        report: &Report<'_>,
+        depth: usize,
+    ) -> bool {
+        let mut visited = BTreeSet::from([note]);
+        let mut pending = vec![note];
+        while let Some(id) = pending.pop() {
+            let Some(order) = self.orders.get(&id) else {
+                continue;
+            };
+            for (index, write) in order.get_register().get_writes().iter().enumerate().rev() {
+                let Some(parent) = write.value.filter(|parent| !visited.contains(parent)) else {
+                    continue;
+                };
+                if self.was_undone(id, index, edit, report, depth) {
+                    continue;
+                }
+                if parent == ancestor {
+                    return true;
+                }
+                visited.insert(parent);
+                pending.push(parent);
+            }
+        }
+        false
+    }
+
+    /// Returns true if an effective move that the author of `edit` knew superseded the move of
+    /// `note` at `index`.
+    fn was_undone(
+        &self,
+        note: ItemId,
+        index: usize,
+        edit: EditId,
+        report: &Report<'_>,
+        depth: usize,
+    ) -> bool {
+        // An engine may ignore the moves of a deleted note, and still follow its last parent.
+        if self.may_be_absent(note, report) {
+            return false;
+        }
+        let order = &self.orders[&note];
+        let writes = order.get_register().get_writes();
+        let is_known = order.select_known_writes(edit, report);
+        (order.list_superseding_indexes(index, report))
+            .filter(|&index| is_known(index))
+            .map(|index| &writes[index])
+            .filter(|write| {
+                !report.uses_wall_clock() || report.has_later_wall_clock(edit, write.edit)
+            })
+            .any(|write| {
+                !self.is_avoidable(note, write, report, depth + 1)
+                    && !self.may_lose_version_conflict(note, write, report)
+            })
+    }
+}
+
+/// No move is certain to be applied when it arrives: its parent or a cycle may prevent that.
+pub(super) fn create_parent_order(fields: &NoteFields) -> WriteOrder<'_, Option<ItemId>> {
+    WriteOrder::with_exceptions(&fields.parent, |_| false)
+}

@@ -1,0 +1,75 @@
+//! The edit kinds of the built-in models that an engine gets only if its contract declares them.
+
+use std::collections::BTreeSet;
+
+use crate::contract::EditKind;
+use crate::model::Model;
+use crate::model::notebook::NotebookModel;
+use crate::model::rows::RowModel;
+
+/// An edit kind that uses a model's edit type beyond what the default contract promises.
+///
+/// ```
+/// # use syncsim_core::contract::{Contract, OptionalEditKind};
+/// let mut contract = Contract::default();
+/// contract.edit_kinds.insert(OptionalEditKind::ReaddTag.into());
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum OptionalEditKind {
+    /// Adds one tag to a note if it is absent and removes it otherwise, so a removed tag returns
+    /// and several clients add the same one.
+    ReaddTag,
+    /// Writes a title, parent, tag or column value that is already there.
+    RewriteValue,
+    /// Deletes a deleted note or row again, or removes a tag that the note lacks.
+    DeleteAbsent,
+}
+
+impl OptionalEditKind {
+    /// Those of the notebook model.
+    pub const NOTEBOOK_KINDS: [Self; 3] = [Self::ReaddTag, Self::RewriteValue, Self::DeleteAbsent];
+    /// Those of the row model.
+    pub const ROW_KINDS: [Self; 2] = [Self::RewriteValue, Self::DeleteAbsent];
+
+    /// Returns the name in contracts, plans and a scenario's `custom_edit_weights`.
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::ReaddTag => "readd_tag",
+            Self::RewriteValue => "rewrite_value",
+            Self::DeleteAbsent => "delete_absent",
+        }
+    }
+
+    /// Returns what `kind` means to a built-in model. An engine's own model may reuse the name.
+    pub fn from_edit_kind(kind: &EditKind) -> Option<Self> {
+        let EditKind::Custom(name) = kind else {
+            return None;
+        };
+        (Self::NOTEBOOK_KINDS.into_iter()).find(|kind| kind.get_name() == name)
+    }
+}
+
+impl From<OptionalEditKind> for EditKind {
+    fn from(kind: OptionalEditKind) -> Self {
+        Self::Custom(kind.get_name().into())
+    }
+}
+
+impl EditKind {
+    /// Returns every edit kind, default or optional, of the model whose [`Model::NAME`] is
+    /// `model_name`. It is empty for a model that is not built in.
+    pub fn list_model_kinds(model_name: &str) -> BTreeSet<Self> {
+        let (default_kinds, optional_kinds): (&[Self], &[OptionalEditKind]) = match model_name {
+            NotebookModel::NAME => (&Self::NOTEBOOK_KINDS, &OptionalEditKind::NOTEBOOK_KINDS),
+            RowModel::NAME => (&Self::ROW_KINDS, &OptionalEditKind::ROW_KINDS),
+            _ => (&[], &[]),
+        };
+        let optional_kinds = optional_kinds.iter().map(|&kind| kind.into());
+        default_kinds
+            .iter()
+            .cloned()
+            .chain(optional_kinds)
+            .collect()
+    }
+}
