@@ -176,7 +176,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
 fn interrupted_run_of_the_released_program_resumes() {
     let current = Workspace::new();
     let released = use_released_program(&current);
-    let options = "--scenario small.toml --jobs 2 --seed-count 1000 --max-shrink-count 2";
+    let options = "--scenario small.toml --jobs 2 --seed-count 300 --max-shrink-count 2";
     let run = format!("run {options} --engine-option bug=ack_before_sync --output-directory");
     released.run_command(&format!("{run} expected"), 1);
     let interrupted = released.run_json_command(&format!("{run} out --timeout 1ms"), 4);

@@ -32,20 +32,30 @@ fn restore_farm(fixture_directory: &Path) -> TestFarm {
     farm
 }
 
-#[tokio::test]
-async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
-    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version_1");
-    let responses = decompress_file(&fixture_directory.join("responses.json.zst"));
-    let responses: Vec<(Request, Response)> = serde_json::from_slice(&responses).unwrap();
-    assert_eq!(responses.len(), 24);
-    let mut farm = restore_farm(&fixture_directory);
-    farm.start_node(1);
-    for (request, expected) in &responses {
+async fn assert_responses(farm: &TestFarm, responses: &[(Request, Response)]) {
+    for (request, expected) in responses {
         let mut actual = farm.client.call_leader(request).await.unwrap();
         if let Response::Campaign(status) = &mut actual {
             status.scheduling = None;
         }
         assert_eq!(actual, *expected, "{request:?}");
     }
+}
+
+#[tokio::test]
+async fn version_1_gives_the_responses_of_the_release_that_wrote_it() {
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version_1");
+    let responses = decompress_file(&fixture_directory.join("responses.json.zst"));
+    let mut responses: Vec<(Request, Response)> = serde_json::from_slice(&responses).unwrap();
+    assert_eq!(responses.len(), 24);
+    let mut farm = restore_farm(&fixture_directory);
+    farm.start_node(1);
+    assert_responses(&farm, &responses).await;
     assert!(farm.submit_campaign("new", 0, 1).await > CampaignId(9));
+
+    // The directory now has rows and log entries of both versions.
+    farm.stop_node(1).await;
+    farm.start_node(1);
+    responses.retain(|(request, _)| !matches!(request, Request::ListCampaigns { .. }));
+    assert_responses(&farm, &responses).await;
 }

@@ -217,3 +217,35 @@ async fn a_campaign_is_complete_only_after_its_shrink_tasks() {
     assert_eq!(export.failures[1].verdict, Verdict::NONDETERMINISM);
     assert_eq!(export.failures[3].shrink, ShrinkState::AttemptsExhausted);
 }
+
+#[tokio::test]
+async fn records_of_a_lost_campaign_do_not_count_for_the_one_with_its_sequence_number() {
+    let lost_campaign = TestFarm::start(1).submit_campaign("key", 0, 1).await;
+    let farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 1).await;
+    farm.save_passes(lost_campaign, 0..1).await;
+    assert_eq!(list_verdicts(&farm, campaign).await, [None]);
+    farm.save_passes(campaign, 0..1).await;
+    assert_eq!(list_verdicts(&farm, campaign).await, [Some(Verdict::Pass)]);
+}
+
+#[tokio::test]
+async fn oracle_of_a_later_release_is_saved_and_grouped_by_its_name() {
+    let oracle: Oracle = serde_json::from_str(r#""later_oracle""#).unwrap();
+    let mut farm = TestFarm::start(1);
+    let campaign = farm.submit_campaign("key", 0, 1).await;
+    let results = [1, 2].map(|execution_id| ResultRecord {
+        outcome: Outcome::Fail(Violation::new(oracle, "kind", "message")),
+        ..create_pass(0, execution_id)
+    });
+    farm.save_records(campaign, |batch| batch.results.extend(results))
+        .await;
+    farm.stop_node(1).await;
+    farm.start_node(1);
+    assert_eq!(
+        list_verdicts(&farm, campaign).await,
+        [Some(Verdict::Fail(oracle))]
+    );
+    let status = farm.client.get_campaign(campaign).await.unwrap();
+    assert_eq!(status.failure_groups[0].key.oracle, oracle);
+}

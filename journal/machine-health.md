@@ -1,0 +1,23 @@
+# Which machine reruns a seed
+
+## Problem
+
+Two faulty machines of three gave `attempts_exhausted` for 280 of 300 seeds. A task remembered only its last machine, and
+faulty machines fail faster than a healthy one finishes.
+
+## Options
+
+- Remembering every machine of a task fails with three faulty machines.
+- Counting only attempts of proven machines changes the verdict function, which released nodes apply too, and a campaign in
+  which every seed hangs would never end.
+- Chosen: the scheduler scores each machine by its failures in a row, and a rerun waits for a healthier machine that works on
+  the campaign. The best available machine never waits, and scores are capped, so that a fleet on which everything fails ties.
+
+The first scores went up by 1 from 0, and a machine in its first lease had 2. The property test found machines that succeeded
+once and then failed: they outranked a slow healthy machine for two more failures. Now any failure ranks below an unfinished
+first lease.
+
+## What remains
+
+A machine's first failure after a result cannot be told from one that the seed causes, and it may be a last attempt. Scores are
+lost at a leader change; a machine without a report then defers to any that holds a lease and has not failed.
