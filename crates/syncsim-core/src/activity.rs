@@ -53,7 +53,7 @@ struct Device {
 pub(crate) enum MissingEvent {
     AuthorWrite,
     Delivery,
-    BackendWrite,
+    RemoteWrite,
 }
 
 /// An acknowledgement that is false, unless its edit needs no storage.
@@ -74,6 +74,8 @@ pub(crate) struct ActivityLog {
     devices: Vec<Device>,
     longest_sync: VirtualDuration,
     has_peer_message: bool,
+    /// The last two different nodes that wrote, the latest first, with their `EditCounts::written`.
+    latest_writes: [(u32, u32); 2],
     pub suspect_acknowledgements: Vec<SuspectAcknowledgement>,
     /// For each edit that its own client rejected, the `start_count` of that process.
     pub author_rejections: BTreeMap<EditId, u32>,
@@ -91,6 +93,7 @@ impl ActivityLog {
             devices: (0..node_count).map(|_| Device::default()).collect(),
             longest_sync: VirtualDuration::ZERO,
             has_peer_message: false,
+            latest_writes: [(0, 0); 2],
             suspect_acknowledgements: Vec::new(),
             author_rejections: BTreeMap::new(),
             queued_edits: BTreeSet::new(),
@@ -165,6 +168,10 @@ impl ActivityLog {
         let counts = &mut self.edit_counts[node as usize];
         counts.written = self.edit_count;
         counts.stored = self.edit_count;
+        if self.latest_writes[0].0 != node {
+            self.latest_writes[1] = self.latest_writes[0];
+        }
+        self.latest_writes[0] = (node, self.edit_count);
     }
 
     #[inline]
@@ -189,10 +196,11 @@ impl ActivityLog {
         author: ClientId,
         level: AcknowledgementLevel,
     ) {
-        let author = self.edit_counts[NodeId::Client(author).to_number() as usize];
+        let author_node = NodeId::Client(author).to_number();
+        let author = self.edit_counts[author_node as usize];
         let is_delivered = author.delivered > index;
-        let is_written_remotely =
-            self.has_peer_message || self.edit_counts[BACKEND].written > index;
+        let is_written_remotely = (self.latest_writes.iter())
+            .any(|&(node, edit_count)| node != author_node && edit_count > index);
         let missing_event = match level {
             // An edit that another node stores also survives a crash of its author.
             AcknowledgementLevel::Local
@@ -201,7 +209,7 @@ impl ActivityLog {
                 MissingEvent::AuthorWrite
             }
             AcknowledgementLevel::Backend if !is_delivered => MissingEvent::Delivery,
-            AcknowledgementLevel::Backend if !is_written_remotely => MissingEvent::BackendWrite,
+            AcknowledgementLevel::Backend if !is_written_remotely => MissingEvent::RemoteWrite,
             AcknowledgementLevel::Local | AcknowledgementLevel::Backend => return,
         };
         self.suspect_acknowledgements.push(SuspectAcknowledgement {

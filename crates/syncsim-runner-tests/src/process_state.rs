@@ -44,7 +44,10 @@ pub fn change_state(action: &str) -> String {
                 )
             }
             "change_large_block" => {
-                let mut block = Vec::with_capacity(200 << 20);
+                // A block for each start would make the heap's peak depend on its fragmentation.
+                static BLOCK: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+                let mut block = BLOCK.lock().unwrap();
+                block.reserve_exact(200 << 20);
                 let offsets = [1 << 10, 100 << 20, (200 << 20) - (1 << 10)];
                 let start: *mut u8 = block.as_mut_ptr();
                 format!(

@@ -5,7 +5,7 @@ use super::view::Evidence;
 use crate::activity::{MissingEvent, SuspectAcknowledgement};
 use crate::contract::{AcknowledgementLevel, Check, FaultKind, RegisterPolicy};
 use crate::ledger::{EditRecord, Requirement};
-use crate::model::view::{Cell, CellKind, ViewLog};
+use crate::model::view::{Cell, CellKind};
 use crate::result::{Coverage, Oracle, Violation, Witness};
 use crate::time::VirtualTime;
 
@@ -110,13 +110,12 @@ pub(crate) fn check_claims(
     if !contract.is_check_enabled(Check::ImpossibleAcknowledgement) {
         return Ok(());
     }
-    let uses_wall_clock = contract.conflict_policy.registers == RegisterPolicy::WallClock;
     let suspects = &activity.suspect_acknowledgements;
     let is_false = |suspect: &&SuspectAcknowledgement| {
         let is_claimed = match suspect.missing_event {
             MissingEvent::AuthorWrite => contract.survived_faults.contains(&FaultKind::ClientCrash),
             MissingEvent::Delivery => true,
-            MissingEvent::BackendWrite => {
+            MissingEvent::RemoteWrite => {
                 contract.survived_faults.contains(&FaultKind::BackendCrash)
             }
         };
@@ -132,7 +131,7 @@ pub(crate) fn check_claims(
             && if view_log.items.is_empty() {
                 has_visible_edit && suspects.len() >= records.len() && is_every_edit_suspect()
             } else {
-                must_be_stored(view_log, suspect, uses_wall_clock)
+                must_be_stored(evidence, suspect)
             }
     };
     let Some(suspect) = suspects.iter().find(is_false) else {
@@ -146,7 +145,9 @@ pub(crate) fn check_claims(
             format!("{} had written nothing to its storage", record.client)
         }
         MissingEvent::Delivery => format!("no message of {} had been delivered", record.client),
-        MissingEvent::BackendWrite => "the backend had written nothing to its storage".to_owned(),
+        MissingEvent::RemoteWrite => {
+            "neither the backend nor a peer had written to its storage".to_owned()
+        }
     };
     let message = format!(
         "{} was acknowledged `{}`, although {reason} since that edit",
@@ -198,7 +199,9 @@ fn find_answer_time(record: &EditRecord, level: AcknowledgementLevel) -> Option<
 
 /// Returns false if an engine may have dropped the edit when it acknowledged it: because it has no
 /// effect, or because another edit cancels it, as a deletion cancels a creation in an outbox.
-fn must_be_stored(log: &ViewLog, suspect: &SuspectAcknowledgement, uses_wall_clock: bool) -> bool {
+fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> bool {
+    let log = evidence.view_log;
+    let uses_wall_clock = evidence.contract.conflict_policy.registers == RegisterPolicy::WallClock;
     let is_last_write = |cell: &Cell| {
         let writes = cell.list_writes(suspect.edit_count);
         writes
@@ -223,14 +226,23 @@ fn must_be_stored(log: &ViewLog, suspect: &SuspectAcknowledgement, uses_wall_clo
         .cells
         .iter()
         .take_while(|cell| cell.writes[0].origin.index < suspect.edit_count);
-    let is_text_edit =
-        |cell: &&Cell| matches!(cell.kind, CellKind::TextInsertion | CellKind::TextDeletion);
-    let mut later_text_cells = (cells.clone().filter(is_text_edit))
+    let mut later_text_cells = (cells.clone().filter(|cell| cell.kind.is_text()))
         .skip_while(|cell| cell.writes[0].origin.edit != suspect.edit)
         .peekable();
     let is_kept_insertion = later_text_cells.peek().is_some()
         && later_text_cells.all(|cell| cell.kind == CellKind::TextInsertion);
-    !item.has_conflict(suspect.edit_count) && (is_kept_insertion || cells.any(is_last_write))
+    let records = evidence.ledger.get_records();
+    let mut earlier_edits = item
+        .edits
+        .iter()
+        .take_while(|origin| origin.index < suspect.index);
+    // An edit has no effect if the creation or the text that it refers to is lost.
+    let has_dependencies = earlier_edits
+        .all(|origin| records[origin.index as usize].requirement == Requirement::Required);
+    has_dependencies
+        && records[suspect.index as usize].requirement != Requirement::Rejected
+        && !item.has_conflict(suspect.edit_count)
+        && (is_kept_insertion || cells.any(is_last_write))
 }
 
 fn create_violation(kind: &str, message: String, record: &EditRecord) -> Box<Violation> {

@@ -7,11 +7,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::node::Crash;
-use super::pending::{Cause, Internal};
+use super::pending::{Cause, Input, Internal};
 use super::simulation::{Abort, Simulation};
 use crate::contract::{AcknowledgementLevel, FaultKind};
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId, NotebookId};
+use crate::model::Model;
 use crate::oracle::digest::Observation;
 use crate::oracle::recovery::{self, StartKind};
 use crate::plan::UnsyncedWrites;
@@ -106,6 +107,11 @@ impl<E: Engine> Simulation<'_, E> {
                 .schedule_internal(RECOVERY_DOWNTIME, node, cause, Internal::EndDowntime);
         } else {
             self.world.wipe_device(node, RECOVERY_DOWNTIME, cause);
+            // Whatever the client shows at this start was kept outside its node.
+            if E::Model::VIEW_SCHEMA.is_some() {
+                let inbox = &mut self.world.nodes[node as usize].inbox;
+                inbox.push_back((Input::Read { message_count: 0 }, cause));
+            }
         }
         self.advance_node(node)
     }

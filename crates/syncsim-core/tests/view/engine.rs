@@ -125,7 +125,11 @@ impl<M: EditModel> Node for PollingBackend<M> {
                 continue;
             }
             accepted_edits.push(operation.id);
-            if self.log.iter().all(|logged| logged.id != operation.id) {
+            // An update of an item whose creation was rejected needs no write.
+            let item_id = M::get_item_id(&operation.edit);
+            let has_item =
+                operation.base.is_none() || self.log.iter().any(|logged| logged.id.0 == item_id.0);
+            if has_item && self.log.iter().all(|logged| logged.id != operation.id) {
                 context.put_value(
                     &encode_key("log", self.log.len()),
                     &postcard::to_stdvec(&operation)?,

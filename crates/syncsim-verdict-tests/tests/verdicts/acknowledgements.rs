@@ -3,12 +3,8 @@
 use syncsim_core::contract::FaultKind;
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle, Outcome};
 
-use crate::harness::{QUICK, Seeds, assert_defect_is_reported, execute_seeds};
+use crate::harness::{QUICK, Seeds, WITHOUT_FAULTS, assert_defect_is_reported, execute_seeds};
 
-const WITHOUT_FAULTS: Seeds = Seeds {
-    scenario: "version = 1\nclient_count = 2\nedit_count = 30\nduration = \"10m\"\n[[notebooks]]\nnotebook_count = 1",
-    seed_count: 20,
-};
 const TEMPLATE_SCENARIOS: [&str; 2] = [
     include_str!("../../../syncsim-cli/templates/rust/scenario.toml"),
     include_str!("../../../../sdk/typescript/template/scenario.toml"),
@@ -31,7 +27,7 @@ fn impossible_acknowledgements_fail_without_any_fault() {
     for (defect, reason) in [
         ("backend_acknowledged_early", "no message of client"),
         ("client_state_in_static", "had written nothing"),
-        ("backend_state_in_static", "the backend had written nothing"),
+        ("backend_state_in_static", "neither the backend nor a peer"),
     ] {
         let violation = assert_defect_is_reported(
             defect,

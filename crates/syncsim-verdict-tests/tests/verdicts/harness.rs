@@ -31,6 +31,10 @@ pub const RELEASE: Seeds = Seeds {
     scenario: "release",
     seed_count: 300,
 };
+pub const WITHOUT_FAULTS: Seeds = Seeds {
+    scenario: "version = 1\nclient_count = 2\nedit_count = 30\nduration = \"10m\"\n[[notebooks]]\nnotebook_count = 1",
+    seed_count: 20,
+};
 
 impl Seeds {
     pub fn limit_seeds(self, seed_count: u64) -> Self {

@@ -2,7 +2,7 @@
 
 use syncsim_core::result::Oracle;
 
-use crate::harness::{QUICK, assert_defect_is_reported};
+use crate::harness::{QUICK, WITHOUT_FAULTS, assert_defect_is_reported};
 
 #[test]
 fn losing_synced_notes_in_an_offline_restart_fails() {
@@ -61,5 +61,7 @@ fn showing_a_title_that_no_edit_wrote_fails() {
 
 #[test]
 fn client_that_writes_its_storage_but_uses_a_static_fails() {
-    assert_defect_is_reported("client_prefers_static", QUICK, Oracle::View, "leaked_state");
+    for seeds in [QUICK, WITHOUT_FAULTS] {
+        assert_defect_is_reported("client_prefers_static", seeds, Oracle::View, "leaked_state");
+    }
 }

@@ -1,12 +1,14 @@
 //! The cells of a note.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::atom::{Atom, find_previous_boundary, split_tokens};
 use super::{Note, NoteEdit, NotebookModel};
 use crate::id::EditId;
 use crate::model::history::quote_text;
-use crate::model::view::{CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Value, ViewSchema};
+use crate::model::view::{
+    CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Reader, Value, ViewSchema,
+};
 
 const TITLE_CELL: usize = PRESENCE_CELL + 1;
 const PARENT_CELL: usize = PRESENCE_CELL + 2;
@@ -152,7 +154,12 @@ fn record_text_deletion(item: &mut ItemCells, text: &str) {
     item.note_cells.text_deletions.push((cell, atoms));
 }
 
-fn read_cells(item: &ItemCells, note: &Note, values: &mut [Value]) -> Result<(), InvalidValue> {
+fn read_cells(
+    item: &ItemCells,
+    reader: &Reader,
+    note: &Note,
+    values: &mut [Value],
+) -> Result<(), InvalidValue> {
     values[TITLE_CELL] = item.read_register(TITLE_CELL, &note.title)?;
     values[PARENT_CELL] = Value::from_parent(note.parent);
     if let Some(parent) = note.parent
@@ -177,7 +184,7 @@ fn read_cells(item: &ItemCells, note: &Note, values: &mut [Value]) -> Result<(),
         values[*cell] = Value::PRESENT;
     }
     read_counter(item, note.counter, values)?;
-    read_body(item, &note.body, values)
+    read_body(item, reader, &note.body, values)
 }
 
 fn read_counter(item: &ItemCells, counter: u64, values: &mut [Value]) -> Result<(), InvalidValue> {
@@ -202,16 +209,51 @@ fn read_counter(item: &ItemCells, counter: u64, values: &mut [Value]) -> Result<
     Ok(())
 }
 
-fn read_body(item: &ItemCells, body: &str, values: &mut [Value]) -> Result<(), InvalidValue> {
+/// Returns the number of other processes that have edited the body. An engine may deliver an edit
+/// one character at a time, so the latest edit of each may be visible up to the middle of an atom.
+fn count_remote_text_authors(item: &ItemCells, reader: &Reader) -> usize {
+    let text_cells = item.cells.iter().filter(|cell| cell.kind.is_text());
+    let mut processes: BTreeSet<_> = text_cells
+        .map(|cell| {
+            (
+                cell.writes[0].origin.client,
+                cell.writes[0].origin.start_count,
+            )
+        })
+        .collect();
+    processes.remove(&(reader.client, reader.start_count));
+    processes.len()
+}
+
+fn read_body(
+    item: &ItemCells,
+    reader: &Reader,
+    body: &str,
+    values: &mut [Value],
+) -> Result<(), InvalidValue> {
     let note_cells = &item.note_cells;
     let mut is_shown = vec![false; note_cells.is_atom_deleted.len()];
+    let mut fragments = Vec::new();
     for (token, entry) in note_cells.resolve_tokens(body) {
-        let describe_token = || format!("the text {}", quote_text(token));
-        let (run, atom) = entry.ok_or_else(|| InvalidValue::Unknown(describe_token()))?;
+        let Some((run, atom)) = entry else {
+            fragments.push(token);
+            continue;
+        };
         if std::mem::replace(&mut is_shown[atom], true) {
             let edit = item.cells[run.cell].writes[0].origin.edit;
-            return Err(InvalidValue::Duplicated(describe_token(), edit));
+            return Err(InvalidValue::Duplicated(describe_token(token), edit));
         }
+    }
+    if let Some(&fragment) = fragments.first() {
+        if fragments.len() > count_remote_text_authors(item, reader) {
+            return Err(InvalidValue::Unknown(describe_token(fragment)));
+        }
+        for (value, cell) in values.iter_mut().zip(&item.cells) {
+            if cell.kind.is_text() {
+                *value = Value::UNDETERMINED;
+            }
+        }
+        return Ok(());
     }
     for run in note_cells.runs.values() {
         let atoms = run.first_atom..run.first_atom + run.atom_count;
@@ -230,4 +272,91 @@ fn read_body(item: &ItemCells, body: &str, values: &mut [Value]) -> Result<(), I
         values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown[atom]));
     }
     Ok(())
+}
+
+fn describe_token(token: &str) -> String {
+    format!("the text {}", quote_text(token))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::contract::ConflictPolicy;
+    use crate::id::{ClientId, ItemId, NotebookId};
+    use crate::ledger::{EditRecord, Requirement};
+    use crate::model::view::ViewLog;
+    use crate::time::VirtualTime;
+
+    const AUTHOR: ClientId = ClientId(0);
+    const PEER: ClientId = ClientId(1);
+
+    /// Reads `body` on `client`, after `AUTHOR` has created a note and inserted `"2a 2b "`.
+    fn read_note(client: ClientId, body: &str) -> Option<InvalidValue> {
+        let note = ItemId(1);
+        let edits = [
+            NoteEdit::CreateNote {
+                note,
+                title: "title-1".into(),
+            },
+            NoteEdit::InsertText {
+                note,
+                offset: Default::default(),
+                text: "2a 2b ".into(),
+            },
+        ];
+        let mut log = ViewLog::new::<NotebookModel>(ConflictPolicy::default());
+        for (index, edit) in (0..).zip(&edits) {
+            let record = EditRecord {
+                id: EditId(index + 1),
+                client: AUTHOR,
+                notebook: NotebookId(0),
+                time: VirtualTime(0),
+                wall_clock_micros: 0,
+                start_count: 1,
+                disk_replacement_count: 0,
+                acknowledged_local_at: None,
+                acknowledged_backend_at: None,
+                rejected_at: None,
+                requirement: Requirement::Optional,
+            };
+            log.record_edit::<NotebookModel>(&record, index, edit, &[]);
+        }
+        let reader = Reader {
+            client,
+            notebook: NotebookId(0),
+            start_count: 1,
+            disk_replacement_count: 0,
+            time: VirtualTime(0),
+            edit_count: 2,
+            reachable_edit_count: 2,
+        };
+        let shown = Note {
+            body: body.into(),
+            ..Note::default()
+        };
+        log.record_item::<NotebookModel>(reader, note, Some(&shown));
+        log.invalid_read.map(|entry| entry.2)
+    }
+
+    #[test]
+    fn only_a_remote_insertion_may_end_inside_an_atom() {
+        assert!(read_note(PEER, "2a 2").is_none());
+        assert!(matches!(
+            read_note(AUTHOR, "2a 2"),
+            Some(InvalidValue::Unknown(_))
+        ));
+        assert!(matches!(
+            read_note(PEER, "22b a "),
+            Some(InvalidValue::Unknown(_))
+        ));
+    }
+
+    #[test]
+    fn repeated_atom_is_a_duplicate() {
+        assert!(read_note(PEER, "2a 2b ").is_none());
+        assert!(matches!(
+            read_note(PEER, "2a 2b 2a "),
+            Some(InvalidValue::Duplicated(_, EditId(2)))
+        ));
+    }
 }

@@ -2,7 +2,9 @@
 
 use super::{COLUMN_NAMES, Row, RowEdit, RowModel};
 use crate::model::history::quote_text;
-use crate::model::view::{CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Value, ViewSchema};
+use crate::model::view::{
+    CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Reader, Value, ViewSchema,
+};
 
 const FIRST_COLUMN_CELL: usize = PRESENCE_CELL + 1;
 
@@ -38,7 +40,12 @@ fn record_edit(item: &mut ItemCells, edit: &RowEdit, seen: Option<&Row>) {
     }
 }
 
-fn read_cells(item: &ItemCells, row: &Row, values: &mut [Value]) -> Result<(), InvalidValue> {
+fn read_cells(
+    item: &ItemCells,
+    _: &Reader,
+    row: &Row,
+    values: &mut [Value],
+) -> Result<(), InvalidValue> {
     for (column, text) in &row.columns {
         let cell = find_cell(column)
             .ok_or_else(|| InvalidValue::Unknown(format!("the column {}", quote_text(column))))?;

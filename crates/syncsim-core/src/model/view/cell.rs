@@ -51,6 +51,10 @@ pub(crate) enum CellKind {
 }
 
 impl CellKind {
+    pub fn is_text(self) -> bool {
+        matches!(self, Self::TextInsertion | Self::TextDeletion)
+    }
+
     /// Returns the name of the field that has cells of this kind.
     pub fn get_field_name(self) -> &'static str {
         match self {

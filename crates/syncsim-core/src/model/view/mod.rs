@@ -40,7 +40,7 @@ pub struct ViewSchema<M: Model> {
 }
 
 type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
-type ReadCells<I> = fn(&ItemCells, &I, &mut [Value]) -> Result<(), InvalidValue>;
+type ReadCells<I> = fn(&ItemCells, &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
 
 /// The circumstances of one read.
 #[derive(Clone, Copy)]
@@ -190,7 +190,7 @@ impl ViewLog {
                 };
                 self.values.resize(start + cell_count, Value::ABSENT);
                 self.values[start + PRESENCE_CELL] = Value::PRESENT;
-                (schema.read_cells)(cells, item, &mut self.values[start..])
+                (schema.read_cells)(cells, &reader, item, &mut self.values[start..])
             }
         };
         match result {
