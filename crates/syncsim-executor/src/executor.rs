@@ -75,7 +75,14 @@ fn start_runner(
     level: Option<ContainmentLevel>,
     abort_handle: &AbortHandle,
 ) -> Result<(Box<dyn TaskRunner>, ContainmentReport), ExecutorError> {
-    if !build.get_runner_file().is_wasm() {
+    if !build.is_wasm() {
+        // A farm gives campaigns of this level to workers without confinement, so the runner must
+        // not be the one that refuses it.
+        if level == Some(ContainmentLevel::Wasm) {
+            return Err(ExecutorError::InvalidInput(
+                "a native build has no containment level `wasm`".into(),
+            ));
+        }
         let (runner, report) = NativeRunner::start(build, level, abort_handle)?;
         if report.level == ContainmentLevel::Sdk {
             // Each execution starts the engine's process, so the server holds none of its state.

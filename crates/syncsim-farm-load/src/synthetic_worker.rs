@@ -113,6 +113,7 @@ pub async fn run_workers(arguments: Arguments) -> Result<()> {
             farm.store_addresses.len() as u64,
         );
         let options = WorkerOptions {
+            confinement_problem: None,
             machine: MachineId(fastrand::u64(..)),
             job_count: 1,
             peer_address: None,

@@ -85,6 +85,7 @@ pub fn start_worker(world: &World, host: Host, profile: WorkerProfile) -> Proces
         profile: profile.clone(),
     };
     let options = WorkerOptions {
+        confinement_problem: None,
         machine: MachineId(host),
         job_count: world.random.draw_in(profile.job_counts) as u32,
         peer_address: None,

@@ -133,6 +133,7 @@ impl Leader {
         let (sender, requests) = mpsc::unbounded_channel();
         let client = FarmClient::new(Arc::new(ChannelTransport(sender)), ClusterId(1), 1);
         let options = WorkerOptions {
+            confinement_problem: None,
             machine: MachineId(1),
             job_count: 2,
             peer_address: None,

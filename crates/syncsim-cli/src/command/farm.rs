@@ -17,6 +17,7 @@ use super::farm_authority::run_authority_command;
 use super::farm_status::{find_status_config, is_revoked, print_farm_status};
 use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments};
 use crate::campaign::renew_local_farm;
+use crate::confinement::warn_if_unconfined;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::{
     LocalNode, NodeProcess, create_farm, list_node_processes, list_worker_nodes,
@@ -145,6 +146,9 @@ async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {
             true => print_line("No worker is started: the workers' key is revoked")?,
             false => nodes.extend(list_worker_nodes(directory, &arguments.workers)),
         }
+    }
+    if !arguments.no_workers {
+        warn_if_unconfined();
     }
     if nodes.is_empty() {
         let message = format!(

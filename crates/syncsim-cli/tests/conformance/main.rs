@@ -4,8 +4,14 @@
 mod adapters;
 #[cfg(target_os = "linux")]
 mod confinement;
+#[cfg(target_os = "linux")]
+#[path = "../../../syncsim-runner-tests/tests/runner/container_filter.rs"]
+#[expect(dead_code, reason = "the tests of the runner use the rest")]
+mod container_filter;
 mod engines;
 mod misbehavior;
+#[cfg(target_os = "linux")]
+mod missing_landlock;
 mod project;
 mod typescript;
 mod typescript_platform;

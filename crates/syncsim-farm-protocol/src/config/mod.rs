@@ -117,6 +117,11 @@ pub struct SchedulerConfig {
     /// store nodes, which suits workers that cannot reach each other; it is slower in a large fleet
     /// (journal/build-distribution.md).
     pub chunk_tree_fanout: u32,
+    /// Lets workers without confinement run the native builds of a farm with several teams. It is
+    /// off because each team can then read the keys and builds on those workers; turn it on if that
+    /// is acceptable and the workers lack Landlock (journal/confinement.md).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub teams_trust_each_other: bool,
 }
 
 /// Unlike `humantime_serde::deserialize`, this returns an error for every overflow.
@@ -129,6 +134,7 @@ impl Default for SchedulerConfig {
         Self {
             lease_timeout: Duration::from_secs(6),
             chunk_tree_fanout: 3,
+            teams_trust_each_other: false,
         }
     }
 }

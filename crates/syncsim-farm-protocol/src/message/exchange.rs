@@ -45,6 +45,9 @@ pub struct WorkerState {
     /// The highest version that the worker knows.
     #[serde(default, with = "since_version_2")]
     pub protocol_version: ProtocolVersion,
+    /// Why the worker cannot confine a native build, if it cannot.
+    #[serde(default, with = "since_version_2")]
+    pub confinement_problem: Option<String>,
 }
 
 impl ExchangeRequest {
@@ -77,6 +80,9 @@ impl ExchangeRequest {
             .is_some_and(|text| text.len() > MAX_NAME_BYTES)
         {
             format!("peer_address is longer than {MAX_NAME_BYTES} bytes")
+        } else if (worker.confinement_problem.as_ref()).is_some_and(|it| it.len() > MAX_NAME_BYTES)
+        {
+            format!("confinement_problem is longer than {MAX_NAME_BYTES} bytes")
         } else {
             return Ok(());
         };

@@ -1,5 +1,6 @@
 //! The build file, and the refusal of files that are not builds.
 
+use syncsim_core::runner::ContainmentLevel;
 use syncsim_core::runner::protocol::PROTOCOL_VERSION;
 use syncsim_executor::{Build, BuildContent, BuildTarget, Executor, ExecutorError, build_project};
 
@@ -113,9 +114,13 @@ fn runner_for_another_host_or_protocol_is_incompatible() {
     ] {
         let mut altered = runner.clone();
         altered[offset] = byte;
-        let Err(ExecutorError::IncompatibleHost(message)) =
-            Executor::start(&Build::from_bytes(altered).unwrap(), None)
-        else {
+        let build = Build::from_bytes(altered).unwrap();
+        if offset == library_offset {
+            // This runner cannot start, so the executor itself refuses the level.
+            let result = Executor::start(&build, Some(ContainmentLevel::Wasm));
+            assert!(matches!(result, Err(ExecutorError::InvalidInput(_))));
+        }
+        let Err(ExecutorError::IncompatibleHost(message)) = Executor::start(&build, None) else {
             panic!("the runner was started");
         };
         assert!(message.contains(text), "{message}");

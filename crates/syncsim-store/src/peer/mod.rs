@@ -46,6 +46,11 @@ pub trait PeerTransport: Send + Sync + 'static {
     fn find_address(&self, _target: StoreId) -> Option<String> {
         None
     }
+
+    /// Returns the number of teams that have a certificate, or 0 if the transport cannot tell.
+    fn count_teams(&self) -> usize {
+        0
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -157,6 +162,10 @@ impl Peers {
 
     pub fn find_address(&self, node_id: StoreId) -> Option<String> {
         self.transport.find_address(node_id)
+    }
+
+    pub fn count_teams(&self) -> usize {
+        self.transport.count_teams()
     }
 
     pub fn get_boot_id(&self) -> BootId {

@@ -169,7 +169,7 @@ impl Scheduler {
                 continue;
             }
             let campaigns = list_running_campaigns(team, &self.campaigns);
-            for (id, campaign) in campaigns.filter(|(_, it)| worker.has_version_of(it)) {
+            for (id, campaign) in campaigns.filter(|(_, it)| self.is_eligible(worker, it)) {
                 let mut add =
                     |selection| ranked.push((lease_count, team.recent_usage, selection, id));
                 if campaign.count_unleased_executions() > 0 {
@@ -188,6 +188,12 @@ impl Scheduler {
         ranked
             .map(|(_, _, selection, id)| (selection, id))
             .collect()
+    }
+
+    /// Returns whether `worker` may run `campaign` at all.
+    fn is_eligible(&self, worker: &Worker, campaign: &Campaign) -> bool {
+        let spec = &campaign.definition.spec;
+        worker.has_version_of(campaign) && self.find_confinement_problem(worker, spec).is_none()
     }
 
     fn count_leases(&self, team: &Team) -> u64 {

@@ -6,6 +6,7 @@
 mod assignment;
 mod build_holders;
 mod campaign;
+mod confinement;
 mod event;
 mod lease;
 mod machine_health;
@@ -24,8 +25,9 @@ use std::time::Duration;
 
 pub use syncsim_farm_protocol::config::SchedulerConfig;
 use syncsim_farm_protocol::id::{CampaignId, WorkerId};
+use syncsim_farm_protocol::identity::TeamName;
 use syncsim_farm_protocol::message::{
-    ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
+    CampaignSpec, ExchangeResponse, FarmError, FleetStatus, SchedulingStatus, WorkerState,
 };
 use syncsim_farm_protocol::record::RecordBatch;
 use tokio::sync::oneshot;
@@ -122,6 +124,20 @@ impl SchedulerHandle {
         if self.lock_shell().scheduler.is_leasing_paused != is_paused {
             self.update_shell(|shell, _| shell.scheduler.is_leasing_paused = is_paused);
         }
+    }
+
+    /// Sets the number of teams that have a certificate.
+    pub fn set_certified_team_count(&self, count: usize) {
+        if self.lock_shell().scheduler.certified_team_count != Some(count) {
+            self.update_shell(|shell, _| shell.scheduler.certified_team_count = Some(count));
+        }
+    }
+
+    /// Refuses a campaign of `team` that needs confinement, if no connected worker has that.
+    pub fn check_confinement(&self, team: TeamName, spec: &CampaignSpec) -> Result<(), FarmError> {
+        let scheduler = &mut self.lock_shell().scheduler;
+        scheduler.submitting_teams.insert(team);
+        scheduler.check_confinement(spec)
     }
 
     /// Answers every waiting worker at once. The leader calls it when its term ends.

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
 use super::campaign::Campaign;
+use super::confinement::describe_problem;
 use super::event::{CampaignDefinition, SchedulerEvent};
 use super::lease::ActiveLease;
 
@@ -32,6 +33,10 @@ pub(super) struct Scheduler {
     /// Answers to held requests, for the caller to deliver.
     pub replies: Vec<(WorkerId, ExchangeResponse)>,
     pub is_leasing_paused: bool,
+    /// `None` until the leader has looked it up.
+    pub certified_team_count: Option<usize>,
+    /// The teams that have had a campaign during this term.
+    pub submitting_teams: BTreeSet<TeamName>,
     pub job_count: u64,
     pub grant_count: u64,
     /// Lease IDs and the IDs of lost attempts count up from here.
@@ -81,6 +86,8 @@ impl Scheduler {
             waiting_workers: VecDeque::new(),
             replies: Vec::new(),
             is_leasing_paused: false,
+            certified_team_count: None,
+            submitting_teams: BTreeSet::new(),
             job_count: 0,
             grant_count: 0,
             // The multiplication separates the ID ranges of seeds that are consecutive numbers.
@@ -231,6 +238,12 @@ impl Scheduler {
             let reason = "their version of syncsim is older than the submitter's; upgrade them";
             status.rejection_reason.get_or_insert(reason.to_owned());
         }
+        let spec = &campaign.definition.spec;
+        let workers = self.workers.values().filter(|worker| !is_too_old(worker));
+        for problem in workers.filter_map(|worker| self.find_confinement_problem(worker, spec)) {
+            status.rejecting_worker_count += 1;
+            (status.rejection_reason).get_or_insert_with(|| describe_problem(problem));
+        }
         Some(status)
     }
 
@@ -249,6 +262,7 @@ impl Scheduler {
     }
 
     fn add_campaign(&mut self, id: CampaignId, definition: CampaignDefinition, now: Instant) {
+        self.submitting_teams.insert(definition.team.clone());
         self.teams
             .entry(definition.team.clone())
             .or_default()

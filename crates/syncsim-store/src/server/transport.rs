@@ -13,7 +13,10 @@ use syncsim_farm_protocol::identity::Identity;
 use super::PEER_PATH;
 use crate::peer::{PeerChannel, PeerTransport};
 
-pub(super) struct HttpPeerTransport(BTreeMap<(StoreId, PeerChannel), Connection>);
+pub(super) struct HttpPeerTransport {
+    connections: BTreeMap<(StoreId, PeerChannel), Connection>,
+    tls: TlsContext,
+}
 
 impl HttpPeerTransport {
     pub fn new(farm: &FarmAccess, tls: &TlsContext) -> Self {
@@ -30,7 +33,10 @@ impl HttpPeerTransport {
                 );
             }
         }
-        Self(connections)
+        Self {
+            connections,
+            tls: tls.clone(),
+        }
     }
 }
 
@@ -42,7 +48,9 @@ impl PeerTransport for HttpPeerTransport {
         request: Bytes,
     ) -> BoxFuture<'_, Result<Bytes, String>> {
         let send = async move {
-            let response = self.0[&(target, channel)].post(PEER_PATH, request).await;
+            let response = self.connections[&(target, channel)]
+                .post(PEER_PATH, request)
+                .await;
             match response.map_err(|error| error.to_string())? {
                 (status, body) if status.is_success() => Ok(body),
                 (status, body) => Err(format!("{status}: {}", String::from_utf8_lossy(&body))),
@@ -52,6 +60,17 @@ impl PeerTransport for HttpPeerTransport {
     }
 
     fn find_address(&self, target: StoreId) -> Option<String> {
-        Some(self.0.get(&(target, PeerChannel::Control))?.get_address())
+        Some(
+            self.connections
+                .get(&(target, PeerChannel::Control))?
+                .get_address(),
+        )
+    }
+
+    fn count_teams(&self) -> usize {
+        let holders = self.tls.list_expiries().into_iter().map(|it| it.identity);
+        holders
+            .filter(|identity| matches!(identity, Identity::Client { .. }))
+            .count()
     }
 }

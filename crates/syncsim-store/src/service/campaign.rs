@@ -65,6 +65,7 @@ impl RequestContext<'_> {
         // The campaign's ID gets its key from version 2 on, whatever the client's version.
         enable_common_version(self.node, self.leadership).await;
         let spec = self.adopt_saved_spec(&idempotency_key, spec).await?;
+        (self.leadership.scheduler).check_confinement(self.get_team()?, &spec)?;
         let submission = Submission {
             team: self.get_team()?,
             idempotency_key,

@@ -148,6 +148,7 @@ impl Leadership {
 
     /// Pauses leasing on commit backlog, and before the disk is too full to delete a campaign.
     fn update_leasing(&self, node: &Node) {
+        (self.scheduler).set_certified_team_count(node.peers.count_teams());
         let backlog_count = (node.log.get_last_log_id().next_index())
             .saturating_sub(node.state.get_applied_log_id().next_index());
         let available_bytes = self.available_bytes.load(Ordering::Relaxed);

@@ -68,7 +68,8 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         .history_file
         .as_deref()
         .inspect(|path| protect_path(path));
-    if let Err(reason) = check_confinement() {
+    let confinement_problem = check_confinement().err().map(|error| error.to_string());
+    if let Some(reason) = &confinement_problem {
         tracing::warn!("native engines are not confined: {reason}");
     }
     let tls = TlsContext::load_with_state(farm, &config.cache_directory)?;
@@ -115,6 +116,7 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
         machine,
         job_count,
         peer_address,
+        confinement_problem,
         random_seed: generate_random_u64(),
     };
     Err(run_worker_logic(options, client, &backend).await.into())

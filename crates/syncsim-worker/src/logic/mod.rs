@@ -34,6 +34,8 @@ pub struct WorkerOptions {
     pub machine: MachineId,
     pub job_count: u32,
     pub peer_address: Option<String>,
+    /// Why this host cannot confine a native build, if it cannot.
+    pub confinement_problem: Option<String>,
     /// The source of the worker's ID, its execution IDs and its jitter. It must differ for each start.
     pub random_seed: u64,
 }

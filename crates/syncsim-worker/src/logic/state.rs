@@ -139,6 +139,7 @@ impl WorkerLogic {
                 .min(job_count),
             wait_millis: wait.as_millis() as u32,
             protocol_version: ProtocolVersion::CURRENT,
+            confinement_problem: self.options.confinement_problem.clone(),
         };
         ExchangeRequest {
             batches: self.outbox.list_next_batches(),

@@ -1,3 +1,4 @@
+mod confinement;
 mod faults;
 mod fixture;
 mod policy;

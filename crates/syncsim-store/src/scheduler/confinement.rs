@@ -1,0 +1,49 @@
+//! Keeps native builds off workers that cannot confine them, if the farm has several teams.
+
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_farm_protocol::message::{CampaignSpec, FarmError};
+
+use super::state::{Scheduler, Worker};
+
+const ADVICE: &str = "Use workers with Landlock and seccomp, or submit a wasm build. If the teams \
+    trust each other, the operator can set `teams_trust_each_other = true` under `[scheduler]` in \
+    every store.toml";
+
+impl Scheduler {
+    /// A farm that predates the registry shows its teams only by their campaigns. Until the number
+    /// of certified teams is known, it counts as several.
+    fn has_several_teams(&self) -> bool {
+        self.certified_team_count.is_none_or(|count| count > 1) || self.submitting_teams.len() > 1
+    }
+
+    /// Returns why `worker` must not run the campaign `spec`, if it lacks confinement that it needs.
+    pub(super) fn find_confinement_problem<'a>(
+        &self,
+        worker: &'a Worker,
+        spec: &CampaignSpec,
+    ) -> Option<&'a str> {
+        // A worker starts no build whose kind differs from the campaign's containment level.
+        let is_native = spec.environment.containment_level != ContainmentLevel::Wasm;
+        let is_required = !self.config.teams_trust_each_other && self.has_several_teams();
+        (worker.state.confinement_problem.as_deref()).filter(|_| is_native && is_required)
+    }
+
+    /// Refuses `spec` if the farm has workers and none can confine it. Without workers it is queued.
+    pub(super) fn check_confinement(&self, spec: &CampaignSpec) -> Result<(), FarmError> {
+        let mut last_problem = None;
+        for worker in self.workers.values() {
+            match self.find_confinement_problem(worker, spec) {
+                Some(problem) => last_problem = Some(problem),
+                None => return Ok(()),
+            }
+        }
+        match last_problem {
+            Some(problem) => Err(FarmError::Refused(describe_problem(problem))),
+            None => Ok(()),
+        }
+    }
+}
+
+pub(super) fn describe_problem(problem: &str) -> String {
+    format!("the farm has several teams, so engines must be confined, but {problem}. {ADVICE}")
+}
