@@ -1,16 +1,18 @@
 //! Store processes on loopback, in a temporary directory.
 
+use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use syncsim_farm_protocol::authority::Authority;
 use syncsim_farm_protocol::client::FarmClient;
 use syncsim_farm_protocol::config::{
     ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig,
 };
 use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm_protocol::identity::{Identity, TeamName};
 use syncsim_farm_protocol::message::{NodeRole, NodeStatus};
 use tokio::time::sleep;
 
@@ -97,6 +99,35 @@ impl Cluster {
         let config_path = self.directory.get_store_config_path(id);
         self.nodes[id as usize - 1] = Some(ChildProcess::start(["store".into(), config_path])?);
         Ok(())
+    }
+
+    /// Does what `syncsim farm replace-node` does for the dead node `id`, with a new address.
+    pub async fn replace_node(&self, id: StoreId) -> Result<()> {
+        // The authority has a copy of its own, so that only the network tells the other processes.
+        let directory = FarmDirectory::new(self.directory.get_root().join("operator"));
+        let mut authority = Authority::open(&directory)?;
+        authority.replace_store(id, &find_free_address()?)?;
+        authority.publish().await?;
+        authority.write_replacement_config(id)?;
+        let get_path =
+            |directory: &FarmDirectory| directory.get_role_directory(&Identity::Store(id));
+        fs::remove_dir_all(get_path(&self.directory))?;
+        Ok(fs::rename(get_path(&directory), get_path(&self.directory))?)
+    }
+
+    /// Moves the authority to where [`Self::replace_node`] expects it.
+    pub fn separate_authority(&self) -> Result<()> {
+        let root = self.directory.get_root();
+        let directory = FarmDirectory::new(root.join("operator"));
+        fs::create_dir_all(directory.get_role_directory(&Identity::Worker))?;
+        fs::copy(
+            self.directory.get_worker_config_path(),
+            directory.get_worker_config_path(),
+        )?;
+        Ok(fs::rename(
+            root.join("authority"),
+            directory.get_root().join("authority"),
+        )?)
     }
 
     pub fn kill_node(&mut self, id: StoreId) {

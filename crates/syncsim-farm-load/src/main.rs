@@ -17,7 +17,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use syncsim_farm_protocol::config::{ConfigFile, StoreConfig};
 use tracing_subscriber::EnvFilter;
 
-use crate::benchmark::{failover, fairness, reconnect, retention, throughput};
+use crate::benchmark::{failover, fairness, reconnect, replacement, retention, throughput};
 
 /// Benchmarks the store with real store processes and synthetic workers.
 #[derive(Parser)]
@@ -34,6 +34,8 @@ enum Command {
     Reconnect(reconnect::Arguments),
     /// The time until saving resumes after the loss of the leader or of all nodes
     Failover(failover::Arguments),
+    /// The time until saving resumes after a dead node of a stalled farm is replaced
+    Replacement(replacement::Arguments),
     /// Restart, lookup, memory and catch-up with many stored verdicts
     Retention(retention::Arguments),
     /// Small campaigns of many teams beside large ones and a flood
@@ -82,6 +84,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Throughput(arguments) => throughput::run_benchmark(arguments).await,
         Command::Reconnect(arguments) => reconnect::run_benchmark(arguments).await,
         Command::Failover(arguments) => failover::run_benchmark(arguments).await,
+        Command::Replacement(arguments) => replacement::run_benchmark(arguments).await,
         Command::Retention(arguments) => retention::run_benchmark(arguments).await,
         Command::Fairness(arguments) => fairness::run_benchmark(arguments).await,
         Command::Workers(arguments) => synthetic_worker::run_workers(arguments).await,

@@ -40,23 +40,29 @@ use crate::world::World;
 /// After the last fault, all campaigns must end and all nodes agree within this virtual time.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// A safeguard to remove, to show that the simulation notices.
+/// A safeguard to remove, to show that the simulation notices. Those inside the store need the
+/// feature `defects`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Defect {
     /// A node starts Raft from whatever its disk holds.
+    #[cfg(feature = "defects")]
     SkipRecovery,
     /// An fsync returns without making anything durable.
     SkipFsync,
     /// A resent result counts again.
+    #[cfg(feature = "defects")]
     SkipDuplicateCheck,
     /// Recovery asks all peers once instead of twice.
+    #[cfg(feature = "defects")]
     SkipSecondRound,
     /// A leader answers a read without asking a majority.
+    #[cfg(feature = "defects")]
     SkipReadQuorum,
     /// Neither boot IDs nor connections tell a replaced machine from its replacement.
     SkipGenerationCheck,
 }
 
+#[cfg(feature = "defects")]
 impl Defect {
     fn to_store_defect(self) -> Option<syncsim_store::Defect> {
         match self {

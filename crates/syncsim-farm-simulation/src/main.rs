@@ -21,6 +21,7 @@ struct Arguments {
     /// The number of threads [default: the number of cores]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
+    /// Remove a safeguard; a build with `--features defects` has more of them
     #[arg(long)]
     defect: Option<Defect>,
 }

@@ -35,4 +35,6 @@ pub use error::StoreError;
 pub use node::{Node, NodeOptions, WallClock};
 pub use peer::{PeerChannel, PeerTransport};
 pub use server::{initialize_store, run_store, run_store_with_settings};
-pub use settings::{Defect, Settings};
+#[cfg(feature = "defects")]
+pub use settings::Defect;
+pub use settings::Settings;

@@ -15,6 +15,7 @@ pub struct Settings {
     pub snapshot_chunk_bytes: usize,
     /// The state file is rewritten only if that frees at least this much.
     pub min_reclaimed_bytes: u64,
+    #[cfg(feature = "defects")]
     pub defect: Option<Defect>,
 }
 
@@ -28,12 +29,26 @@ impl Default for Settings {
             state_cache_bytes: 256 << 20,
             snapshot_chunk_bytes: 2 << 20,
             min_reclaimed_bytes: 256 << 10,
+            #[cfg(feature = "defects")]
             defect: None,
         }
     }
 }
 
-/// Removes one safeguard, to show that the simulation notices. No configuration file can set it.
+impl Settings {
+    #[cfg(feature = "defects")]
+    pub(crate) fn has_defect(&self, defect: Defect) -> bool {
+        self.defect == Some(defect)
+    }
+
+    #[cfg(not(feature = "defects"))]
+    pub(crate) fn has_defect(&self, _: Defect) -> bool {
+        false
+    }
+}
+
+/// Removes one safeguard, to show that the simulation notices. Without the feature `defects`, as in
+/// the `syncsim` program, nothing can select one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     /// Raft starts from whatever the disk holds.

@@ -3,6 +3,7 @@
 pub mod failover;
 pub mod fairness;
 pub mod reconnect;
+pub mod replacement;
 pub mod retention;
 pub mod throughput;
 

@@ -41,9 +41,9 @@ pub(super) async fn find_target(node: &Node) -> Result<Target, PeerError> {
         RoundOutcome::Complete(round) => round,
         RoundOutcome::BlankEntry(target) => return Ok(target),
     };
-    let second_round = match node.settings.defect {
-        Some(Defect::SkipSecondRound) => first_round.clone(),
-        _ => match query_peers(node).await? {
+    let second_round = match node.settings.has_defect(Defect::SkipSecondRound) {
+        true => first_round.clone(),
+        false => match query_peers(node).await? {
             RoundOutcome::Complete(round) => round,
             RoundOutcome::BlankEntry(target) => return Ok(target),
         },

@@ -12,7 +12,7 @@ use super::rows::Rows;
 use crate::error::StoreError;
 use crate::raft::EncodedCommand;
 use crate::scheduler::SchedulerEvent;
-use crate::settings::Defect;
+use crate::settings::Settings;
 
 /// Precedes the version of a command. One of version 1 starts with its variant index instead.
 const VERSION_MARKER: u8 = 0xff;
@@ -124,7 +124,7 @@ pub(crate) struct Transaction<'a> {
     pub rows: &'a mut Rows,
     pub events: Vec<SchedulerEvent>,
     pub unix_millis: u64,
-    pub defect: Option<Defect>,
+    pub settings: &'a Settings,
     /// The new results that the commands have saved.
     pub result_count: u64,
 }

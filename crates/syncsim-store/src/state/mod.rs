@@ -174,7 +174,7 @@ impl State {
             rows,
             events: Vec::new(),
             unix_millis: 0,
-            defect: self.shared.settings.defect,
+            settings: &self.shared.settings,
             result_count: 0,
         };
         let mut replies = Vec::with_capacity(entries.len());

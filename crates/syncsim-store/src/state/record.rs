@@ -155,7 +155,7 @@ impl Transaction<'_> {
             }
         };
         let is_resend = state.slot.execution_ids.contains(&result.execution_id)
-            && self.defect != Some(Defect::SkipDuplicateCheck);
+            && !self.settings.has_defect(Defect::SkipDuplicateCheck);
         if is_resend || !state.add_result(result, machine) {
             return Ok(false);
         }
