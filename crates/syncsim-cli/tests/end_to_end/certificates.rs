@@ -132,11 +132,47 @@ fn commands_refuse_mistakes_and_the_replacement_of_a_majority() {
 
     workspace.run_command("farm up farm --no-workers", 0);
     workspace.run_command("farm status farm --wait 5m", 0);
-    workspace.run_command(&get_replacement(2), 0);
+    workspace.run_command("farm revoke farm --node 2", 0);
+    let stdout = workspace
+        .run_command("farm status farm --wait 1s", 4)
+        .stdout;
     assert_contains(
-        &workspace
-            .run_command("farm status farm --wait 1s", 4)
-            .stdout,
-        "store node 2",
+        &stdout,
+        "store node 2 is revoked. Run: syncsim farm replace-node farm --node 2",
     );
+    workspace.run_command(&get_replacement(2), 0);
+}
+
+#[test]
+fn backup_is_restored_on_a_farm_whose_nodes_have_all_been_replaced() {
+    for store_count in [1, 3] {
+        let workspace = Workspace::new();
+        let _guard = FarmGuard(&workspace);
+        workspace.run_command(
+            &format!("farm init farm --store-count {store_count} --team notes"),
+            0,
+        );
+        workspace.run_command("farm up farm --no-workers", 0);
+        workspace.run_command(&format!("campaign submit {NOTES} --scenario small.toml"), 0);
+        let status = workspace.run_json_command("farm status farm --wait 5m", 0);
+        workspace.run_command("farm down farm", 0);
+        // Only the leader is certain to have the campaign.
+        let leader = &status["leader"];
+        for store in status["stores"].as_array().unwrap() {
+            let address = store["address"].as_str().unwrap();
+            let id = &store["id"];
+            workspace.run_command(
+                &format!("farm replace-node farm --node {id} --address {address} --force"),
+                0,
+            );
+        }
+        fs::rename(
+            workspace.get_path(&format!("farm/store-{leader}-data-before-generation-2")),
+            workspace.get_path(&format!("farm/store-{leader}/data")),
+        )
+        .unwrap();
+        workspace.run_command("farm up farm --no-workers", 0);
+        let campaigns = workspace.run_json_command(&format!("campaign list {NOTES}"), 0);
+        assert_eq!(campaigns.as_array().unwrap().len(), 1);
+    }
 }

@@ -190,6 +190,15 @@ impl TlsContext {
             .clone()
     }
 
+    /// Returns whether the registry has revoked every key of `holder`.
+    pub fn has_revoked(&self, holder: &Identity) -> bool {
+        let state = self.get_state();
+        let record =
+            (state.policy.get_registry()).and_then(|registry| registry.holders.get(holder));
+        record.is_some_and(|record| record.min_generation > record.generation)
+    }
+
+    /// Returns the expiry of the newest certificate of this process's key.
     pub fn get_own_expiry(&self) -> Expiry {
         Expiry {
             identity: self.0.identity.clone(),

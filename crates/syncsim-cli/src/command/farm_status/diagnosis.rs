@@ -30,15 +30,22 @@ pub(super) fn diagnose_farm(
             .iter()
             .any(|it| it.identity == identity && it.has_passed())
     };
-    let advise_on_store = |store: &&StoreReport| match has_expired(Identity::Store(store.id)) {
-        true => format!(
-            "  The certificate of store node {} has expired. Run: syncsim farm renew {directory}",
-            store.id
-        ),
-        false => format!(
-            "  Start store node {0} at {1}. If it is lost for good, run: syncsim farm replace-node {directory} --node {0} --address HOST:PORT",
-            store.id, store.address
-        ),
+    let advise_on_store = |store: &&StoreReport| {
+        let id = store.id;
+        let replacement =
+            format!("syncsim farm replace-node {directory} --node {id} --address HOST:PORT");
+        if store.is_revoked {
+            format!("  The key of store node {id} is revoked. Run: {replacement}")
+        } else if has_expired(Identity::Store(id)) {
+            format!(
+                "  The certificate of store node {id} has expired. Run: syncsim farm renew {directory}"
+            )
+        } else {
+            format!(
+                "  Start store node {id} at {}. If it is lost for good, run: {replacement}",
+                store.address
+            )
+        }
     };
     let describe_stores = |stores: &[&StoreReport]| {
         let ids: Vec<_> = stores.iter().map(|store| store.id.to_string()).collect();

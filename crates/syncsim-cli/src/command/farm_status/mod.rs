@@ -51,6 +51,8 @@ struct StoreReport {
     address: String,
     /// `None` if the node did not answer.
     role: Option<NodeRole>,
+    /// Whether the node has no valid key, so that it must be replaced.
+    is_revoked: bool,
     /// Why the node did not answer.
     error: Option<String>,
     last_applied: Option<LogId>,
@@ -112,7 +114,11 @@ pub async fn print_farm_status(
     };
     let farm = FarmDirectory::new(path);
     renew_local_farm(&farm)?;
-    let config_path = find_status_config(&farm).unwrap_or(path.to_owned());
+    let first_config_path = farm
+        .list_teams()
+        .first()
+        .map(|team| farm.get_client_config_path(team));
+    let config_path = (find_status_config(&farm).or(first_config_path)).unwrap_or(path.to_owned());
     let connection = FarmConnection::open_without_warning(&config_path, Some(RETRY_TIMEOUT))?;
     let directory_argument = match Authority::exists(&farm) {
         true => quote_path(path),
@@ -186,6 +192,7 @@ async fn query_farm(
         stores.push(StoreReport {
             id,
             address: address.unwrap_or(configured_address.to_owned()),
+            is_revoked: tls.has_revoked(&Identity::Store(id)),
             error,
             role: node.as_ref().map(|node| node.role),
             last_applied: node.and_then(|node| node.last_applied),
