@@ -59,7 +59,7 @@ would stop its replacement, again and again. The generation now fills the bits o
 The encoding is unchanged, so nodes of release 0.1 order the IDs correctly too.
 
 The simulation models the registry's spread, and runs the real boot IDs. In half of its seeds connections of a revoked key
-are not refused, so that the boot IDs alone must stop it. SIMULATION_RESULT
+are not refused, so that the boot IDs alone must stop it.
 
 ## Time until saving resumes
 
