@@ -208,10 +208,15 @@ impl Machine {
         world: &World,
         process: &Process,
     ) -> Result<(), StoreError> {
-        let (machine, start) = (self.clone(), world.start);
+        // The machine holds the node, so a strong reference would keep both after the run.
+        let machine = Arc::downgrade(self);
+        let start = world.start;
         let read_wall_clock = move || {
             let elapsed_millis = (Instant::now() - start).as_millis() as u64;
-            ((1 << 40) + elapsed_millis).strict_add_signed(machine.lock_state().clock_offset_millis)
+            let offset_millis = machine
+                .upgrade()
+                .map_or(0, |it| it.lock_state().clock_offset_millis);
+            ((1 << 40) + elapsed_millis).strict_add_signed(offset_millis)
         };
         let key = StoreKey {
             store_id: self.store_id,
