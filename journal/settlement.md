@@ -50,3 +50,46 @@ First idea: the final state is empty. But the shrunk plan of `ack_before_sync` i
 crash, and on a correct engine that edit is legitimately lost, so the regression test would be a
 harness error. The rule is now that no client ever showed an item; the author is read after each edit
 until one has.
+
+## The new client was a member that never answered
+
+It was listed from time 0, so "every member has confirmed" was never true and no log truncation ever ran.
+
+| Option | Result |
+| --- | --- |
+| Add it when the backend restarts for the oracle | No engine was promised that members change. One that truncates correctly, or stores its members once, would fail. |
+| List it in half of the seeds | The backend still waits for a client that the scenario does not have. |
+| Wipe a member in the same stage as the restarts | A plan with one client would lose the check of restarts. |
+| Wipe members in a second stage, if the contract survives wipes | Chosen. |
+
+Wiping one member of each of 100 notebooks would download a large shared notebook 100 times, so the stage stops at 8 clients
+or twice the plan's edits. An engine without wipes gets late joiners at the barrier instead. The saved yjs failure needs the
+extra member and has no wipes, and it would have passed on the defective version. So plans of version 1 keep that member.
+
+## Dead connections
+
+The timeout started after the last queued event, and that included a transport timeout of 300 days. Transport timeouts are
+now treated as timers. Removing the keepalive was rejected: the default of 60 s is documented, and the template relies on it.
+An end that sends is told within 60 s. Linux needs about 15 minutes, which would fail a correct heartbeat under the default contract.
+
+## Livelocks through timers
+
+An echo through a 20 ms timer passed, or ended as `memory_limit` in a long plan.
+
+| Option | Result |
+| --- | --- |
+| Messages and writes for each connection | A poll each second that the backend relays to two clients makes more of both than a 500 ms echo. |
+| Timer firings that send or write | Separates those two. A 100 ms poll still looks like a livelock. |
+| The same, with ten times the budget for a timer that descends from no edit and causes no write | Chosen. |
+
+The budget scales with a client's notebooks, because each may have its own timer. That would excuse one fast loop on a client
+with 50 notebooks, so a causal path that has alternated 255 times between a message and a short timer gets no scaling.
+Sends on broken connections are not counted, or retries during a half-open period would be.
+
+What remains ambiguous: a poll faster than 0.67 s whose timer an edit restarts fails, and a resend without writes on a
+periodic timer slower than 67 ms passes, because it is gossip.
+
+A busy plan never has 10 quiet minutes before its barrier, and retries under faults can reach any rate, so no threshold can
+judge it there. Moving the barrier forward can, but an engine that then calms down needs the rest of its plan. Executing
+it again from the start would keep the statics and child processes of the first attempt. So the probe interrupts the plan,
+and the later steps are delayed. Each probe that finds nothing doubles the threshold of the next.
