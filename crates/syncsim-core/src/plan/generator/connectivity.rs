@@ -1,7 +1,5 @@
 //! Offline periods and faults of connections.
 
-use std::ops::Range;
-
 use super::{Generator, choose_value};
 use crate::contract::FaultKind;
 use crate::distribution::{Distribution, Sampler};
@@ -14,12 +12,6 @@ use crate::time::{VirtualDuration, VirtualTime};
 const STORM_RECONNECT_WINDOW: Distribution<VirtualDuration> = Distribution::LogUniform(
     VirtualDuration::from_millis(1),
     VirtualDuration::from_secs(5),
-);
-
-/// The time after a pause at which a client returns from an absence that is aimed at it.
-const RETURN_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
-    VirtualDuration::from_secs(1),
-    VirtualDuration::from_secs(3_600),
 );
 
 impl Generator<'_> {
@@ -142,36 +134,6 @@ impl Generator<'_> {
                 .sample(key.derive_named("duration"));
             let moment = self.moments.draw_period(duration, key);
             self.add_offline_period(moment.time, moment.client, duration, key);
-        }
-    }
-
-    /// Adds long offline periods. An aimed one spans `longest_pause`, so that the edits which the
-    /// client has missed are old when it returns, and the backend may have expired their history.
-    pub(super) fn add_absences(&mut self, longest_pause: Option<Range<VirtualTime>>) {
-        let connectivity = &self.scenario.connectivity;
-        let (min_duration, max_duration) = connectivity.absence_duration.get_bounds();
-        for key in self.draw_fault_keys("absences", FaultKind::Offline, &connectivity.absence_count)
-        {
-            let edits = &self.steps[..self.edit_count];
-            let aimed_pause = longest_pause.as_ref().filter(|pause| {
-                self.moments.draw_is_aimed(key.derive_named("aimed"))
-                    && (pause.end - pause.start).0 >= min_duration
-                    && edits[0].at <= pause.start
-            });
-            let candidate_count = aimed_pause.map_or(edits.len(), |pause| {
-                edits.partition_point(|edit| edit.at <= pause.start)
-            });
-            let edit = &edits[key.draw_below(candidate_count as u64) as usize];
-            let client = edit.action.list_clients().next().unwrap_or_default();
-            let duration_key = key.derive_named("duration");
-            let duration = match aimed_pause {
-                Some(pause) => {
-                    let return_time = pause.end + RETURN_DELAY.sample(duration_key);
-                    (return_time - edit.at).min(VirtualDuration(max_duration))
-                }
-                None => connectivity.absence_duration.sample(duration_key),
-            };
-            self.add_offline_period(edit.at, client, duration, key);
         }
     }
 

@@ -4,6 +4,7 @@
 //! those edits and returns. All of this is laid out in session time, and the pauses between
 //! sessions are inserted afterwards, so the number of steps does not grow with idle time.
 
+mod absences;
 mod clocks;
 mod connectivity;
 mod crashes;

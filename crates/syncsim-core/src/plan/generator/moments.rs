@@ -7,7 +7,7 @@ use super::choose_value;
 use super::notebooks::Notebooks;
 use crate::distribution::{Distribution, Sampler};
 use crate::id::{ClientId, NotebookId};
-use crate::plan::Step;
+use crate::plan::{EditIntent, Step};
 use crate::random::{Probability, RandomKey};
 use crate::scenario::Scenario;
 use crate::time::{VirtualDuration, VirtualTime};
@@ -162,6 +162,14 @@ impl<'a> Moments<'a> {
             .checked_sub(lead_time)
             .map_or(moment.time, VirtualTime);
         Moment { time, ..moment }
+    }
+
+    /// Returns a member that receives `edit`, or its author if the notebook has no other member.
+    pub fn draw_peer(&self, edit: &EditIntent, key: RandomKey) -> ClientId {
+        let members = self.notebooks.get_members(edit.notebook);
+        let index = key.draw_below(members.len() as u64 - 1) as usize;
+        let mut peers = members.iter().filter(|&&member| member != edit.client);
+        *peers.nth(index).unwrap_or(&edit.client)
     }
 
     /// Returns the author of `edit`, or a peer that receives it.
