@@ -115,6 +115,8 @@ pub enum Check {
     LateAcknowledgement,
     /// An acknowledgement follows the write or the delivery that it reports.
     ImpossibleAcknowledgement,
+    /// No timer keeps sending or writing above the idle budget.
+    EndlessActivity,
 }
 
 impl Check {
@@ -126,6 +128,7 @@ impl Check {
         Self::LeakedState,
         Self::LateAcknowledgement,
         Self::ImpossibleAcknowledgement,
+        Self::EndlessActivity,
     ];
 }
 

@@ -35,7 +35,8 @@ export type Check =
   | "invalid_read"
   | "leaked_state"
   | "late_acknowledgement"
-  | "impossible_acknowledgement";
+  | "impossible_acknowledgement"
+  | "endless_activity";
 
 export interface ConflictPolicy {
   /** Which of two writes to one field wins. The default is `causal`. */

@@ -3,6 +3,7 @@
 
 use super::difference::attach_difference;
 use super::digest::Observation;
+use crate::contract::Check;
 use crate::id::NodeId;
 use crate::ledger::Ledger;
 use crate::model::Model;
@@ -108,7 +109,11 @@ pub(crate) fn report_endless_activity(
          `{timer_name}` sent or wrote {firing_count} times in {window}, and the contract's \
          `idle_budget` admits {admitted_count}"
     );
-    let mut violation = Violation::new(Oracle::Settlement, "endless_activity", message);
+    let mut violation = Violation::new(
+        Oracle::Settlement,
+        Check::EndlessActivity.to_string(),
+        message,
+    );
     if let NodeId::Client(client) = *node {
         violation.witness.clients = vec![client];
     }

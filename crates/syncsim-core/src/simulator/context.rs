@@ -94,8 +94,7 @@ impl Context<'_> {
         });
         let mut cause = world.derive_choice(Choice::Timer);
         if delay != VirtualDuration::ZERO {
-            cause.fast_cycle_count = world.timer_meter.count_fast_cycles(&world.handler, delay);
-            cause.depth = 0;
+            cause.record_delay(world.timer_meter.count_fast_cycles(&world.handler, delay));
         }
         world.hasher.update(Tag::Timer, 0, delay.0);
         world.record_trace(node, || TraceEvent::TimerSet {

@@ -113,10 +113,7 @@ impl World {
         let mut end_delay = None;
         match step.action {
             Action::Edit(_) => {
-                let cause = Cause {
-                    is_from_edit: true,
-                    ..cause
-                };
+                let cause = Cause::from_edit(cause.key);
                 state.inbox.push_back((Input::Edit(index), cause));
             }
             Action::Read { message_count, .. } => state

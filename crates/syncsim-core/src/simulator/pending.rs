@@ -9,30 +9,55 @@ use crate::random::RandomKey;
 pub(super) struct Cause {
     /// The hash of the causal path back to a step or a start. All random choices derive from it.
     pub(super) key: RandomKey,
-    /// The length of the causal path back to a step or a timer with a delay.
-    pub(super) depth: u32,
-    /// Whether the causal path starts at an edit.
-    pub(super) is_from_edit: bool,
-    /// How often the causal path has led from another event to a timer whose delay is too short for
-    /// the idle budget, since its last longer delay. It saturates.
-    pub(super) fast_cycle_count: u8,
+    /// The values of the getters below. As one word, a cause passes in two registers.
+    path: u64,
 }
+
+const FAST_CYCLE_COUNT_SHIFT: u32 = 32;
+const FROM_EDIT_BIT: u64 = 1 << 40;
 
 impl Cause {
     pub(super) fn from_key(key: RandomKey) -> Self {
-        Self {
-            key,
-            ..Self::default()
-        }
+        Self { key, path: 0 }
+    }
+
+    pub(super) fn from_edit(key: RandomKey) -> Self {
+        let path = FROM_EDIT_BIT;
+        Self { key, path }
     }
 
     #[inline]
     pub(super) fn derive(self, id: u64) -> Self {
         Self {
             key: self.key.derive(id),
-            depth: self.depth + 1,
-            ..self
+            path: self.path + 1,
         }
+    }
+
+    /// Returns the length of the causal path back to a step or a timer with a delay.
+    #[inline]
+    pub(super) fn get_depth(self) -> u32 {
+        self.path as u32
+    }
+
+    /// Returns whether the causal path starts at an edit.
+    #[inline]
+    pub(super) fn is_from_edit(self) -> bool {
+        self.path & FROM_EDIT_BIT != 0
+    }
+
+    /// Returns how often the causal path has led from another event to a timer whose delay is too
+    /// short for the idle budget, since its last longer delay. It saturates.
+    #[inline]
+    pub(super) fn get_fast_cycle_count(self) -> u8 {
+        (self.path >> FAST_CYCLE_COUNT_SHIFT) as u8
+    }
+
+    /// Sets the depth to 0, for a timer with a delay.
+    #[inline]
+    pub(super) fn record_delay(&mut self, fast_cycle_count: u8) {
+        self.path =
+            self.path & FROM_EDIT_BIT | u64::from(fast_cycle_count) << FAST_CYCLE_COUNT_SHIFT;
     }
 }
 

@@ -20,8 +20,12 @@ use crate::time::VirtualDuration;
 
 const RECOVERY_DOWNTIME: VirtualDuration = VirtualDuration::from_secs(1);
 const MAX_WIPED_CLIENT_COUNT: usize = 8;
-/// No further client is wiped once the wiped ones must download this multiple of all edits.
-const MAX_DOWNLOAD_FACTOR: usize = 2;
+/// No further client is wiped once the wiped ones must download as many edits as the plan has, and
+/// at least this many.
+const MIN_DOWNLOAD_LIMIT: usize = 2_000;
+/// With more clients, the wiped ones are not among the restarted ones, and one stage serves both.
+/// A stage costs the heartbeats of all clients.
+const MAX_TWO_STAGE_CLIENT_COUNT: usize = 32;
 
 impl<E: Engine> Simulation<'_, E> {
     /// Checks that restarted and new clients reach the state `settled`.
@@ -37,15 +41,23 @@ impl<E: Engine> Simulation<'_, E> {
                 self.restart_for_recovery(client.into(), UnsyncedWrites::Keep)?;
             }
         }
+        let has_two_stages = self.plan.clients.len() <= MAX_TWO_STAGE_CLIENT_COUNT;
+        let excluded_clients: &[_] = if has_two_stages {
+            &[]
+        } else {
+            &restarted_clients
+        };
+        let new_clients = self.select_new_clients(excluded_clients);
+        if !has_two_stages {
+            self.start_with_empty_disks(&new_clients)?;
+        }
+        self.finish_recovery_stage()?;
         self.check_started_clients(settled, &restarted_clients, StartKind::Restarted)?;
 
-        let new_clients = self.select_new_clients();
-        if new_clients.is_empty() {
-            return Ok(());
-        }
-        self.begin_recovery_stage();
-        for &client in &new_clients {
-            self.start_with_empty_disk(client)?;
+        if has_two_stages && !new_clients.is_empty() {
+            self.begin_recovery_stage();
+            self.start_with_empty_disks(&new_clients)?;
+            self.finish_recovery_stage()?;
         }
         self.check_started_clients(settled, &new_clients, StartKind::New)
     }
@@ -60,14 +72,17 @@ impl<E: Engine> Simulation<'_, E> {
         self.resume_timers();
     }
 
+    fn finish_recovery_stage(&mut self) -> Result<(), Abort> {
+        self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
+        self.drain_events()
+    }
+
     fn check_started_clients(
         &mut self,
         settled: &Observation<E::Model>,
         clients: &[ClientId],
         start_kind: StartKind,
     ) -> Result<(), Abort> {
-        self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
-        self.drain_events()?;
         let recovered = self.observe_clients(clients)?;
         let ledger = &self.world.ledger;
         recovery::check_clients(&self.model, ledger, settled, &recovered, start_kind).map_err(
@@ -99,35 +114,40 @@ impl<E: Engine> Simulation<'_, E> {
         self.advance_node(node)
     }
 
-    fn start_with_empty_disk(&mut self, client: ClientId) -> Result<(), Abort> {
-        let node = NodeId::Client(client).to_number();
-        let cause = self.derive_recovery_cause("recovery wipe", node);
-        if Some(client) == self.implicit_member {
-            self.world
-                .schedule_internal(RECOVERY_DOWNTIME, node, cause, Internal::EndDowntime);
-        } else {
-            self.world.wipe_device(node, RECOVERY_DOWNTIME, cause);
-            // Whatever the client shows at this start was kept outside its node.
-            if E::Model::VIEW_SCHEMA.is_some() {
-                let inbox = &mut self.world.nodes[node as usize].inbox;
-                inbox.push_back((Input::Read { message_count: 0 }, cause));
+    fn start_with_empty_disks(&mut self, clients: &[ClientId]) -> Result<(), Abort> {
+        for &client in clients {
+            let node = NodeId::Client(client).to_number();
+            let cause = self.derive_recovery_cause("recovery wipe", node);
+            if Some(client) == self.implicit_member {
+                self.world
+                    .schedule_internal(RECOVERY_DOWNTIME, node, cause, Internal::EndDowntime);
+            } else {
+                self.world.wipe_device(node, RECOVERY_DOWNTIME, cause);
+                // Whatever the client shows at this start was kept outside its node.
+                if E::Model::VIEW_SCHEMA.is_some() {
+                    let inbox = &mut self.world.nodes[node as usize].inbox;
+                    inbox.push_back((Input::Read { message_count: 0 }, cause));
+                }
             }
+            self.advance_node(node)?;
         }
-        self.advance_node(node)
+        Ok(())
     }
 
-    /// Returns the clients of the second stage, ascending.
-    fn select_new_clients(&self) -> Vec<ClientId> {
+    /// Returns the clients that start with an empty disk, ascending.
+    fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
         match self.implicit_member {
             Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
-            None if self.survives_fault(FaultKind::Wipe) => self.select_wiped_clients(),
+            None if self.survives_fault(FaultKind::Wipe) => {
+                self.select_wiped_clients(excluded_clients)
+            }
             Some(_) | None => Vec::new(),
         }
     }
 
     /// Selects a member of each notebook, the notebook with the most edits first, within a bound on
     /// the cost. A selected client stays so when other notebooks' members leave the plan.
-    fn select_wiped_clients(&self) -> Vec<ClientId> {
+    fn select_wiped_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
         let records = self.world.ledger.get_records();
         let mut edit_counts = BTreeMap::<NotebookId, usize>::new();
         for record in records {
@@ -145,6 +165,7 @@ impl<E: Engine> Simulation<'_, E> {
                 continue;
             }
             let Some(&client) = (members.iter())
+                .filter(|member| !excluded_clients.contains(member))
                 .filter(|&&member| !self.holds_last_copy(member, &wiped_clients))
                 .min_by_key(|member| key.derive(member.0.into()))
             else {
@@ -155,7 +176,7 @@ impl<E: Engine> Simulation<'_, E> {
                 .filter_map(|notebook| edit_counts.get(notebook))
                 .sum::<usize>();
             if wiped_clients.len() == MAX_WIPED_CLIENT_COUNT
-                || download_count >= MAX_DOWNLOAD_FACTOR * records.len()
+                || download_count >= MIN_DOWNLOAD_LIMIT.max(records.len())
             {
                 break;
             }

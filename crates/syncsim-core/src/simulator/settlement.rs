@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::fmt::Write;
 
 use super::simulation::{Abort, Simulation};
+use crate::contract::Check;
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId};
 use crate::oracle::digest::Observation;
@@ -39,7 +40,11 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(timeout)?;
         let all_clients: Vec<_> = self.plan.clients.iter().map(|client| client.id).collect();
         let at_timeout = self.observe_clients(&all_clients)?;
-        if self.is_idle() {
+        let is_idle = self.is_idle();
+        let is_measured = is_idle || self.plan.settlement.quiescence_period > VirtualDuration::ZERO;
+        let coverage = &mut self.world.counters.coverage;
+        coverage.count_check(&self.contract, Check::EndlessActivity, is_measured.into());
+        if is_idle {
             return Ok(at_timeout);
         }
 

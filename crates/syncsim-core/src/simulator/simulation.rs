@@ -240,7 +240,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     /// Handles an input of a ready node, unless it was meant for an earlier start or a closed end.
     #[inline(always)]
     fn handle_input(&mut self, node: u32, input: Input, cause: Cause) -> Result<(), Abort> {
-        if cause.depth > self.max_causal_depth || self.world.event_count >= self.event_limit {
+        if cause.get_depth() > self.max_causal_depth || self.world.event_count >= self.event_limit {
             return Err(self.report_exceeded_limit(node, cause));
         }
         let world = &mut self.world;
@@ -312,11 +312,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return Ok(());
         };
         let is_backend = NodeId::from_number(node) == NodeId::Backend;
-        let had_delay = cause.depth == 0;
+        let had_delay = cause.get_depth() == 0;
         let is_overdue =
             is_backend && !had_delay && world.backend_pause.consume_skipped_timer(name);
         if is_overdue {
-            cause.depth = 0;
+            cause.record_delay(0);
         }
         world.counters.count_timer(name);
         world.enter_handler(node, Handler::Timer, cause, cause.key.0);
@@ -417,7 +417,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     fn report_exceeded_limit(&self, node: u32, cause: Cause) -> Abort {
         let (node, now) = (NodeId::from_number(node), self.world.now);
         let activity = self.describe_activity(&Default::default());
-        if cause.depth > self.max_causal_depth {
+        if cause.get_depth() > self.max_causal_depth {
             return settlement::report_endless_chain(node, now, self.max_causal_depth, &activity)
                 .into();
         }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use syncsim_core::contract::TransportMode;
+use syncsim_core::contract::{Check, Contract, TransportMode};
 use syncsim_core::engine::{Context, Event, SyncScope};
 use syncsim_core::id::{NodeId, NotebookId};
 use syncsim_core::plan::{Action, NetworkCondition, Plan};
@@ -119,12 +119,23 @@ fn many_notebooks_excuse_many_slow_polls_but_no_fast_echo() {
 }
 
 #[test]
-fn contract_can_raise_the_idle_budget() {
-    let mut contract = create_contract(TransportMode::Ordered);
-    contract.idle_budget = 120;
-    let script = add_ticks(Trigger::Edit, 500, write_value);
-    let execution = execute_with_contract(&create_one_edit_plan(), contract, script);
-    assert_eq!(execution.describe_outcome(), "pass");
+fn contract_can_raise_the_idle_budget_or_disable_the_check() {
+    let default_contract = create_contract(TransportMode::Ordered);
+    let raised = Contract {
+        idle_budget: 120,
+        ..default_contract.clone()
+    };
+    let disabled = Contract {
+        disabled_checks: [Check::EndlessActivity].into(),
+        ..default_contract
+    };
+    for (contract, expected_count) in [(raised, Some(&1)), (disabled, None)] {
+        let script = add_ticks(Trigger::Edit, 500, write_value);
+        let execution = execute_with_contract(&create_one_edit_plan(), contract, script);
+        assert_eq!(execution.describe_outcome(), "pass");
+        let check_counts = &execution.result.coverage.check_counts;
+        assert_eq!(check_counts.get("endless_activity"), expected_count);
+    }
 }
 
 #[test]

@@ -122,6 +122,24 @@ fn unanswered_edit_fails_acknowledgement() {
 }
 
 #[test]
+fn recovery_checks_new_clients_among_many() {
+    let mut plan = create_one_edit_plan();
+    let notebooks = plan.clients[0].notebooks.clone();
+    plan.clients.extend((2..40).map(|id| ClientPlan {
+        id: ClientId(id),
+        notebooks: notebooks.clone(),
+    }));
+    assert_eq!(execute_script(&plan, run_correct_engine).describe_outcome(), "pass");
+    let execution = execute_script(&plan, |state, context, call| {
+        let is_late = context.get_monotonic_time().as_secs() > 700;
+        if !is_late || context.get_value(b"items").is_some() {
+            run_correct_engine(state, context, call);
+        }
+    });
+    assert_eq!(execution.describe_outcome(), "recovery/new_client_differs");
+}
+
+#[test]
 fn recovery_checks_new_and_restarted_clients() {
     for (is_new_client, expected) in [
         (true, "recovery/new_client_differs"),

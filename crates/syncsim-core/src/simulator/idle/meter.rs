@@ -123,15 +123,15 @@ impl TimerMeter {
             loads.len() - 1
         });
         let load = &mut loads[index];
-        let is_from_edit = handler.cause.is_from_edit;
-        let is_in_loop = handler.cause.fast_cycle_count == u8::MAX;
+        let is_from_edit = handler.cause.is_from_edit();
+        let is_in_loop = handler.cause.get_fast_cycle_count() == u8::MAX;
         load.firing_count += count;
         load.edit_firing_count += count * u64::from(is_from_edit);
         load.loop_firing_count += u64::from(is_in_loop);
         load.edit_loop_firing_count += u64::from(is_in_loop && is_from_edit);
     }
 
-    /// Returns the `fast_cycle_count` of a timer that `handler` sets with a `delay` above 0.
+    /// Returns the count of fast cycles of a timer that `handler` sets with a `delay` above 0.
     #[inline]
     pub(in crate::simulator) fn count_fast_cycles(
         &self,
@@ -142,8 +142,8 @@ impl TimerMeter {
             return 0;
         }
         // A timer that sets itself again may be a scheduler of many slow tasks.
-        let is_cycle = handler.cause.depth > 0;
-        (handler.cause.fast_cycle_count).saturating_add(is_cycle.into())
+        let is_cycle = handler.cause.get_depth() > 0;
+        (handler.cause.get_fast_cycle_count()).saturating_add(is_cycle.into())
     }
 }
 

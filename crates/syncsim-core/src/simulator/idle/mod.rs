@@ -13,6 +13,7 @@ use super::pending::{Cause, Pending, PendingKind};
 use super::simulation::{Abort, Simulation};
 use super::timers::Timer;
 use super::world::World;
+use crate::contract::Check;
 use crate::engine::Engine;
 use crate::oracle::settlement::{self, ActivityEnd, Overload};
 use crate::time::VirtualTime;
@@ -130,7 +131,8 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn evaluate_meter(&mut self) {
         let now = self.world.now;
-        let overload = self.world.find_overload();
+        let is_enabled = self.contract.is_check_enabled(Check::EndlessActivity);
+        let overload = self.world.find_overload().filter(|_| is_enabled);
         let is_complete = self.world.is_meter_window_complete();
         let idle = &mut self.idle;
         if overload.is_some() || is_complete {

@@ -197,15 +197,16 @@ impl World {
     /// Returns the connections of `node`, each with a cause that differs from those of the other
     /// connections to the same peer. Connections to other peers do not change it.
     fn list_connection_causes(&mut self, node: u32, cause: Cause) -> Vec<(ConnectionId, Cause)> {
-        let mut next_keys = BTreeMap::new();
+        let mut next_causes = BTreeMap::new();
         let derive_cause = |&connection: &ConnectionId| {
             let peer = self.connections[connection.0 as usize]
                 .get_ends(node)
                 .1
                 .node;
-            let next_key = next_keys.entry(peer).or_insert(cause.key);
-            let key = std::mem::replace(next_key, next_key.derive_named("next connection"));
-            (connection, Cause { key, ..cause })
+            let next_cause = next_causes.entry(peer).or_insert(cause);
+            let cause = *next_cause;
+            next_cause.key = cause.key.derive_named("next connection");
+            (connection, cause)
         };
         let connections = self.nodes[node as usize].connections.iter();
         connections.map(derive_cause).collect()

@@ -86,25 +86,25 @@ fn client_without_heartbeat_or_keepalive_fails() {
     );
 }
 
-/// Every seed must fail, and long before a limit of memory or events.
-fn assert_livelock_fails_cheaply(defect: &str, seeds: Seeds, max_event_count: u64) {
+/// No seed may come near a limit of memory or events. A seed can pass, because a disconnection ends
+/// the echoes that are in flight.
+fn assert_livelock_fails_cheaply(defect: &str, seeds: Seeds) {
+    let mut failure_count = 0;
     for (seed, result) in execute_seeds(defect, seeds) {
-        let context = format!("seed {}: {:?}", seed.0, result.outcome);
-        let Outcome::Fail(violation) = &result.outcome else {
-            panic!("{context}");
-        };
-        assert_eq!(violation.kind, "endless_activity", "{context}");
-        assert!(
-            result.event_count < max_event_count,
-            "{} events in {context}",
-            result.event_count
-        );
+        let event_count = result.event_count;
+        assert!(event_count < 5_000_000, "seed {seed}: {event_count} events");
+        match result.outcome {
+            Outcome::Pass => {}
+            Outcome::Fail(violation) if violation.kind == "endless_activity" => failure_count += 1,
+            outcome => panic!("seed {seed}: {outcome:?}"),
+        }
     }
+    assert!(failure_count >= 2, "only {failure_count} seeds failed");
 }
 
 #[test]
 fn echo_through_a_fast_timer_fails_cheaply() {
-    assert_livelock_fails_cheaply("fast_echo", RELEASE.limit_seeds(3), 5_000_000);
+    assert_livelock_fails_cheaply("fast_echo", RELEASE.limit_seeds(3));
 }
 
 #[test]
@@ -114,5 +114,5 @@ fn echo_through_a_slow_timer_fails() {
 
 #[test]
 fn echo_that_multiplies_fails_cheaply() {
-    assert_livelock_fails_cheaply("echo_of_every_operation", QUICK.limit_seeds(3), 5_000_000);
+    assert_livelock_fails_cheaply("echo_of_every_operation", QUICK.limit_seeds(3));
 }
