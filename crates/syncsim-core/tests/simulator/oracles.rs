@@ -2,8 +2,8 @@
 
 use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{Context, Event};
-use syncsim_core::id::{EditId, NodeId};
-use syncsim_core::plan::Action;
+use syncsim_core::id::{ClientId, EditId, NodeId};
+use syncsim_core::plan::{Action, ClientPlan};
 
 use crate::plans::*;
 use crate::scripted_engine::*;
@@ -129,7 +129,10 @@ fn recovery_checks_new_clients_among_many() {
         id: ClientId(id),
         notebooks: notebooks.clone(),
     }));
-    assert_eq!(execute_script(&plan, run_correct_engine).describe_outcome(), "pass");
+    assert_eq!(
+        execute_script(&plan, run_correct_engine).describe_outcome(),
+        "pass"
+    );
     let execution = execute_script(&plan, |state, context, call| {
         let is_late = context.get_monotonic_time().as_secs() > 700;
         if !is_late || context.get_value(b"items").is_some() {

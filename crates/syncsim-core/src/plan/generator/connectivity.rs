@@ -1,5 +1,6 @@
 //! Offline periods and faults of connections.
 
+use super::fault_pairs::FaultKeys;
 use super::{Generator, choose_value};
 use crate::contract::FaultKind;
 use crate::distribution::{Distribution, Sampler};
@@ -88,6 +89,11 @@ impl Generator<'_> {
         }
     }
 
+    pub(super) fn draw_outage_duration(&self, key: RandomKey) -> VirtualDuration {
+        let durations = &self.scenario.connectivity.outage_duration;
+        durations.sample(key.derive_named("duration"))
+    }
+
     /// Takes all clients offline together and brings them back almost together.
     pub(super) fn add_reconnect_storms(&mut self) {
         let connectivity = &self.scenario.connectivity;
@@ -96,9 +102,7 @@ impl Generator<'_> {
             FaultKind::Offline,
             &connectivity.reconnect_storm_count,
         ) {
-            let duration = connectivity
-                .outage_duration
-                .sample(key.derive_named("duration"));
+            let duration = self.draw_outage_duration(key);
             let window = STORM_RECONNECT_WINDOW.sample(key.derive_named("window"));
             self.add_shared_outage(
                 self.draw_time(key),
@@ -126,12 +130,9 @@ impl Generator<'_> {
     }
 
     /// Adds offline periods that begin while a client is active.
-    pub(super) fn add_outages(&mut self) {
-        let connectivity = &self.scenario.connectivity;
-        for key in self.draw_fault_keys("outages", FaultKind::Offline, &connectivity.outage_count) {
-            let duration = connectivity
-                .outage_duration
-                .sample(key.derive_named("duration"));
+    pub(super) fn add_outages(&mut self, keys: &FaultKeys) {
+        for &key in &keys.outages {
+            let duration = self.draw_outage_duration(key);
             let moment = self.moments.draw_period(duration, key);
             self.add_offline_period(moment.time, moment.client, duration, key);
         }

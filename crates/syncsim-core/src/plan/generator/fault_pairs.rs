@@ -1,4 +1,4 @@
-//! Pairs of faults in which the second destroys the copy that would have repaired the first.
+//! Pairs of faults in which one destroys or cuts off the copy that would have repaired the other.
 //!
 //! Two independent faults almost never hit the same edit in the right order. A pair takes both of
 //! its faults from the scenario's counts, so a plan has no more faults than the scenario states.
@@ -25,10 +25,19 @@ const ANSWER_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
     VirtualDuration::from_secs(5),
 );
 
+/// From an edit until a client that has shown it has had time to store it.
+const STORAGE_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
+    VirtualDuration::from_secs(30),
+    VirtualDuration::from_secs(600),
+);
+/// A client that restarts during an outage stays offline at least this long.
+const MIN_OFFLINE_TIME: VirtualDuration = VirtualDuration::from_secs(30);
+
 /// One key for each counted fault that has no step yet.
 pub(super) struct FaultKeys {
     pub backend_crashes: Vec<RandomKey>,
     pub client_crashes: Vec<RandomKey>,
+    pub outages: Vec<RandomKey>,
     pub wipes: Vec<RandomKey>,
     pub restores: Vec<RandomKey>,
 }
@@ -45,6 +54,10 @@ impl Generator<'_> {
     /// Adds the pairs, and returns the faults that remain to be added one by one.
     pub(super) fn add_fault_pairs(&mut self) -> FaultKeys {
         let mut keys = self.draw_pairable_faults();
+        for (outage_key, crash_key) in self.take_pairs(&mut keys.outages, &mut keys.client_crashes)
+        {
+            self.add_offline_restart(outage_key, crash_key);
+        }
         for (is_backend, crash_keys) in [
             (true, &mut keys.backend_crashes),
             (false, &mut keys.client_crashes),
@@ -61,10 +74,8 @@ impl Generator<'_> {
             (AuthorFault::Restore, &mut keys.restores),
             (AuthorFault::PowerLoss, &mut keys.client_crashes),
         ] {
-            let max_count = author_keys.len().min(keys.backend_crashes.len());
-            let pair_count = self.draw_pair_count(&author_keys[..max_count]);
-            let backend_keys = take_keys(&mut keys.backend_crashes, pair_count);
-            for (backend_key, author_key) in backend_keys.zip(take_keys(author_keys, pair_count)) {
+            for (author_key, backend_key) in self.take_pairs(author_keys, &mut keys.backend_crashes)
+            {
                 self.add_loss_of_both_copies(fault, backend_key, author_key);
             }
         }
@@ -86,9 +97,24 @@ impl Generator<'_> {
                 FaultKind::ClientCrash,
                 &crashes.client_crash_count,
             ),
+            outages: draw_keys(
+                "outages",
+                FaultKind::Offline,
+                &self.scenario.connectivity.outage_count,
+            ),
             wipes: draw_keys("wipes", FaultKind::Wipe, &devices.wipe_count),
             restores: draw_keys("restores", FaultKind::Restore, &devices.restore_count),
         }
+    }
+
+    fn take_pairs(
+        &self,
+        first_keys: &mut Vec<RandomKey>,
+        second_keys: &mut Vec<RandomKey>,
+    ) -> impl Iterator<Item = (RandomKey, RandomKey)> + use<> {
+        let max_count = first_keys.len().min(second_keys.len());
+        let pair_count = self.draw_pair_count(&first_keys[..max_count]);
+        take_keys(first_keys, pair_count).zip(take_keys(second_keys, pair_count))
     }
 
     /// `keys` has one key for each possible pair.
@@ -98,6 +124,44 @@ impl Generator<'_> {
             self.moments.draw_is_aimed(key) && key.derive(0).draw_below(PAIR_DIVISOR) == 0
         };
         keys.iter().filter(is_paired).count()
+    }
+
+    /// A client restarts without a network, so it has only its own disk. It either loses power as
+    /// it acknowledges an edit, or its process crashes long after an edit.
+    fn add_offline_restart(&mut self, outage_key: RandomKey, crash_key: RandomKey) {
+        let Moment { start, client, .. } = self.moments.draw_edit(crash_key);
+        let after_acknowledgement = CrashTrigger {
+            after_effect: EffectKind::Acknowledgement,
+            count: 1,
+        };
+        let storage_delay = STORAGE_DELAY.sample(crash_key.derive_named("delay"));
+        let (at, trigger, unsynced_writes) = choose_value(
+            crash_key.derive_named("trigger"),
+            &[
+                (
+                    start,
+                    Some(after_acknowledgement),
+                    self.draw_power_loss(crash_key),
+                ),
+                (
+                    (start + storage_delay).min(self.end),
+                    None,
+                    UnsyncedWrites::Keep,
+                ),
+            ],
+        );
+        let downtime = self.draw_downtime(crash_key);
+        let duration = self
+            .draw_outage_duration(outage_key)
+            .max(downtime + MIN_OFFLINE_TIME);
+        self.add_offline_period(at, client, duration, outage_key);
+        let crash = Action::Crash {
+            node: client.into(),
+            trigger,
+            unsynced_writes,
+            downtime,
+        };
+        self.add_step(at, crash);
     }
 
     /// The backend loses power right after it has answered an edit. Before it is back, the author

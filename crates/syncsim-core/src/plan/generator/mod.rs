@@ -121,9 +121,9 @@ impl Generator<'_> {
         self.add_late_joins();
         self.add_offline_cycles();
         self.add_reconnect_storms();
-        self.add_outages();
-        self.add_suspensions();
         let unpaired = self.add_fault_pairs();
+        self.add_outages(&unpaired);
+        self.add_suspensions();
         self.add_disk_replacements(&unpaired);
         self.add_connection_faults();
         self.add_crashes(&unpaired);
