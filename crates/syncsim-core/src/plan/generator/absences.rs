@@ -63,7 +63,7 @@ impl Generator<'_> {
     /// Returns the time of the edit `index`, and another member of its notebook if there is one.
     fn draw_absent_client(&self, index: usize, key: RandomKey) -> (VirtualTime, ClientId) {
         let (at, edit) = self.get_edit(index);
-        (at, self.moments.draw_peer(edit, key.derive_named("peer")))
+        (at, self.moments.draw_peer(edit.client, edit.notebook, key))
     }
 
     fn get_edit(&self, index: usize) -> (VirtualTime, &EditIntent) {

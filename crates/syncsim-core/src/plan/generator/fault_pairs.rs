@@ -3,7 +3,7 @@
 //! Two independent faults almost never hit the same edit in the right order. A pair takes both of
 //! its faults from the scenario's counts, so a plan has no more faults than the scenario states.
 
-use super::moments::Moment;
+use super::moments::EditMoment;
 use super::{Generator, choose_value};
 use crate::contract::FaultKind;
 use crate::distribution::Distribution;
@@ -25,10 +25,10 @@ const ANSWER_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
     VirtualDuration::from_secs(5),
 );
 
-/// From an edit until a client that has shown it has had time to store it.
-const STORAGE_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
-    VirtualDuration::from_secs(30),
-    VirtualDuration::from_secs(600),
+/// From an edit until a peer has received it, even by polling.
+const DELIVERY_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
+    VirtualDuration::from_secs(40),
+    VirtualDuration::from_secs(300),
 );
 /// A client that restarts during an outage stays offline at least this long.
 const MIN_OFFLINE_TIME: VirtualDuration = VirtualDuration::from_secs(30);
@@ -126,30 +126,27 @@ impl Generator<'_> {
         keys.iter().filter(is_paired).count()
     }
 
-    /// A client restarts without a network, so it has only its own disk. It either loses power as
-    /// it acknowledges an edit, or its process crashes long after an edit.
+    /// A client restarts without a network, so it has only its own disk. Either an author loses
+    /// power as it acknowledges an edit, or a peer's process crashes once it must have stored one.
     fn add_offline_restart(&mut self, outage_key: RandomKey, crash_key: RandomKey) {
-        let Moment { start, client, .. } = self.moments.draw_edit(crash_key);
-        let after_acknowledgement = CrashTrigger {
-            after_effect: EffectKind::Acknowledgement,
-            count: 1,
+        let edit = self.moments.draw_edit(crash_key);
+        let is_author = crash_key.derive_named("author").draw_below(2) == 0;
+        let (at, client, trigger, unsynced_writes) = if is_author {
+            let trigger = CrashTrigger {
+                after_effect: EffectKind::Acknowledgement,
+                count: 1,
+            };
+            let power_loss = self.draw_power_loss(crash_key);
+            (edit.time, edit.client, Some(trigger), power_loss)
+        } else {
+            let delay = DELIVERY_DELAY.sample(crash_key.derive_named("delay"))
+                + self.features.contract.persistence_delay;
+            let peer = self
+                .moments
+                .draw_peer(edit.client, edit.notebook, crash_key);
+            let at = (edit.time + delay).min(self.end);
+            (at, peer, None, UnsyncedWrites::Keep)
         };
-        let storage_delay = STORAGE_DELAY.sample(crash_key.derive_named("delay"));
-        let (at, trigger, unsynced_writes) = choose_value(
-            crash_key.derive_named("trigger"),
-            &[
-                (
-                    start,
-                    Some(after_acknowledgement),
-                    self.draw_power_loss(crash_key),
-                ),
-                (
-                    (start + storage_delay).min(self.end),
-                    None,
-                    UnsyncedWrites::Keep,
-                ),
-            ],
-        );
         let downtime = self.draw_downtime(crash_key);
         let duration = self
             .draw_outage_duration(outage_key)
@@ -172,7 +169,11 @@ impl Generator<'_> {
         backend_key: RandomKey,
         author_key: RandomKey,
     ) {
-        let Moment { start, client, .. } = self.moments.draw_edit(backend_key);
+        let EditMoment {
+            time: start,
+            client,
+            ..
+        } = self.moments.draw_edit(backend_key);
         let answer_delay = ANSWER_DELAY.sample(author_key.derive_named("delay"));
         let trigger = CrashTrigger {
             after_effect: EffectKind::Send,
@@ -221,7 +222,11 @@ impl Generator<'_> {
         crash_key: RandomKey,
         power_loss_key: RandomKey,
     ) {
-        let Moment { start, client, .. } = self.moments.draw_edit(crash_key);
+        let EditMoment {
+            time: start,
+            client,
+            ..
+        } = self.moments.draw_edit(crash_key);
         let node = match is_backend {
             true => NodeId::Backend,
             false => client.into(),

@@ -7,7 +7,7 @@ use super::choose_value;
 use super::notebooks::Notebooks;
 use crate::distribution::{Distribution, Sampler};
 use crate::id::{ClientId, NotebookId};
-use crate::plan::{EditIntent, Step};
+use crate::plan::Step;
 use crate::random::{Probability, RandomKey};
 use crate::scenario::Scenario;
 use crate::time::{VirtualDuration, VirtualTime};
@@ -27,10 +27,10 @@ pub(super) struct Moment {
 }
 
 #[derive(Clone, Copy)]
-struct EditMoment {
-    time: VirtualTime,
-    client: ClientId,
-    notebook: NotebookId,
+pub(super) struct EditMoment {
+    pub time: VirtualTime,
+    pub client: ClientId,
+    pub notebook: NotebookId,
 }
 
 pub(super) struct Moments<'a> {
@@ -99,18 +99,13 @@ impl<'a> Moments<'a> {
         key.draw_bool(self.aimed_probability)
     }
 
-    /// Returns the time and the author of an edit. Half of them are last edits.
-    pub fn draw_edit(&mut self, key: RandomKey) -> Moment {
+    /// Returns an edit at which to aim a fault. Half of them are last edits.
+    pub fn draw_edit(&mut self, key: RandomKey) -> EditMoment {
         let key = key.derive_named("edit");
         let edits = choose_value(key.derive(0), &[&self.edits, &self.last_edits]);
-        let EditMoment { time, client, .. } = choose_value(key, edits);
-        self.faults.push((time, client));
-        Moment {
-            start: time,
-            time,
-            client,
-            is_aimed: true,
-        }
+        let edit = choose_value(key, edits);
+        self.faults.push((edit.time, edit.client));
+        edit
     }
 
     pub fn draw_moment(&mut self, key: RandomKey) -> Moment {
@@ -164,12 +159,14 @@ impl<'a> Moments<'a> {
         Moment { time, ..moment }
     }
 
-    /// Returns a member that receives `edit`, or its author if the notebook has no other member.
-    pub fn draw_peer(&self, edit: &EditIntent, key: RandomKey) -> ClientId {
-        let members = self.notebooks.get_members(edit.notebook);
-        let index = key.draw_below(members.len() as u64 - 1) as usize;
-        let mut peers = members.iter().filter(|&&member| member != edit.client);
-        *peers.nth(index).unwrap_or(&edit.client)
+    /// Returns a member of `notebook` other than `author`, if there is one.
+    pub fn draw_peer(&self, author: ClientId, notebook: NotebookId, key: RandomKey) -> ClientId {
+        let members = self.notebooks.get_members(notebook);
+        let index = key
+            .derive_named("peer")
+            .draw_below(members.len() as u64 - 1);
+        let mut peers = members.iter().filter(|&&member| member != author);
+        *peers.nth(index as usize).unwrap_or(&author)
     }
 
     /// Returns the author of `edit`, or a peer that receives it.
