@@ -21,7 +21,9 @@ use syncsim_core::trace::NullObserver;
 use crate::design::{Design, EditModel};
 use crate::engine::PollingEngine;
 
-const SEED_COUNT: u64 = 150;
+const SEED_COUNT: usize = 150;
+/// A defect must be reported within this many seeds.
+const MAX_SEED_COUNT: u64 = 1_000;
 const ONE_CLIENT_SCENARIO: &str = r#"
     version = 1
     client_count = 1
@@ -48,7 +50,7 @@ fn execute_seeds<M: EditModel>(
     scenario: Scenario,
 ) -> impl Iterator<Item = (Plan, ExecutionResult)> {
     let design = Rc::new(design);
-    (0..SEED_COUNT).map(move |seed| {
+    (0..MAX_SEED_COUNT).map(move |seed| {
         let plan = generate_plan(&scenario, &design.contract, Seed(seed)).unwrap();
         let engine = PollingEngine {
             design: Rc::clone(&design),
@@ -61,7 +63,7 @@ fn execute_seeds<M: EditModel>(
 
 #[track_caller]
 fn assert_seeds_pass<M: EditModel>(design: Design<M>, scenario: Scenario) {
-    for (plan, result) in execute_seeds(design, scenario) {
+    for (plan, result) in execute_seeds(design, scenario).take(SEED_COUNT) {
         assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
     }
 }
