@@ -64,3 +64,9 @@ execution. The inspector pauses the main thread in both cases, and its thread st
 Objects that Node's modules create have the prototypes of the host's realm. A few methods now convert their results.
 Making `Array.prototype.constructor` of the host follow the running node would cover all, but it is expected to switch
 off V8's fast paths for arrays in the whole process, and was not tried.
+
+## What the stricter reads found
+
+With reads validated as the engine returned them, TinyBase failed `unreadable_item` in 10 of the first 28 seeds. That was
+our adapter: its persister saved the `undefined` of a deleted cell as JSON's `null`, which TinyBase takes for a value. A
+deleted row came back after a restart with `null` in every cell, and the SDK had dropped such a row from the state.

@@ -6,19 +6,34 @@ import { createCustomPersister, type Persister, Persists } from "tinybase/persis
 
 export type MergeablePersister = Persister<Persists.MergeableStoreOnly>;
 
-/**
- * Returns a persister of a new store that saves its whole content under `key`. TinyBase has already
- * encoded the `undefined` of deleted cells, so the content is plain JSON.
- */
+/** Stands for the `undefined` of a deleted cell. JSON would make it `null`, which is a cell value. */
+const DELETED_CELL = "\ufffc";
+
+function encodeContent(content: unknown): string {
+  return JSON.stringify(content, (_, value: unknown) =>
+    value === undefined ? DELETED_CELL : value,
+  );
+}
+
+/** A cell's value is an element of an array. A reviver that returned `undefined` would remove it. */
+function decodeContent(text: string): MergeableContent {
+  return JSON.parse(text, (_, value: unknown) =>
+    Array.isArray(value)
+      ? value.map((element: unknown) => (element === DELETED_CELL ? undefined : element))
+      : value,
+  ) as MergeableContent;
+}
+
+/** Returns a persister of a new store that saves its whole content under `key`. */
 export function createPersister(storage: KeyValueStore, key: string): MergeablePersister {
   return createCustomPersister<undefined, Persists.MergeableStoreOnly>(
     createMergeableStore(),
     () => {
       const text = storage.getText(key);
-      return Promise.resolve(text === undefined ? text : (JSON.parse(text) as MergeableContent));
+      return Promise.resolve(text === undefined ? text : decodeContent(text));
     },
     (getContent) => {
-      storage.put(key, JSON.stringify(getContent()));
+      storage.put(key, encodeContent(getContent()));
       return storage.sync();
     },
     // No other process writes to `storage`, so there is no change to listen for.
