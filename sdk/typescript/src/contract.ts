@@ -29,7 +29,7 @@ export type AcknowledgementLevel = "local" | "backend";
 export type Duration = string;
 
 /** A check that a contract may switch off. */
-export type Check =
+export type CheckName =
   | "own_edit_missing"
   | "read_regressed"
   | "invalid_read"
@@ -86,7 +86,7 @@ export interface Contract<EditKind extends string = string> {
   /** Whether a read before settlement may leave out an item that is not loaded. The default is false. */
   partialCache?: boolean;
   /** The checks that are switched off. Every output lists them. The default is none. */
-  disabledChecks?: readonly Check[];
+  disabledChecks?: readonly CheckName[];
 }
 
 /** Returns every fault kind except `excludedFaults`, for `Contract.survivedFaults`. */

@@ -142,6 +142,7 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         ("upgrade_event", "the event `upgrade`"),
         ("client_certificate", "the option `cert`"),
         ("integrity", "the option `integrity`"),
+        ("stream_in_request", "a request body that is streamed"),
         ("streamed_request", "a request body that is streamed"),
     ] {
         let Outcome::HarnessError(error) = execute_misuse(misuse) else {

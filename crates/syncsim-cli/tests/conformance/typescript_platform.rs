@@ -80,11 +80,10 @@ fn write_to_local_storage_does_not_sync_the_key_value_store() {
         "{ localStorage.setItem('last edit', String(edit.id)); await new Promise((resolve) => setTimeout(resolve, 70_000)); }",
     );
     let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 60);
+    // The author's first read after the crash shows the loss, before `durability` can.
     assert_eq!(
-        violation.oracle,
-        Oracle::Durability,
-        "{}",
-        violation.message
+        (violation.oracle, &*violation.kind),
+        (Oracle::View, "own_edit_missing")
     );
 }
 
@@ -93,10 +92,8 @@ fn local_storage_is_not_durable_before_its_commit_even_after_a_sync() {
     let mut executor = start_template_on_local_storage("node.files.sync().then(() => sleep(100))");
     let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 60);
     assert_eq!(
-        violation.oracle,
-        Oracle::Durability,
-        "{}",
-        violation.message
+        (violation.oracle, &*violation.kind),
+        (Oracle::Acknowledgement, "impossible_acknowledgement")
     );
 }
 
@@ -115,4 +112,17 @@ fn local_storage_is_durable_after_its_commit() {
             .unwrap_or(&0);
     }
     assert!(crash_count > 0);
+}
+
+#[test]
+fn row_that_is_listed_twice_fails() {
+    let mut executor = start_template_variant(
+        "getRows(notebook).keys()",
+        "[...getRows(notebook).keys(), ...[...getRows(notebook).keys()].slice(0, 1)]",
+    );
+    let (_, violation) = find_failure(&mut executor, &read_template_scenario(), 1);
+    assert_eq!(
+        (violation.oracle, &*violation.kind),
+        (Oracle::Model, "duplicated_item")
+    );
 }

@@ -44,6 +44,7 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   client_certificate: () => new NodeWebSocket(SOCKET_URL, { cert: "text" }),
   integrity: () => fetch("/empty", { integrity: "sha256-AAAA" }),
   streamed_request: () => fetch("/empty", ENDLESS_UPLOAD),
+  stream_in_request: () => fetch(new Request("https://backend/empty", ENDLESS_UPLOAD)),
   misspelled_member: () => (process as never as { nextTik(): void }).nextTik(),
   busy_loop: () => setTimeout(spin, 5),
   endless_microtasks: () => setTimeout(() => void awaitForever(), 5),

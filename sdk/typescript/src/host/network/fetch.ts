@@ -60,7 +60,9 @@ export function createFetch(network: Network): typeof fetch {
       );
     }
     let head: RequestHead = { url, method, headers: [...request.headers] };
-    let body = await readRequestBody(runtime, request, init?.body);
+    const mayBeStream =
+      input instanceof Request || Symbol.asyncIterator in (Object(init?.body) as object);
+    let body = await readRequestBody(call, request, mayBeStream);
     for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
       signal?.throwIfAborted();
       if (!/^https?:/.test(head.url)) break;
@@ -91,23 +93,21 @@ export function createFetch(network: Network): typeof fetch {
 }
 
 /** A request is one frame, so a stream must end before virtual time passes. */
-function readRequestBody(
-  runtime: Runtime,
-  request: Request,
-  source: unknown,
-): Promise<ArrayBuffer> {
+function readRequestBody(call: Call, request: Request, mayBeStream: boolean): Promise<ArrayBuffer> {
   const content = request.arrayBuffer();
-  if (Symbol.asyncIterator in (Object(source) as object)) {
-    const error = new UnsupportedError(
-      "a request body that is streamed over time",
-      "use a `WebSocket`",
-    );
-    let isRead = false;
-    const markAsRead = () => (isRead = true);
-    content.then(markAsRead, markAsRead);
-    runtime.tasks.queueFinalTask(() => (isRead ? undefined : runtime.fail(error)));
-  }
+  if (!mayBeStream) return content;
+  let isRead = false;
+  const markAsRead = () => (isRead = true);
+  content.then(markAsRead, markAsRead);
+  call.runtime.tasks.queueFinalTask(() => {
+    if (!isRead) refuseCall(call, "a request body that is streamed over time", "use a `WebSocket`");
+  });
   return content;
+}
+
+/** Ends the execution as `unsupported`, at the source line that called `fetch`. */
+function refuseCall({ runtime, networkError }: Call, api: string, advice: string): void {
+  runtime.fail(Object.assign(new UnsupportedError(api, advice), { stack: networkError.stack }));
 }
 
 function followRedirect(head: RequestHead, status: number, url: URL): RequestHead {
@@ -149,7 +149,7 @@ function createCompleteBody({ signal }: Call, head: ResponseHead, content: Buffe
 }
 
 function receiveResponse(call: Call, connection: Connection, method: string): Promise<Response> {
-  const { runtime, signal, networkError } = call;
+  const { signal, networkError } = call;
   return new Promise((resolve, reject) => {
     let stream: ReadableStreamDefaultController<Uint8Array> | undefined;
     const closeConnection = (): void => {
@@ -169,11 +169,7 @@ function receiveResponse(call: Call, connection: Connection, method: string): Pr
         return hasBody ? createCompleteBody(call, head, content) : null;
       }
       if (listEncodings(head).length > 0) {
-        const error = new UnsupportedError(
-          "a compressed, streamed response",
-          "omit `content-encoding`",
-        );
-        runtime.fail(Object.assign(error, { stack: networkError.stack }));
+        refuseCall(call, "a compressed, streamed response", "omit `content-encoding`");
       }
       const start = (controller: ReadableStreamDefaultController<Uint8Array>): void => {
         stream = controller;
