@@ -1,6 +1,7 @@
 //! The reference engine, except that one client performs the option `action` whenever it starts.
 //! The option `client` selects it; the default is client 1. The option `model_action` is performed
-//! when the model is created. The option `assertion_count` enlarges the result's coverage.
+//! when the model is created. With `needs_stored_data`, only a restart on a used disk performs
+//! `action`. The option `assertion_count` enlarges the result's coverage.
 
 mod actions;
 #[cfg(target_os = "linux")]
@@ -20,6 +21,7 @@ struct MisbehavingEngine {
     action: Option<String>,
     model_action: Option<String>,
     client: ClientId,
+    needs_stored_data: bool,
     assertion_count: u32,
 }
 
@@ -35,6 +37,7 @@ impl Engine for MisbehavingEngine {
         }
         Ok(Self {
             action: options.remove("action"),
+            needs_stored_data: options.remove("needs_stored_data").is_some(),
             model_action: options.remove("model_action"),
             client: ClientId(
                 options
@@ -65,6 +68,7 @@ impl Engine for MisbehavingEngine {
     ) -> EngineResult<Self::Client> {
         if let Some(action) = &self.action
             && config.client == self.client
+            && (!self.needs_stored_data || !context.list_files().is_empty() || context.scan_prefix(b"").next().is_some())
         {
             if action == "crash_in_simulator" {
                 actions::crash_in_simulator(context);

@@ -12,6 +12,9 @@ pub const WALL_TIME_FACTOR: u64 = 6;
 const MODEL_TIME_FACTOR: u64 = 6;
 /// Starting and configuring the engine may take this long, however short the handler timeout is.
 const MIN_STARTUP_TIMEOUT_MILLIS: u64 = 60_000;
+/// A paused virtual machine may charge the whole pause to the process that was running, so the CPU
+/// time between two checks counts only up to this.
+const MAX_CHECK_CPU_MICROS: u64 = 1_000_000;
 
 /// A limit on one handler, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +66,9 @@ impl From<&Progress> for Activity {
 pub struct HandlerWatchdog {
     timeout_millis: u64,
     activity: Activity,
-    start_cpu_micros: u64,
+    /// The execution's total at the latest check.
+    total_cpu_micros: u64,
+    cpu_micros: u64,
     wall_millis: u64,
 }
 
@@ -72,27 +77,31 @@ impl HandlerWatchdog {
         Self {
             timeout_millis,
             activity: Activity::default(),
-            start_cpu_micros: 0,
+            total_cpu_micros: 0,
+            cpu_micros: 0,
             wall_millis: 0,
         }
     }
 
     /// Returns the limit that the current activity has exceeded.
     ///
-    /// `cpu_micros` is the execution's total. `waited_millis` is how long the caller asked to wait
-    /// since its last check. It is not read from a clock, so a pause of the machine adds nothing.
+    /// `total_cpu_micros` is that of the execution. `waited_millis` is how long the caller asked
+    /// to wait since its last check. It is not read from a clock, so a pause adds nothing to it.
     pub fn check_limits(
         &mut self,
         activity: Activity,
-        cpu_micros: u64,
+        total_cpu_micros: u64,
         waited_millis: u64,
     ) -> Option<HandlerLimit> {
+        let added_cpu_micros = total_cpu_micros.saturating_sub(self.total_cpu_micros);
+        self.total_cpu_micros = total_cpu_micros;
         if activity != self.activity {
             self.activity = activity;
-            self.start_cpu_micros = cpu_micros;
+            self.cpu_micros = 0;
             self.wall_millis = 0;
             return None;
         }
+        self.cpu_micros += added_cpu_micros.min(MAX_CHECK_CPU_MICROS);
         self.wall_millis += waited_millis;
         let timeout_millis = match activity {
             Activity {
@@ -103,7 +112,7 @@ impl HandlerWatchdog {
         };
         let wall_timeout_millis =
             (self.timeout_millis.saturating_mul(WALL_TIME_FACTOR)).max(timeout_millis);
-        if cpu_micros.saturating_sub(self.start_cpu_micros) / 1_000 >= timeout_millis {
+        if self.cpu_micros / 1_000 >= timeout_millis {
             Some(HandlerLimit::CpuTime(timeout_millis))
         } else if self.wall_millis > wall_timeout_millis {
             Some(HandlerLimit::WallTime(wall_timeout_millis))
@@ -146,6 +155,18 @@ mod tests {
     fn each_handler_has_the_whole_limit() {
         assert_eq!(watch_activities(|index| (1 + index / 99, false), 100), None);
         assert_eq!(watch_activities(|index| (1 + index / 599, false), 0), None);
+    }
+
+    #[test]
+    fn pause_that_is_charged_as_cpu_time_is_no_hang() {
+        let mut watchdog = HandlerWatchdog::new(10_000);
+        let activity = Activity {
+            event_count: 7,
+            is_in_model: false,
+        };
+        for total_cpu_micros in [0, 50_000, 3_600_000_000, 3_600_050_000] {
+            assert_eq!(watchdog.check_limits(activity, total_cpu_micros, 50), None);
+        }
     }
 
     #[test]

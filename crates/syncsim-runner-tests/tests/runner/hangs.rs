@@ -5,7 +5,7 @@ use syncsim_core::runner::ContainmentLevel::{Full, Off, Reduced};
 use syncsim_core::runner::ExecutionLimits;
 use syncsim_core::runner::hang::retry_after_hang;
 use syncsim_core::runner::watchdog::HandlerLimit;
-use syncsim_core::shrink::ShrinkOptions;
+use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::fixture::*;
 
@@ -70,4 +70,16 @@ fn hang_is_never_shrunk_as_a_failure_nor_a_pass_as_a_hang() {
     assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
     let outcome = start_executor("", Full).shrink_hang(get_source(1), limits);
     assert!(matches!(outcome, Ok(Err(_))), "{outcome:?}");
+}
+
+#[test]
+fn hang_after_a_restart_is_shrunk_to_the_steps_that_cause_it() {
+    let limits = create_hang_limits();
+    let mut executor = start_executor("action=spin_with_calls needs_stored_data=1", Full);
+    let is_hang = |&source: &_| executor.execute(source, limits).unwrap().get_hang().is_some();
+    let source = (0..100).map(get_source).find(is_hang).unwrap();
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = executor.shrink_hang(source, limits) else {
+        panic!("the hang was not shrunk");
+    };
+    assert!((2..=4).contains(&shrunk.plan.steps.len()), "{:?}", shrunk.plan);
 }

@@ -16,9 +16,9 @@ use crate::backend::Job;
 
 /// A location is known once second attempts have spent this long there. By default, one does.
 const CONFIRMATION_MILLIS: u64 = 20_000;
-const MIN_SHORT_TIMEOUT_MILLIS: u64 = 50;
-/// A short timeout is at least this multiple of the longest whole execution that had a result.
-const LONGEST_EXECUTION_FACTOR: u64 = 2;
+/// The short timeout of a first attempt, which decides nothing. That of a second attempt is twice
+/// this, or the time of the longest whole execution that had a result if that is more.
+const SHORT_TIMEOUT_MILLIS: u64 = 50;
 const TIMEOUT_GROWTH_FACTOR: u64 = 4;
 
 /// What the job slots have seen of one build, by each campaign's input digest and handler timeout.
@@ -52,13 +52,17 @@ impl Observations {
     }
 
     /// Returns `None` while no hang is known.
-    fn get_short_timeout(&self) -> Option<u64> {
+    fn get_short_timeout(&self, is_retry: bool) -> Option<u64> {
         let known = (self.hang_millis.iter()).filter(|&(_, &it)| it >= CONFIRMATION_MILLIS);
         let longest_millis = known.map(|(&(_, is_wall_time), _)| match is_wall_time {
             true => self.max_wall_millis / WALL_TIME_FACTOR,
             false => self.max_cpu_millis,
         });
-        Some((longest_millis.max()? * LONGEST_EXECUTION_FACTOR).max(MIN_SHORT_TIMEOUT_MILLIS))
+        let longest_millis = longest_millis.max()?;
+        Some(match is_retry {
+            true => longest_millis.max(2 * SHORT_TIMEOUT_MILLIS),
+            false => SHORT_TIMEOUT_MILLIS,
+        })
     }
 
     fn add_attempt(&mut self, attempt: &Attempt, wall_time: Duration, is_confirmation: bool) {
@@ -101,7 +105,7 @@ impl KnownHangs {
         mut execute: impl FnMut(ExecutionLimits) -> Result<Attempt, E>,
     ) -> Result<Attempt, E> {
         let full_millis = limits.handler_timeout_millis;
-        let mut short_millis = self.lock_observations().get_short_timeout();
+        let mut short_millis = self.lock_observations().get_short_timeout(is_retry);
         loop {
             short_millis.take_if(|millis| *millis > full_millis / TIMEOUT_GROWTH_FACTOR);
             let started_at = Instant::now();
@@ -200,11 +204,12 @@ mod tests {
     }
 
     #[test]
-    fn short_timeout_admits_handlers_like_those_that_have_returned() {
+    fn second_attempt_admits_handlers_like_those_that_have_returned() {
         let hangs = KnownHangs::default();
         assert_eq!(run_handler(&hangs, "merge", 300, false), None);
         assert_eq!(run_handler(&hangs, "merge", FOREVER, true), Some(20_000));
-        assert_eq!(run_handler(&hangs, "merge", 500, false), None);
-        assert_eq!(run_handler(&hangs, "merge", FOREVER, false), Some(1_000));
+        assert_eq!(run_handler(&hangs, "merge", 290, false), Some(50));
+        assert_eq!(run_handler(&hangs, "merge", 290, true), None);
+        assert_eq!(run_handler(&hangs, "merge", FOREVER, true), Some(300));
     }
 }
