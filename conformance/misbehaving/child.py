@@ -1,4 +1,7 @@
-"""A child process that misbehaves at its first edit, as the option `misbehavior` selects."""
+"""A child process that misbehaves at its first edit, as the option `misbehavior` selects.
+
+The option `skipped_edit_count` makes it ignore that many edits before.
+"""
 
 import json
 import os
@@ -56,11 +59,13 @@ def misbehave(misbehavior: str, request_id: int) -> None:
 
 def main() -> None:
     misbehavior = ""
+    skipped_edit_count = 0
     while line := sys.stdin.readline():
         request = json.loads(line)
         result: Any = None
         if request["type"] == "configure":
             misbehavior = request["options"]["misbehavior"]
+            skipped_edit_count = int(request["options"].get("skipped_edit_count", 0))
             version = 2 if misbehavior == "future_version" else 1
             result = {"protocol_version": version, "name": "misbehaving", "model": "notebook"}
             if misbehavior == "broken_check":
@@ -72,6 +77,8 @@ def main() -> None:
             result = "no list" if misbehavior == "invalid_result" else []
         elif request["type"] == "read_notebook":
             result = {}
+        elif request["type"] == "apply_edit" and skipped_edit_count > 0:
+            skipped_edit_count -= 1
         elif request["type"] == "apply_edit":
             misbehave(misbehavior, request["id"])
         print(json.dumps({"id": request["id"], "result": result}), flush=True)

@@ -68,7 +68,9 @@ impl Engine for MisbehavingEngine {
     ) -> EngineResult<Self::Client> {
         if let Some(action) = &self.action
             && config.client == self.client
-            && (!self.needs_stored_data || !context.list_files().is_empty() || context.scan_prefix(b"").next().is_some())
+            && (!self.needs_stored_data
+                || !context.list_files().is_empty()
+                || context.scan_prefix(b"").next().is_some())
         {
             if action == "crash_in_simulator" {
                 actions::crash_in_simulator(context);

@@ -8,7 +8,8 @@ const CHILD_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../confor
 fn hang_is_a_located_harness_error_whose_shrunk_plan_replays() {
     let workspace = Workspace::new();
     let engine = format!(
-        "--engine {} --engine-option misbehavior=spin --scenario small.toml --handler-timeout 400ms",
+        "--engine {} --engine-option misbehavior=spin --engine-option skipped_edit_count=2 \
+         --scenario small.toml --handler-timeout 400ms",
         shlex::try_quote(CHILD_DIRECTORY).unwrap()
     );
     let command = format!("run {engine} --jobs 2 --seed-count 3 --output-directory out");
@@ -22,7 +23,7 @@ fn hang_is_a_located_harness_error_whose_shrunk_plan_replays() {
     }
     let group = &summary["harness_error_groups"][0];
     assert_eq!(group["location"], "misbehave in child.py", "{summary}");
-    assert_eq!(group["step_count"], 1, "{summary}");
+    assert_eq!(group["step_count"], 3, "{summary}");
     assert_contains(group["message"].as_str().unwrap(), " at child.py:");
     assert_contains(&workspace.read_text("out/junit.xml"), " at child.py:");
     assert_eq!(

@@ -73,13 +73,24 @@ fn hang_is_never_shrunk_as_a_failure_nor_a_pass_as_a_hang() {
 }
 
 #[test]
-fn hang_after_a_restart_is_shrunk_to_the_steps_that_cause_it() {
+fn hang_on_stored_data_is_shrunk_to_the_edit_that_stores_it() {
     let limits = create_hang_limits();
     let mut executor = start_executor("action=spin_with_calls needs_stored_data=1", Full);
-    let is_hang = |&source: &_| executor.execute(source, limits).unwrap().get_hang().is_some();
+    let is_hang = |&source: &_| {
+        executor
+            .execute(source, limits)
+            .unwrap()
+            .get_hang()
+            .is_some()
+    };
     let source = (0..100).map(get_source).find(is_hang).unwrap();
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = executor.shrink_hang(source, limits) else {
         panic!("the hang was not shrunk");
     };
-    assert!((2..=4).contains(&shrunk.plan.steps.len()), "{:?}", shrunk.plan);
+    // The `recovery` oracle restarts the client, so the plan needs no crash.
+    assert!(
+        matches!(&shrunk.plan.steps[..], [step] if step.action.get_edit().is_some()),
+        "{:?}",
+        shrunk.plan
+    );
 }

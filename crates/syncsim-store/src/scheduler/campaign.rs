@@ -96,13 +96,13 @@ impl Campaign {
 
     pub fn add_lease(&mut self, machine: MachineId, task: Task) {
         self.lease_count += 1;
-        self.thorough_lease_count += u64::from(task == Task::Shrink { is_thorough: true });
+        self.thorough_lease_count += u64::from(task.is_early_shrink());
         self.machines.add_lease(machine);
     }
 
     pub fn remove_lease(&mut self, machine: MachineId, task: Task) {
         self.lease_count -= 1;
-        self.thorough_lease_count -= u64::from(task == Task::Shrink { is_thorough: true });
+        self.thorough_lease_count -= u64::from(task.is_early_shrink());
         self.machines.remove_lease(machine);
     }
 

@@ -3,7 +3,7 @@
 //! A preempted task counts no attempt, and starts again when a slot is idle.
 
 use syncsim_farm_protocol::id::LeaseId;
-use syncsim_farm_protocol::message::{ExchangeResponse, Lease, Task};
+use syncsim_farm_protocol::message::{ExchangeResponse, Lease};
 use syncsim_farm_protocol::record::TaskKind;
 use tokio::time::Instant;
 
@@ -41,7 +41,7 @@ impl Scheduler {
     }
 
     fn is_protected(&self, lease: &Lease) -> bool {
-        lease.task == (Task::Shrink { is_thorough: true })
+        lease.task.is_early_shrink()
             && self.campaigns.get(&lease.campaign).is_some_and(|campaign| {
                 let job_count = self.count_build_jobs(campaign);
                 campaign.thorough_lease_count <= campaign.count_early_shrink_slots(job_count)
