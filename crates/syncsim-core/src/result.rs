@@ -132,6 +132,9 @@ pub struct Coverage {
     /// does not apply to the model or the contract.
     #[serde(default)]
     pub check_counts: BTreeMap<String, u64>,
+    /// How many edits of each kind the engine received and did not reject.
+    #[serde(default)]
+    pub edit_counts: BTreeMap<String, u64>,
 }
 
 impl Coverage {
@@ -142,6 +145,7 @@ impl Coverage {
             &mut self.sometimes_counts,
             &mut self.timer_counts,
             &mut self.check_counts,
+            &mut self.edit_counts,
         ]
         .into_iter()
     }
@@ -155,6 +159,7 @@ impl Coverage {
 
     pub fn merge(&mut self, other: &Self) {
         merge_counts(&mut self.check_counts, &other.check_counts);
+        merge_counts(&mut self.edit_counts, &other.edit_counts);
         merge_counts(&mut self.fault_counts, &other.fault_counts);
         merge_counts(&mut self.sometimes_counts, &other.sometimes_counts);
         merge_counts(&mut self.timer_counts, &other.timer_counts);

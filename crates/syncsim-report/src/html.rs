@@ -9,7 +9,7 @@ use syncsim_core::runner::ContainmentLevel;
 
 use crate::diagram::Diagram;
 use crate::explanation::ExplainedStep;
-use crate::summary::{CampaignOutcome, Summary};
+use crate::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, Summary};
 use crate::text::{self, escape_lines};
 use crate::trace_text;
 
@@ -62,9 +62,11 @@ impl ReportPage<'_> {
         ]
     }
 
-    fn list_coverage_tables(&self) -> [(&'static str, &BTreeMap<String, u64>); 3] {
+    fn list_coverage_tables(&self) -> [(&'static str, &BTreeMap<String, u64>); 5] {
         let coverage = &self.summary.coverage;
         [
+            ("Edits made", &coverage.edit_counts),
+            ("Checks evaluated", &coverage.check_counts),
             ("Faults fired", &coverage.fault_counts),
             ("“Sometimes” assertions held", &coverage.sometimes_counts),
             ("Timers fired", &coverage.timer_counts),

@@ -1,26 +1,33 @@
-//! `junit.xml`: one test case for completeness, one for the passes and one for each group. A test
-//! case per seed would give CI systems millions of them.
+//! `junit.xml`: one test case for completeness, one for the passes and one for each group, and a skipped
+//! one for each untested feature. A test case per seed would give CI systems millions of them.
 
 use std::io::{self, Write};
 use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
-use crate::summary::{CONVERGENCE_ONLY_LABEL, FailureGroup, HarnessErrorGroup, Summary};
+use crate::summary::{
+    FailureGroup, HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary, describe_reduced_checks,
+};
 use crate::text::{escape_control_characters, escape_lines, format_quantity, join_items};
+use crate::untested::UntestedFeature;
 
 pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Result<()> {
-    let mut suite_name = escape_control_characters(&summary.engine.engine_name).into_owned();
-    if summary.engine.checks_convergence_only {
-        suite_name += &format!(" ({CONVERGENCE_ONLY_LABEL})");
-    }
+    let suite_name = escape_control_characters(&summary.engine.engine_name).into_owned()
+        + &describe_reduced_checks(&summary.engine);
     let duration = Duration::try_from_secs_f64(summary.total_seconds).unwrap_or_default();
     let mut suite = TestSuite::new(&suite_name);
     suite.set_time(duration);
     suite.add_property(("version", summary.version.to_string().as_str()));
     suite.add_property(("build", summary.build.as_str()));
     let mut cases = vec![create_completeness_case(summary)];
-    if summary.pass_count > 0 {
+    if summary.is_vacuous() {
+        let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
+        status
+            .set_type("vacuous_campaign")
+            .set_message(NOTHING_CHECKED_MESSAGE);
+        cases.push(TestCase::new("passing seeds", status));
+    } else if summary.pass_count > 0 {
         let mut case = TestCase::new("passing seeds", TestCaseStatus::success());
         case.set_system_out(summary.describe_counts());
         cases.push(case);
@@ -32,6 +39,7 @@ pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Resu
             .iter()
             .map(create_harness_error_case),
     );
+    cases.extend(summary.untested.iter().map(create_untested_case));
     for mut case in cases {
         case.set_classname(format!("syncsim.{suite_name}"));
         suite.add_test_case(case);
@@ -53,6 +61,15 @@ fn create_completeness_case(summary: &Summary) -> TestCase {
             .set_message(summary.describe_counts());
     }
     TestCase::new("campaign is complete", status)
+}
+
+fn create_untested_case(feature: &UntestedFeature) -> TestCase {
+    let mut status = TestCaseStatus::skipped();
+    status
+        .set_type("untested")
+        .set_message(feature.reason.as_str());
+    let name = format!("untested {}: {}", feature.category.get_noun(), feature.name);
+    TestCase::new(escape_control_characters(&name).as_ref(), status)
 }
 
 fn create_failure_case(group: &FailureGroup) -> TestCase {

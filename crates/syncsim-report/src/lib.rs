@@ -13,3 +13,4 @@ pub mod summary;
 pub mod text;
 pub mod trace_json;
 pub mod trace_text;
+pub mod untested;

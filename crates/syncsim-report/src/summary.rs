@@ -12,12 +12,14 @@ use syncsim_core::runner::{Divergence, EngineDescription, HashSeedSensitivity};
 use syncsim_core::scenario::Scenario;
 
 use crate::text::{format_count, format_quantity, join_items};
+use crate::untested::{UntestedFeature, has_checked_nothing};
 
 pub const SUMMARY_VERSION: u32 = 1;
 /// The number of seeds that a group lists. `verdicts.jsonl` has all of them.
 pub const MAX_LISTED_SEED_COUNT: usize = 100;
-/// The label of every output of an engine whose model checks nothing but convergence.
-pub const CONVERGENCE_ONLY_LABEL: &str = "convergence only";
+/// Why a campaign without a failure is a harness error.
+pub const NOTHING_CHECKED_MESSAGE: &str = "The campaign checked nothing: no edit was both required and \
+     visible in a final state. Make sure that the engine accepts edits, or run more seeds.";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -47,6 +49,9 @@ pub struct Summary {
     pub engine: EngineDescription,
     /// What the scenario asks for and the engine's contract switched off.
     pub contract_exclusions: Vec<String>,
+    /// What took effect in no execution.
+    #[serde(default)]
+    pub untested: Vec<UntestedFeature>,
     pub failure_groups: Vec<FailureGroup>,
     pub harness_error_groups: Vec<HarnessErrorGroup>,
     pub coverage: Coverage,
@@ -115,6 +120,14 @@ impl CampaignOutcome {
         }
     }
 
+    /// Turns a pass that checked nothing into a harness error.
+    pub fn require_checked_edit(self, engine: &EngineDescription, coverage: &Coverage) -> Self {
+        match self {
+            Self::Pass if has_checked_nothing(engine, coverage) => Self::HarnessError,
+            outcome => outcome,
+        }
+    }
+
     pub fn get_label(self) -> &'static str {
         match self {
             Self::Pass => "PASS",
@@ -128,6 +141,12 @@ impl CampaignOutcome {
 impl Summary {
     pub fn get_outcome(&self) -> CampaignOutcome {
         CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
+            .require_checked_edit(&self.engine, &self.coverage)
+    }
+
+    /// Returns true if every seed passed, but the campaign is a harness error because it checked nothing.
+    pub fn is_vacuous(&self) -> bool {
+        self.harness_error_count == 0 && self.get_outcome() == CampaignOutcome::HarnessError
     }
 
     /// Returns one sentence with the verdict counts.
@@ -142,17 +161,24 @@ impl Summary {
         if !self.complete {
             text += &format!(", {} pending", format_count(self.pending_count));
         }
-        if self.engine.checks_convergence_only {
-            text += &format!(" ({CONVERGENCE_ONLY_LABEL})");
-        }
-        text
+        text + &describe_reduced_checks(&self.engine)
     }
+}
 
-    /// Returns the declared "sometimes" assertions that held in no execution.
-    pub fn list_unreached_assertions(&self) -> Vec<&str> {
-        let counts = self.coverage.sometimes_counts.iter();
-        let unreached = counts.filter(|&(_, &count)| count == 0);
-        unreached.map(|(name, _)| name.as_str()).collect()
+/// Returns the label that follows every result of an engine with fewer checks than the default, with
+/// a leading space, or an empty string.
+pub fn describe_reduced_checks(engine: &EngineDescription) -> String {
+    let mut labels = Vec::new();
+    if engine.checks_convergence_only {
+        labels.push("convergence only".to_owned());
+    }
+    let disabled_checks = &engine.contract.disabled_checks;
+    if !disabled_checks.is_empty() {
+        labels.push(format!("switched off: {}", join_items(disabled_checks)));
+    }
+    match labels.is_empty() {
+        true => String::new(),
+        false => format!(" ({})", labels.join("; ")),
     }
 }
 
@@ -179,14 +205,9 @@ impl FailureGroup {
 /// Lists what `contract` switches off in `scenario`, one line for each category.
 pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec<String> {
     let disabled_features = list_disabled_features(scenario, contract);
-    let levels = [
-        (AcknowledgementLevel::Local, "local"),
-        (AcknowledgementLevel::Backend, "backend"),
-    ];
-    let levels = levels
-        .iter()
-        .filter(|(level, _)| !contract.acknowledgement_levels.contains(level))
-        .map(|(_, name)| name);
+    let levels = [AcknowledgementLevel::Local, AcknowledgementLevel::Backend]
+        .into_iter()
+        .filter(|level| !contract.acknowledgement_levels.contains(level));
     let allows_suspension = contract.survived_faults.contains(&FaultKind::Suspension);
     let always_unreached = scenario.list_unreached_phases(true);
     let phases = (scenario
@@ -204,6 +225,7 @@ pub fn list_contract_exclusions(scenario: &Scenario, contract: &Contract) -> Vec
             join_items(disabled_features.edit_kinds),
         ),
         ("Acknowledgement levels never checked", join_items(levels)),
+        ("Checks switched off", join_items(&contract.disabled_checks)),
         (
             "Phases never reached without suspension",
             join_items(phases),

@@ -9,7 +9,7 @@ use syncsim_core::result::{Oracle, Violation};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::junit::write_junit_report;
-use syncsim_report::summary::Summary;
+use syncsim_report::summary::{CampaignOutcome, Summary};
 use syncsim_report::text::escape_control_characters;
 use syncsim_report::trace_text::EventText;
 
@@ -81,7 +81,7 @@ proptest! {
         let xml = render_junit(&create_summary(&text, 2));
         let document = roxmltree::Document::parse(&xml).unwrap();
         let root = document.root_element();
-        prop_assert_eq!(["tests", "failures", "errors"].map(|name| root.attribute(name)), [Some("5"), Some("2"), Some("1")]);
+        prop_assert_eq!(["tests", "failures", "errors"].map(|name| root.attribute(name)), [Some("6"), Some("2"), Some("1")]);
         prop_assert_eq!(root.attribute("skipped"), None);
         let failure = document.descendants().find(|node| node.has_tag_name("failure")).unwrap();
         prop_assert_eq!(failure.attribute("message").unwrap(), escape_control_characters(&text));
@@ -101,6 +101,24 @@ fn diagram_stops_collecting_an_endless_log() {
     (0..20_000).for_each(|_| timeline.add_record(&record));
     assert!(timeline.is_truncated());
     assert!(Diagram::from_timeline(&timeline).to_string().len() < 2 << 20);
+}
+
+#[test]
+fn campaign_that_checked_nothing_is_a_harness_error_in_every_format() {
+    let mut summary = create_summary("notebook", 0);
+    summary.harness_error_count = 0;
+    summary.harness_error_groups.clear();
+    summary.coverage.required_edit_count = 5;
+    for (checked_edit_count, expected) in [
+        (0, CampaignOutcome::HarnessError),
+        (1, CampaignOutcome::Pass),
+    ] {
+        summary.coverage.checked_edit_count = checked_edit_count;
+        assert_eq!(summary.get_outcome(), expected);
+        for text in [render_html(&summary, &[]), render_junit(&summary)] {
+            assert_eq!(text.contains("checked nothing"), checked_edit_count == 0);
+        }
+    }
 }
 
 #[test]

@@ -11,9 +11,12 @@ use syncsim_farm_protocol::message::{
     HarnessErrorGroup, SchedulingStatus,
 };
 use syncsim_report::group::order_groups;
-use syncsim_report::summary::{CONVERGENCE_ONLY_LABEL, CampaignOutcome};
+use syncsim_report::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, describe_reduced_checks};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds,
+};
+use syncsim_report::untested::{
+    UntestedFeature, describe_untested_features, list_untested_features,
 };
 
 use super::progress::{describe_group, describe_workers};
@@ -62,6 +65,7 @@ pub struct StatusJson<'a> {
     first_seed: Seed,
     execution_count: u8,
     checks_convergence_only: bool,
+    untested: Vec<UntestedFeature>,
     verdict_seconds: Option<f64>,
     total_seconds: f64,
     execution_cpu_seconds: f64,
@@ -78,7 +82,9 @@ impl<'a> From<&'a CampaignStatus> for StatusJson<'a> {
             build: status.spec.build.to_string(),
             first_seed: status.spec.seeds.first,
             execution_count: status.spec.execution_count,
-            checks_convergence_only: checks_convergence_only(status),
+            checks_convergence_only: parse_engine(status)
+                .is_some_and(|engine| engine.checks_convergence_only),
+            untested: list_untested(status),
             verdict_seconds: status.verdict_seconds,
             total_seconds: get_elapsed_seconds(status),
             execution_cpu_seconds: status.execution_cpu_seconds,
@@ -103,11 +109,8 @@ pub fn format_status(status: &CampaignStatus) -> String {
         get_status_style(get_exit_status(status)),
         get_state_name(*state),
     );
-    let label = if checks_convergence_only(status) {
-        format!(" ({CONVERGENCE_ONLY_LABEL})")
-    } else {
-        String::new()
-    };
+    let label =
+        parse_engine(status).map_or(String::new(), |engine| describe_reduced_checks(&engine));
     let mut lines = vec![
         format!(
             "Campaign {id} ({}): {state_name}, revision {revision}",
@@ -159,6 +162,12 @@ pub fn format_status(status: &CampaignStatus) -> String {
             group.reason, group.example_seed
         ));
     }
+    if counts.harness_error_count == 0 && get_exit_status(status) == ExitStatus::HarnessError {
+        lines.push(format!("  {NOTHING_CHECKED_MESSAGE}"));
+    }
+    for line in describe_untested_features(&list_untested(status)) {
+        lines.push(format!("  {}", escape_control_characters(&line)));
+    }
     lines.join("\n")
 }
 
@@ -173,12 +182,17 @@ pub fn get_state_name(state: CampaignState) -> &'static str {
 
 pub fn get_exit_status(status: &CampaignStatus) -> ExitStatus {
     let CampaignOverview { state, counts, .. } = status.overview;
-    CampaignOutcome::from_counts(
+    let outcome = CampaignOutcome::from_counts(
         state == CampaignState::Complete,
         counts.fail_count,
         counts.harness_error_count,
-    )
-    .into()
+    );
+    match parse_engine(status) {
+        Some(engine) => outcome
+            .require_checked_edit(&engine, &status.coverage)
+            .into(),
+        None => outcome.into(),
+    }
 }
 
 /// Returns the time from submission to the end of the campaign, or to now if it has not ended.
@@ -196,12 +210,18 @@ fn get_submission_time(overview: &CampaignOverview) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(overview.submitted_at_unix_millis)
 }
 
-fn checks_convergence_only(status: &CampaignStatus) -> bool {
-    status
-        .spec
-        .engine
-        .parse::<EngineDescription>()
-        .is_ok_and(|engine| engine.checks_convergence_only)
+fn parse_engine(status: &CampaignStatus) -> Option<EngineDescription> {
+    status.spec.engine.parse().ok()
+}
+
+/// Returns nothing before the campaign has ended.
+fn list_untested(status: &CampaignStatus) -> Vec<UntestedFeature> {
+    match (parse_engine(status), status.spec.scenario.parse()) {
+        (Some(engine), Ok(scenario)) if status.overview.state.has_ended() => {
+            list_untested_features(&scenario, &engine, &status.coverage)
+        }
+        _ => Vec::new(),
+    }
 }
 
 fn list_ordered_groups(status: &CampaignStatus) -> Vec<&FailureGroup> {

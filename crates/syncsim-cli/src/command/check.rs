@@ -271,6 +271,13 @@ fn format_report(report: &CheckReport) -> String {
         join_items(&contract.edit_kinds),
     )];
     contract_lines.extend(report.contract_exclusions.iter().cloned());
+    let missing_checks = engine.unknown_members.list_missing_checks();
+    if !missing_checks.is_empty() {
+        contract_lines.push(format!(
+            "Checks that need a new build: {}",
+            join_items(missing_checks)
+        ));
+    }
     let containment_lines = [
         &[describe_containment(engine.containment_level).to_owned()],
         &report.missing_mechanisms[..],
@@ -289,7 +296,7 @@ fn format_report(report: &CheckReport) -> String {
         format!(
             "{:<16}{}",
             "Fault-free run",
-            format_finding(&report.fault_free_outcome, engine.checks_convergence_only)
+            format_finding(&report.fault_free_outcome, engine)
         ),
     ];
     if !report.tokio_calls.is_empty() {
@@ -306,10 +313,7 @@ fn format_report(report: &CheckReport) -> String {
             ),
         };
         if sample.timeout_count < SAMPLE_SEED_COUNT {
-            lines.push(format!(
-                "{label:<16}{}",
-                format_finding(outcome, engine.checks_convergence_only)
-            ));
+            lines.push(format!("{label:<16}{}", format_finding(outcome, engine)));
         } else {
             let text = "INCOMPLETE: raise --cpu-timeout, or choose a smaller --scenario";
             lines.push(format_row(

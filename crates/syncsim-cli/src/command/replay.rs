@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use serde::Serialize;
+use syncsim_report::summary::NOTHING_CHECKED_MESSAGE;
 use syncsim_report::text::{format_count, format_quantity};
 
 use crate::arguments::ReplayArguments;
@@ -155,6 +156,10 @@ fn report_unreplayed_seeds(directory: &Path) -> CliResult<ExitStatus> {
             return Ok(error.get_exit_status());
         }
     };
+    if summary.is_vacuous() {
+        print_warning(NOTHING_CHECKED_MESSAGE);
+        return Ok(ExitStatus::HarnessError);
+    }
     if summary.harness_error_count == 0 {
         return Ok(ExitStatus::Success);
     }

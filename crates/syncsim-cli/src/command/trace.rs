@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use syncsim_core::result::Outcome;
 use syncsim_report::explanation::NumberedSteps;
-use syncsim_report::summary::CONVERGENCE_ONLY_LABEL;
+use syncsim_report::summary::describe_reduced_checks;
 use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
 
@@ -80,10 +80,7 @@ fn write_result_line(
     let Some(result) = &replay.result else {
         return Ok(());
     };
-    let label = match replay.subject.engine.description.checks_convergence_only {
-        true => format!(" ({CONVERGENCE_ONLY_LABEL})"),
-        false => String::new(),
-    };
+    let label = describe_reduced_checks(&replay.subject.engine.description);
     writeln!(
         writer,
         "result: {}{label}",

@@ -16,6 +16,7 @@ use syncsim_report::group::FailureGrouper;
 use syncsim_report::html::write_html_report;
 use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
+use syncsim_report::untested::list_untested_features;
 
 use super::directory::*;
 use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
@@ -93,6 +94,7 @@ pub async fn export_campaign(
                 &input.scenario,
                 &input.description.contract,
             ),
+            untested: list_untested_features(&input.scenario, &input.description, &status.coverage),
             failure_groups,
             harness_error_groups: tally
                 .harness_errors

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
-use syncsim_report::summary::{FailureGroup, HarnessErrorGroup, Summary};
+use syncsim_report::summary::{FailureGroup, HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary};
 use syncsim_report::text::{
     escape_control_characters, escape_lines, format_count, format_quantity, format_seconds,
-    join_items, truncate_text,
+    truncate_text,
 };
+use syncsim_report::untested::describe_untested_features;
 
 use super::directory::HTML_REPORT_FILE_NAME;
 use crate::error::{CliResult, ExitStatus};
@@ -57,7 +58,7 @@ pub fn print_summary(summary: &Summary, directory: &Path, is_json: bool) -> CliR
     lines.extend(
         list_notes(summary)
             .iter()
-            .map(|note| escape_lines(note, "  ")),
+            .map(|note| format!("  {}", escape_control_characters(note))),
     );
     lines.push(format!(
         "  Report: {}",
@@ -80,14 +81,12 @@ fn list_notes(summary: &Summary) -> Vec<String> {
         format_seconds(summary.total_seconds),
         format_seconds(summary.execution_cpu_seconds),
     )];
-    notes.extend(summary.contract_exclusions.iter().cloned());
-    let unreached_assertions = summary.list_unreached_assertions();
-    if !unreached_assertions.is_empty() {
-        notes.push(format!(
-            "Assertions never reached: {}",
-            join_items(unreached_assertions)
-        ));
-    }
+    notes.extend(
+        summary
+            .is_vacuous()
+            .then(|| NOTHING_CHECKED_MESSAGE.to_owned()),
+    );
+    notes.extend(describe_untested_features(&summary.untested));
     notes
 }
 

@@ -2,9 +2,9 @@
 
 use syncsim_core::failure::ShrinkStatus;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::Divergence;
+use syncsim_core::runner::{Divergence, EngineDescription};
 use syncsim_report::explanation::ExplainedStep;
-use syncsim_report::summary::CONVERGENCE_ONLY_LABEL;
+use syncsim_report::summary::describe_reduced_checks;
 use syncsim_report::text::{escape_control_characters, escape_lines, format_quantity, join_items};
 use syncsim_report::trace_text::{describe_divergence_location, describe_divergence_record};
 
@@ -31,7 +31,7 @@ pub fn format_replay(replay: &Replay<'_>) -> String {
     }
     sections.push(format_finding(
         &replay.outcome,
-        replay.subject.engine.description.checks_convergence_only,
+        &replay.subject.engine.description,
     ));
     sections.extend(replay.divergence.as_ref().map(format_divergence));
     sections.extend(describe_comparison(replay));
@@ -46,10 +46,7 @@ pub fn format_replay_line(replay: &Replay<'_>) -> String {
         .as_ref()
         .map(|(path, _)| path.to_string_lossy())
         .unwrap_or_default();
-    let title = format_title(
-        &replay.outcome,
-        subject.engine.description.checks_convergence_only,
-    );
+    let title = format_title(&replay.outcome, &subject.engine.description);
     let label = if subject.is_saved_build() == Some(false) {
         " (different build)"
     } else {
@@ -116,17 +113,13 @@ fn format_step(step: &ExplainedStep, time_width: usize) -> String {
     lines.join("\n")
 }
 
-fn format_title(outcome: &Outcome, checks_convergence_only: bool) -> String {
+fn format_title(outcome: &Outcome, engine: &EngineDescription) -> String {
     let (label, subject) = match outcome {
         Outcome::Pass => ("PASS", String::new()),
         Outcome::Fail(violation) => ("FAIL", format!(" {}: {}", violation.oracle, violation.kind)),
         Outcome::HarnessError(error) => ("HARNESS ERROR", format!(" {}", error.reason)),
     };
-    let note = if checks_convergence_only {
-        format!(" ({CONVERGENCE_ONLY_LABEL})")
-    } else {
-        String::new()
-    };
+    let note = describe_reduced_checks(engine);
     format!(
         "{}{}{note}",
         apply_style(get_status_style(outcome.into()), label),
@@ -135,8 +128,8 @@ fn format_title(outcome: &Outcome, checks_convergence_only: bool) -> String {
 }
 
 /// Returns the outcome with the oracle's message and details, or the harness error's message.
-pub fn format_finding(outcome: &Outcome, checks_convergence_only: bool) -> String {
-    let mut lines = vec![format_title(outcome, checks_convergence_only)];
+pub fn format_finding(outcome: &Outcome, engine: &EngineDescription) -> String {
+    let mut lines = vec![format_title(outcome, engine)];
     match outcome {
         Outcome::Pass => {}
         Outcome::Fail(violation) => {

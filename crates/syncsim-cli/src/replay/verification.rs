@@ -1,10 +1,12 @@
 //! Executes a subject and verifies the result, against the saved failure or a second execution.
 //! A result that cannot be verified is a harness error, never a pass.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::path::Path;
 
 use serde::Serialize;
+use syncsim_core::contract::Check;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::runner::hang::retry_after_hang;
@@ -241,6 +243,7 @@ pub struct ReplayJson {
     event_count: Option<u64>,
     build: BuildDigest,
     checks_convergence_only: bool,
+    disabled_checks: BTreeSet<Check>,
     failure_file: Option<String>,
     is_saved_build: Option<bool>,
     saved_trace_hash: Option<TraceHash>,
@@ -279,6 +282,7 @@ impl From<&Replay<'_>> for ReplayJson {
             event_count: replay.result.as_ref().map(|result| result.event_count),
             build: subject.engine.build.get_digest(),
             checks_convergence_only: subject.engine.description.checks_convergence_only,
+            disabled_checks: subject.engine.description.contract.disabled_checks.clone(),
             failure_file: subject
                 .saved_failure
                 .as_ref()

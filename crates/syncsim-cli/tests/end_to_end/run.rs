@@ -201,3 +201,28 @@ fn color_needs_a_terminal_or_a_request_and_yields_to_no_color() {
         "--seed-count",
     );
 }
+
+#[test]
+fn every_output_lists_what_never_took_effect() {
+    let workspace = Workspace::new();
+    let output = workspace.run_command(&format!("{RUN} --seed-count 20 --output-directory out"), 0);
+    let summary = workspace.read_json("out/summary.json");
+    let untested = summary["untested"].as_array().unwrap();
+    let expected =
+        serde_json::json!({ "category": "fault", "name": "wipe", "reason": "not in the scenario" });
+    assert!(untested.contains(&expected), "{untested:?}");
+    assert!(
+        !untested
+            .iter()
+            .any(|feature| feature["name"] == "create_note")
+    );
+    assert_contains(&output.stdout, "Untested faults (not in the scenario): ");
+    assert_contains(
+        &workspace.read_text("out/junit.xml"),
+        "untested fault: wipe",
+    );
+    assert_contains(
+        &workspace.read_text("out/report.html"),
+        "<td>wipe</td><td>not in the scenario",
+    );
+}

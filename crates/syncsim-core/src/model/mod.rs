@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::history::quote_text;
 pub use self::view::ViewSchema;
-use crate::contract::Contract;
+use crate::contract::{Contract, EditKind};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
@@ -56,6 +56,12 @@ pub trait Model: Sized + 'static {
         intent: &EditIntent,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<Self::Edit>>;
+
+    /// Returns true if `edit` stands in for an edit of `kind` that was not possible. It then does not
+    /// count as a test of `kind`.
+    fn is_substitute(_edit: &Self::Edit, _kind: &EditKind) -> bool {
+        false
+    }
 
     /// Returns true if `state` shows that an edit took effect. An execution in which no state does
     /// is a harness error.

@@ -1,6 +1,7 @@
 //! Handing edits to clients, and reading clients' visible state.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -10,6 +11,7 @@ use super::read_consistency::read_loaded_items;
 use super::simulation::{Abort, Simulation};
 use super::world::World;
 use crate::contract::AcknowledgementLevel;
+use crate::contract::EditKind;
 use crate::engine::{Client, Engine, EngineResult, InvalidRead, validate_item_list};
 use crate::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
 use crate::ledger::{EditRecord, Requirement};
@@ -133,6 +135,8 @@ impl<E: Engine> Simulation<'_, E> {
             return Ok(());
         };
 
+        let kind = (!E::Model::is_substitute(&edit, &intent.kind)).then_some(&intent.kind);
+        self.edit_kinds.push(kind);
         let (world, node) = (&mut self.world, NodeId::Client(client).to_number());
         let index = world.insert_edit_record(id, client, notebook);
         let record = &world.ledger.get_records()[index as usize];
@@ -160,6 +164,20 @@ impl<E: Engine> Simulation<'_, E> {
             self.record_notebook_read(client, notebook)?;
         }
         Ok(())
+    }
+
+    /// Returns how many edits of each kind the engine received and did not reject.
+    pub(super) fn count_edits(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::<&EditKind, u64>::new();
+        for (record, kind) in self.world.ledger.get_records().iter().zip(&self.edit_kinds) {
+            if let (Some(kind), None) = (kind, record.rejected_at) {
+                *counts.entry(kind).or_default() += 1;
+            }
+        }
+        let counts = counts.into_iter();
+        counts
+            .map(|(kind, count)| (kind.to_string(), count))
+            .collect()
     }
 
     pub(super) fn read_notebook(

@@ -85,7 +85,10 @@ fn execute_and_dispose<'a, E: Engine>(
         client_count: plan.clients.len() as u32,
         edit_count: simulation.executed_edit_count,
         event_count: simulation.world.event_count,
-        coverage: simulation.world.counters.take_coverage(),
+        coverage: Coverage {
+            edit_counts: simulation.count_edits(),
+            ..simulation.world.counters.take_coverage()
+        },
     };
     dispose(simulation);
     result

@@ -10,6 +10,7 @@ use super::pending::{Cause, Input, Pending, PendingKind};
 use super::timers::Timer;
 use super::world::World;
 use crate::contract::Contract;
+use crate::contract::EditKind;
 use crate::engine::{
     BackendConfig, ClientConfig, ConnectionId, Engine, EngineResult, Event, Node, SyncId, TimerId,
 };
@@ -59,6 +60,8 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) implicit_member: Option<ClientId>,
     pub(super) planned_edit_count: u32,
     pub(super) executed_edit_count: u32,
+    /// The kind of each edit of the ledger, or `None` for a substitute of the planned kind.
+    pub(super) edit_kinds: Vec<Option<&'a EditKind>>,
     /// Whether any client has shown any item.
     pub(super) has_visible_edit: bool,
     pub(super) event_limit: u64,
@@ -97,6 +100,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             implicit_member,
             planned_edit_count,
             executed_edit_count: 0,
+            edit_kinds: Vec::with_capacity(planned_edit_count as usize),
             has_visible_edit: false,
             event_limit: plan.event_limit,
             idle: IdleState::default(),

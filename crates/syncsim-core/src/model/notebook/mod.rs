@@ -77,6 +77,21 @@ impl Model for NotebookModel {
             .collect()
     }
 
+    fn is_substitute(edit: &NoteEdit, kind: &EditKind) -> bool {
+        // An optional kind is made of the edits of other kinds.
+        let is_default_kind = EditKind::NOTEBOOK_KINDS.contains(kind);
+        let actual_kind = match edit {
+            NoteEdit::CreateNote { .. } => EditKind::CreateNote,
+            NoteEdit::InsertText { .. } => EditKind::InsertText,
+            NoteEdit::SetTitle { .. } if is_default_kind => EditKind::SetTitle,
+            NoteEdit::AddTag { .. } | NoteEdit::RemoveTag { .. } if is_default_kind => {
+                EditKind::SetTag
+            }
+            _ => return false,
+        };
+        actual_kind != *kind
+    }
+
     fn check_durability(
         &mut self,
         notebook: NotebookId,

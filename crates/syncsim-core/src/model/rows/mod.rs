@@ -113,6 +113,10 @@ impl Model for RowModel {
             .collect()
     }
 
+    fn is_substitute(edit: &RowEdit, kind: &EditKind) -> bool {
+        matches!(edit, RowEdit::InsertRow { .. }) && *kind != EditKind::InsertRow
+    }
+
     fn check_durability(
         &mut self,
         notebook: NotebookId,

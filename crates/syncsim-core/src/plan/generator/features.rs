@@ -159,7 +159,8 @@ pub fn list_disabled_features(scenario: &Scenario, contract: &Contract) -> Disab
     }
 }
 
-fn is_fault_stated(scenario: &Scenario, kind: FaultKind) -> bool {
+/// Returns whether `scenario` asks for faults of `kind`.
+pub fn is_fault_stated(scenario: &Scenario, kind: FaultKind) -> bool {
     let Scenario {
         network,
         connectivity,

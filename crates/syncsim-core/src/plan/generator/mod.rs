@@ -24,7 +24,7 @@ mod workload;
 pub(crate) use self::edit_kinds::{ItemEffect, get_item_effect};
 use self::features::FeatureSelection;
 pub(crate) use self::features::is_fault_allowed;
-pub use self::features::{DisabledFeatures, list_disabled_features};
+pub use self::features::{DisabledFeatures, is_fault_stated, list_disabled_features};
 use self::moments::Moments;
 use self::notebooks::Notebooks;
 pub(crate) use self::sessions::compute_latest_barrier;

@@ -1,0 +1,292 @@
+//! What a campaign never exercised, so that a pass is not taken for more than it shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
+use syncsim_core::plan::{is_fault_stated, list_disabled_features};
+use syncsim_core::result::Coverage;
+use syncsim_core::runner::EngineDescription;
+use syncsim_core::scenario::Scenario;
+
+use crate::text::join_items;
+
+const NOT_DECLARED: &str = "not declared in the contract";
+const NOT_IN_SCENARIO: &str = "not in the scenario";
+const NEVER_FIRED: &str = "never fired";
+const OLDER_BUILD: &str = "unknown to the syncsim that made the build";
+
+/// A fault, edit kind or check that took effect in no execution.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UntestedFeature {
+    pub category: FeatureCategory,
+    pub name: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FeatureCategory {
+    Check,
+    AcknowledgementLevel,
+    Fault,
+    FaultPoint,
+    EditKind,
+    /// A "sometimes" assertion of the engine.
+    Assertion,
+    /// A key or a phase of the scenario.
+    ScenarioKey,
+}
+
+impl FeatureCategory {
+    pub fn get_noun(self) -> &'static str {
+        match self {
+            Self::Check => "check",
+            Self::AcknowledgementLevel => "acknowledgement level",
+            Self::Fault => "fault",
+            Self::FaultPoint => "fault point",
+            Self::EditKind => "edit kind",
+            Self::Assertion => "assertion",
+            Self::ScenarioKey => "scenario key",
+        }
+    }
+}
+
+/// Names and reasons.
+type Entries = Vec<(String, &'static str)>;
+
+/// Lists what took effect in none of the executions that `coverage` sums up.
+pub fn list_untested_features(
+    scenario: &Scenario,
+    engine: &EngineDescription,
+    coverage: &Coverage,
+) -> Vec<UntestedFeature> {
+    let categories = [
+        (FeatureCategory::Check, list_checks(engine, coverage)),
+        (FeatureCategory::AcknowledgementLevel, list_levels(engine)),
+        (
+            FeatureCategory::Fault,
+            list_faults(scenario, engine, coverage),
+        ),
+        (
+            FeatureCategory::FaultPoint,
+            list_fault_points(engine, coverage),
+        ),
+        (FeatureCategory::EditKind, list_edit_kinds(engine, coverage)),
+        (FeatureCategory::Assertion, list_assertions(coverage)),
+        (
+            FeatureCategory::ScenarioKey,
+            list_scenario_keys(scenario, engine),
+        ),
+    ];
+    let mut features = Vec::new();
+    for (category, entries) in categories {
+        features.extend(entries.into_iter().map(|(name, reason)| UntestedFeature {
+            category,
+            name,
+            reason: reason.to_owned(),
+        }));
+    }
+    features
+}
+
+/// Returns one line for each category and reason.
+pub fn describe_untested_features(features: &[UntestedFeature]) -> Vec<String> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for feature in features {
+        let key = (feature.category, &feature.reason);
+        groups.entry(key).or_default().push(&feature.name);
+    }
+    let describe_group = |((category, reason), names): ((FeatureCategory, _), Vec<_>)| {
+        let plural = if names.len() == 1 { "" } else { "s" };
+        let noun = category.get_noun();
+        format!("Untested {noun}{plural} ({reason}): {}", join_items(names))
+    };
+    groups.into_iter().map(describe_group).collect()
+}
+
+/// Returns true if no execution had an edit whose loss an oracle would have noticed.
+pub fn has_checked_nothing(engine: &EngineDescription, coverage: &Coverage) -> bool {
+    // Coverage is summed over first executions, which a farm may lose and replace with second ones.
+    if *coverage == Coverage::default() {
+        return false;
+    }
+    // Another model need not count its checked edits.
+    let is_built_in_model = !EditKind::list_model_kinds(&engine.model_name).is_empty();
+    match is_built_in_model && !engine.checks_convergence_only {
+        true => coverage.checked_edit_count == 0,
+        false => coverage.required_edit_count == 0,
+    }
+}
+
+fn is_counted(counts: &BTreeMap<String, u64>, name: &str) -> bool {
+    counts.get(name).is_some_and(|&count| count > 0)
+}
+
+fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
+    let missing_checks = engine.unknown_members.list_missing_checks();
+    let mut entries: Entries = (missing_checks.iter())
+        .map(|&name| (name.to_owned(), OLDER_BUILD))
+        .collect();
+    if engine.checks_convergence_only {
+        let reason = "the model checks only convergence";
+        entries.extend(["durability", "model"].map(|name| (name.to_owned(), reason)));
+    } else if has_checked_nothing(engine, coverage) {
+        entries.push(("durability".to_owned(), "had nothing to judge"));
+    }
+    for &check in Check::ALL {
+        let name = check.to_string();
+        let reason = match coverage.check_counts.get(&name) {
+            _ if missing_checks.contains(&name.as_str()) => continue,
+            _ if !engine.contract.is_check_enabled(check) => "switched off by the contract",
+            Some(1..) => continue,
+            Some(0) => "had nothing to judge",
+            None => "not applicable to this model or contract, or never reached",
+        };
+        entries.push((name, reason));
+    }
+    entries
+}
+
+fn list_levels(engine: &EngineDescription) -> Entries {
+    [AcknowledgementLevel::Local, AcknowledgementLevel::Backend]
+        .into_iter()
+        .filter(|level| !engine.contract.acknowledgement_levels.contains(level))
+        .map(|level| (level.to_string(), NOT_DECLARED))
+        .collect()
+}
+
+fn list_faults(scenario: &Scenario, engine: &EngineDescription, coverage: &Coverage) -> Entries {
+    let disabled_kinds = list_disabled_features(scenario, &engine.contract).fault_kinds;
+    let get_reason = |kind| {
+        if !engine.contract.survived_faults.contains(&kind) {
+            NOT_DECLARED
+        } else if disabled_kinds.contains(&kind) {
+            "impossible on the contract's transport"
+        } else if !is_fault_stated(scenario, kind) {
+            NOT_IN_SCENARIO
+        } else {
+            NEVER_FIRED
+        }
+    };
+    let entries = FaultKind::ALL.map(|kind| (kind.to_string(), get_reason(kind)));
+    (entries.into_iter())
+        .filter(|(name, _)| !is_counted(&coverage.fault_counts, name))
+        .collect()
+}
+
+fn list_fault_points(engine: &EngineDescription, coverage: &Coverage) -> Entries {
+    (engine.contract.fault_points.iter())
+        .filter(|name| !is_counted(&coverage.fault_counts, &format!("fault_point:{name}")))
+        .map(|name| (name.clone(), NEVER_FIRED))
+        .collect()
+}
+
+fn list_edit_kinds(engine: &EngineDescription, coverage: &Coverage) -> Entries {
+    let declared_kinds = &engine.contract.edit_kinds;
+    let counts_edits = !engine.unknown_members.contains("Coverage", "edit_counts");
+    let kinds: BTreeSet<_> = &EditKind::list_model_kinds(&engine.model_name) | declared_kinds;
+    let find_reason = |kind: &EditKind| {
+        if !declared_kinds.contains(kind) {
+            return Some(NOT_DECLARED);
+        }
+        (counts_edits && !is_counted(&coverage.edit_counts, &kind.to_string()))
+            .then_some("never made, or always rejected")
+    };
+    (kinds.iter())
+        .filter_map(|kind| Some((kind.to_string(), find_reason(kind)?)))
+        .collect()
+}
+
+fn list_assertions(coverage: &Coverage) -> Entries {
+    (coverage.sometimes_counts.iter())
+        .filter(|&(_, &count)| count == 0)
+        .map(|(name, _)| (name.clone(), "never reached"))
+        .collect()
+}
+
+fn list_scenario_keys(scenario: &Scenario, engine: &EngineDescription) -> Entries {
+    let allows_suspension = (engine.contract.survived_faults).contains(&FaultKind::Suspension);
+    let phases = (scenario
+        .list_unreached_phases(allows_suspension)
+        .into_iter())
+    .map(|index| (format!("phases.{index}"), "reached by no plan"));
+    let keys = engine.unknown_members.list_ignored_scenario_keys(scenario);
+    phases
+        .chain(keys.into_iter().map(|key| (key, OLDER_BUILD)))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::contract::Contract;
+    use syncsim_core::runner::ContainmentLevel;
+
+    use super::*;
+
+    fn count_all(names: impl IntoIterator<Item = impl ToString>) -> BTreeMap<String, u64> {
+        names
+            .into_iter()
+            .map(|name| (name.to_string(), 1))
+            .collect()
+    }
+
+    #[test]
+    fn each_feature_without_an_effect_is_listed_with_its_reason() {
+        let mut scenario = Scenario::get_preset("release").unwrap();
+        let edit_kinds = EditKind::list_model_kinds("notebook");
+        let mut coverage = Coverage {
+            fault_counts: count_all(FaultKind::ALL),
+            edit_counts: count_all(&edit_kinds),
+            check_counts: count_all(Check::ALL),
+            checked_edit_count: 1,
+            ..Coverage::default()
+        };
+        let mut engine = EngineDescription {
+            unknown_members: Default::default(),
+            engine_name: "notes".into(),
+            model_name: "notebook".into(),
+            checks_convergence_only: false,
+            contract: Contract {
+                edit_kinds,
+                ..Contract::default()
+            },
+            platform: "x86_64-linux".into(),
+            containment_level: ContainmentLevel::Full,
+        };
+        assert_eq!(list_untested_features(&scenario, &engine, &coverage), []);
+
+        let contract = &mut engine.contract;
+        contract.disabled_checks.insert(Check::ReadRegressed);
+        coverage.check_counts.insert("invalid_read".into(), 0);
+        contract
+            .acknowledgement_levels
+            .remove(&AcknowledgementLevel::Backend);
+        contract.survived_faults.remove(&FaultKind::Wipe);
+        scenario.devices.restore_count = Scenario::default().devices.restore_count;
+        for name in ["wipe", "restore", "offline", "torn_write"] {
+            coverage.fault_counts.remove(name);
+        }
+        contract.fault_points = ["a".into(), "b".into()].into();
+        coverage.fault_counts.insert("fault_point:a".into(), 3);
+        contract.edit_kinds.remove(&EditKind::MoveNote);
+        coverage.edit_counts.remove("set_tag");
+        coverage.sometimes_counts.insert("retried".into(), 0);
+        let features = list_untested_features(&scenario, &engine, &coverage);
+        assert_eq!(
+            describe_untested_features(&features),
+            [
+                "Untested check (had nothing to judge): invalid_read",
+                "Untested check (switched off by the contract): read_regressed",
+                "Untested acknowledgement level (not declared in the contract): backend",
+                "Untested faults (never fired): offline, torn_write",
+                "Untested fault (not declared in the contract): wipe",
+                "Untested fault (not in the scenario): restore",
+                "Untested fault point (never fired): b",
+                "Untested edit kind (never made, or always rejected): set_tag",
+                "Untested edit kind (not declared in the contract): move_note",
+                "Untested assertion (never reached): retried",
+            ]
+        );
+    }
+}
