@@ -56,7 +56,7 @@ impl World {
     }
 
     /// Records the delivery of a message, and queues the read that a step has asked to follow it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn record_delivery(&mut self, sender: u32, receiver: u32, cause: Cause) {
         self.activity.record_delivery(sender, receiver);
         let pending_count = &mut self.nodes[receiver as usize].pending_read_count;

@@ -136,7 +136,7 @@ impl ItemCells {
 
     /// Returns false if the item has only been deleted.
     pub(super) fn is_created(&self) -> bool {
-        self.cells[PRESENCE_CELL].has_write(Value::PRESENT)
+        self.cells.len() > PRESENCE_CELL + 1
     }
 
     /// Returns true if there is a conflict among the first `edit_count` edits.
