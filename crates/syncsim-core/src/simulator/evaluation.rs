@@ -113,17 +113,18 @@ impl<E: Engine> Simulation<'_, E> {
                 .filter(|record| record.requirement == requirement)
                 .count()
         };
+        let has_required_edit = count_edits(Requirement::Required) > 0;
+        let rejected_count = count_edits(Requirement::Rejected);
         // An engine may reject whatever is done offline.
-        let online_count = records.len() - self.world.activity.offline_edit_count as usize;
-        let is_conclusive = online_count >= MIN_CONCLUSIVE_EDIT_COUNT;
+        let min_count = MIN_CONCLUSIVE_EDIT_COUNT + self.world.activity.offline_edit_count as usize;
         let message = if executed_count != planned_count {
             format!("only {executed_count} of the plan's {planned_count} edits were executed")
-        } else if is_conclusive && count_edits(Requirement::Rejected) == records.len() {
+        } else if !has_required_edit && rejected_count >= min_count {
             format!(
-                "the engine rejected all of the plan's {planned_count} edits, so nothing was checked"
+                "the engine rejected {rejected_count} of the plan's {planned_count} edits and kept none, so nothing was checked"
             )
         } else if !self.has_visible_edit
-            && (is_conclusive || records.is_empty() || count_edits(Requirement::Required) > 0)
+            && (has_required_edit || records.is_empty() || records.len() >= min_count)
         {
             format!("none of the plan's {planned_count} edits was ever visible on a client")
         } else {

@@ -3,6 +3,7 @@
 
 mod design;
 mod engine;
+mod shrinking;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
