@@ -142,8 +142,10 @@ impl Requester<'_> {
     ) -> bool {
         let failed_machines = failures.map_or(&[][..], |it| &it.machines);
         let failed_at = failures.map_or(entry.queued_at, |it| it.last_reported_at);
-        let may_wait = usize::from(class.attempts.total_count) + 1 >= MAX_ATTEMPT_COUNT
-            || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
+        // A second handler timeout decides the verdict, too.
+        let may_be_last = usize::from(class.attempts.total_count) + 1 >= MAX_ATTEMPT_COUNT
+            || class.attempts.cpu_timeout_count > 0;
+        let may_wait = may_be_last || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
         let is_awaited = |machine| may_wait && self.holders.has_machine(machine);
         !machines.has_healthier_machine(self.machine, failed_machines, is_awaited)
     }

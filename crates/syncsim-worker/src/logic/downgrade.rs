@@ -1,11 +1,21 @@
-//! Restates an outcome for a campaign whose submitter does not know its oracle, reason or cause.
+//! Runs a campaign of an older version with the limits and verdicts that its submitter knows.
 
 use syncsim_core::result::{HarnessError, HarnessErrorReason, Outcome};
-use syncsim_core::runner::{Attempt, AttemptFailureCause};
+use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_farm_protocol::encoding::ProtocolVersion;
 use syncsim_farm_protocol::encoding::core_value::is_known_in;
+use syncsim_farm_protocol::message::CampaignSpec;
 
 use crate::backend::TaskOutcome;
+
+/// Version 1 has no handler timeout, so one handler may use the execution's whole CPU time.
+pub(super) fn get_campaign_limits(spec: &CampaignSpec) -> ExecutionLimits {
+    let mut limits = spec.limits;
+    if spec.protocol_version == ProtocolVersion::FIRST {
+        limits.handler_timeout_millis = limits.cpu_timeout_millis;
+    }
+    limits
+}
 
 /// A newer result becomes a harness error that names it, and never a pass.
 pub(super) fn downgrade_outcome(outcome: &mut TaskOutcome, version: ProtocolVersion) {

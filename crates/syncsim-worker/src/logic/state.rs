@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::WorkerOptions;
 use super::build_table::BuildTable;
-use super::downgrade::downgrade_outcome;
+use super::downgrade::{downgrade_outcome, get_campaign_limits};
 use super::outbox::Outbox;
 use crate::backend::{Job, JobOutput};
 
@@ -312,7 +312,7 @@ impl WorkerLogic {
                 ..
             } = local.lease;
             let timeout_factor = 2u64.saturating_pow(timeout_count.into());
-            let limits = local.spec.limits.multiply_timeouts(timeout_factor);
+            let limits = get_campaign_limits(&local.spec).multiply_timeouts(timeout_factor);
             let spec = local.spec.clone();
             self.commands.push(Command::RunJob(Job {
                 slot_index,

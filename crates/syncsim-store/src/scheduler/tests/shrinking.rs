@@ -173,3 +173,27 @@ fn no_execution_is_prefetched_behind_a_shrink() {
     );
     assert_eq!(fixture.take_leases(&mut other), []);
 }
+
+#[test]
+fn hangs_share_the_early_slots() {
+    let mut fixture = Fixture::new();
+    let campaign = fixture.add_seeds(1_000_000);
+    for seed in 0..8 {
+        let task = PendingShrink {
+            oracle: Oracle::EngineError,
+            kind: format!("location {seed}"),
+            is_hang: true,
+            attempts: AttemptCounts::default(),
+        };
+        let seed = Seed(seed);
+        fixture.apply_event(SchedulerEvent::ShrinkPending {
+            campaign,
+            seed,
+            task,
+        });
+    }
+    let mut worker = create_large_worker(8);
+    fixture.take_leases(&mut worker);
+    assert_eq!(count_shrink_leases(&worker), 1);
+    assert!(fixture.send_request(&mut worker).is_empty());
+}
