@@ -80,9 +80,11 @@ fn saved_automerge_repo_plans_fail() {
 #[test]
 fn tinybase_passes_with_a_periodic_resync_and_correct_clocks() {
     let scenario = read_scenario("sdk/typescript/template/scenario.toml");
-    let mut executor = TINYBASE
-        .start_executor(&[("resync_seconds", "240")])
-        .unwrap();
+    let options = [
+        ("resync_seconds", "240"),
+        ("excluded_faults", "clock_offset,clock_drift,clock_jump"),
+    ];
+    let mut executor = TINYBASE.start_executor(&options).unwrap();
     let results = [0, 1, 2, 0].map(|seed| execute_seed(&mut executor, &scenario, seed));
     assert_eq!(results[0], results[3]);
     for result in results {
