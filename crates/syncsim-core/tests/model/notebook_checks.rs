@@ -267,6 +267,16 @@ fn an_increment_that_is_applied_four_times_is_not_missing() {
     assert_eq!(harness.get_outcome(&carried), "model duplicated_value 2");
     let with_loss = change_note(&carried, 0, |note| note.counter -= 16);
     assert_eq!(harness.get_outcome(&with_loss), "durability missing_edit 3");
+
+    harness.set_requirement(2, Optional);
+    let ambiguous = change_note(&states[3], 0, |note| note.counter -= 1);
+    let violation = harness.check_state(&ambiguous).unwrap_err();
+    assert!(
+        violation
+            .message
+            .ends_with("or was applied 4 times while edit 2 is absent."),
+        "{violation:?}"
+    );
 }
 
 #[test]

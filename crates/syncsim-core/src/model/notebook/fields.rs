@@ -78,6 +78,7 @@ impl NoteFields {
                 }
             }
         }
+        self.report_possible_carry(counter, &counts, report);
         self.increments
             .check_occurrences(&counts, report, &|element| {
                 format!(
@@ -85,6 +86,23 @@ impl NoteFields {
                     compute_amount(element)
                 )
             });
+    }
+
+    /// A carry into the digit of an absent optional increment looks like a loss, so name both causes.
+    fn report_possible_carry(&self, counter: u64, counts: &[u32], report: &mut Report<'_>) {
+        for (element, digits) in (0..).zip(counts.windows(2)) {
+            let edit = self.increments.get_origin(element).0;
+            let next_edit = self.increments.get_origin(element + 1).0;
+            if digits == [0, 1] && report.is_required(edit) && !report.is_required(next_edit) {
+                report.add(FailureKind::MissingEdit, &[edit, next_edit], || {
+                    format!(
+                        "its counter is {counter}, so the increment by {} of {edit} is absent, or \
+                         was applied 4 times while {next_edit} is absent",
+                        compute_amount(element)
+                    )
+                });
+            }
+        }
     }
 
     fn check_tags(&self, tags: &BTreeSet<String>, report: &mut Report<'_>) {
