@@ -4,7 +4,7 @@ use super::edit_kinds::{EditKinds, ItemEffect, get_item_effect};
 use super::features::FeatureSelection;
 use super::items::NotebookItems;
 use super::notebooks::Notebooks;
-use crate::contract::EditKind;
+use crate::contract::{EditKind, OptionalEditKind};
 use crate::distribution::{Distribution, Sampler, WeightedIndex};
 use crate::id::{ClientId, ItemId, NotebookId, StepId};
 use crate::plan::{Action, EditIntent, MAX_EDIT_BYTES, PlanError, Step};
@@ -95,7 +95,7 @@ fn is_sized_insertion(kind: &EditKind) -> bool {
     matches!(
         kind,
         EditKind::InsertText | EditKind::InsertRow | EditKind::UpdateRow | EditKind::Custom(_)
-    )
+    ) && OptionalEditKind::from_edit_kind(kind).is_none()
 }
 
 fn schedule_edits(
