@@ -66,3 +66,21 @@ Seeds of 1,000 `quick` that report each defect of `syncsim-verdict-tests`, witho
 | `unchanged_title_not_acknowledged` | 490 |
 | `absent_note_deletion_fails` | 232 |
 | `update_revives_note` | 40 |
+
+The correct reference engine passed 20,000 `quick` and 200 `release` seeds, and the Rust template 1,000 `quick` seeds.
+
+## Cost
+
+Four executions of `scenarios/full_scale.toml` took 8.03 billion instructions before and 7.96 billion after (callgrind). The plans
+differ, because the optional kinds replace about a tenth of the edits. The models' share of a sampled profile rose from 5.3% to 5.9%.
+CPU times on the loaded machine varied too much to compare: the new version was 6% and 16% slower in two pairs of runs, and took 19%
+fewer samples in a third.
+
+## What the new checks found
+
+`unreadable_item` failed 16 of 40 seeds of the TinyBase adapter, in a configuration that had passed. The adapter was wrong: it
+stored the `undefined` of a deleted cell as JSON's `null`, which TinyBase loads as a value. After a restart a deleted row was listed
+again, and its read hid that. With deleted cells restored on loading, the 40 seeds passed.
+
+With `duplicate_applied`, 4 of 2,000 `quick` seeds said that text "was not deleted" although an edit had deleted it. That deletion was
+optional and had left a copy of other text behind, so it counted as absent. None of 8,000 seeds says so now.
