@@ -9,7 +9,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// Returns what the action observed, which becomes part of the trace.
 pub fn perform_action(action: &str) -> String {
+    if let Some(path) = action.strip_prefix("read_path:") {
+        return format!("{:?}", std::fs::read(path).map_err(|error| error.kind()));
+    }
     match action {
+        "report_startup_write" => format!("{:?}", crate::startup::WRITE_RESULT.get()),
         "panic" => panic!("requested panic with value {}", black_box(7)),
         "abort" => std::process::abort(),
         "exit_0" => std::process::exit(0),
