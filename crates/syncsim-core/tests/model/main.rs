@@ -1,6 +1,7 @@
 //! Tests of the built-in models, without the simulator.
 
 mod differences;
+mod edit_kinds;
 mod generated;
 mod generated_policies;
 mod happens_before;
