@@ -34,10 +34,14 @@ The cost is that single faults become rarer. With the first version, `ack_before
 seeds, because a crash at the start of a sync precedes the acknowledgement. A quarter of the second crashes now follow the
 next acknowledgement or message, which is also where a recovered write is promised.
 
+A restart during an outage is a pair too: online, a client downloads again what it had failed to store.
+
 ## Absences
 
 Raising the presets to 2 years and the absences to a year found the 90-day purge in only 5 of 1,000 `quick` seeds: an
-absence of random length seldom covers the pause in which the time passes. An aimed absence now spans the longest pause.
+absence of random length seldom covers the pause in which the time passes. Aiming it at the longest pause changed nothing
+(3), because the client seldom missed a deletion. Starting it at a peer's deletion gave 8. The rest was the log-uniform
+duration, of which only 13% exceeded 120 days. A list of ten durations with three long ones gave 19.
 
 | Option for the backend in a pause | Result |
 | --- | --- |
@@ -51,4 +55,16 @@ the pause has skipped are exempt from the limit on causal chains and from the id
 
 ## Failure rates
 
-RATES
+Failing seeds of the first 1,000 of `quick`:
+
+| Defect | First version | Final |
+| --- | --- | --- |
+| The backend does not sync what it recovered | 12 | 39 |
+| It answers before its sync, and clients send their edits again | 20 | 19 |
+| It purges tombstones after 90 days | 5 | 19 |
+| It truncates what a wiped client needs | 1,000 | 1,000 |
+| No heartbeat and no keepalive | 14 | 9 |
+| A checkpoint interval beyond the persistence delay | 1 | 6 |
+
+The earlier bugs keep at least 0.8 of their rates on both presets. `ack_before_sync` went from 13.4% to 14.3% of `quick`, and
+the largest decline is `retry_loop` on `release`, from 59% to 48% (12 of 25 seeds).

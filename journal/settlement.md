@@ -63,7 +63,8 @@ It was listed from time 0, so "every member has confirmed" was never true and no
 | Wipe members in a second stage, if the contract survives wipes | Chosen. |
 
 Wiping one member of each of 100 notebooks would download a large shared notebook 100 times, so the stage stops at 8 clients
-or twice the plan's edits. An engine without wipes gets late joiners at the barrier instead. The saved yjs failure needs the
+or the plan's number of edits. A second stage costs the heartbeats of all clients, 3% of the events of full_scale.toml, so
+with more than 32 clients the wiped ones are others than the restarted ones, and both share a stage. An engine without wipes gets late joiners at the barrier instead. The saved yjs failure needs the
 extra member and has no wipes, and it would have passed on the defective version. So plans of version 1 keep that member.
 
 ## Dead connections

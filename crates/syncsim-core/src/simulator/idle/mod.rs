@@ -18,6 +18,9 @@ use crate::engine::Engine;
 use crate::oracle::settlement::{self, ActivityEnd, Overload};
 use crate::time::VirtualTime;
 
+/// A timer with a delay of about 17 s or more is not metered, unless it descends from an edit. An
+/// engine may refresh each item that way, and most events of a large plan are such heartbeats.
+const MIN_EXEMPT_MAGNITUDE: u8 = 25;
 /// The meter is evaluated after this many events, plus `CHECK_EVENTS_PER_NODE` for each node.
 const CHECK_EVENT_COUNT: u64 = 10_000;
 const CHECK_EVENTS_PER_NODE: u64 = 10;
@@ -50,11 +53,17 @@ pub(super) struct IdleState {
 
 impl World {
     /// Call it after the handler of `timer`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn meter_timer(&mut self, timer: &Timer) {
-        if !self.handler.output.is_active() {
-            return;
+        let is_exempt =
+            timer.delay_magnitude >= MIN_EXEMPT_MAGNITUDE && !self.handler.cause.is_from_edit();
+        if !is_exempt && self.handler.output.is_active() {
+            self.record_active_timer(timer);
         }
+    }
+
+    #[inline(never)]
+    fn record_active_timer(&mut self, timer: &Timer) {
         self.timer_meter.record_timer(timer, &self.handler);
         if self.event_count >= self.timer_meter.next_check_event_count {
             let interval = CHECK_EVENT_COUNT + CHECK_EVENTS_PER_NODE * self.nodes.len() as u64;
