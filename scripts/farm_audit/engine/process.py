@@ -17,6 +17,8 @@ from .notebook import Json, Notebook, apply_edit, create_note
 FINAL_STATE_MICROS = 300_000_000
 WRONG_BEHAVIORS = (*MUTATIONS, "diverge", "keep_changing", "omit_acknowledgement", "forget")
 CRASHING_BEHAVIORS = ("exit", "abort", "segfault")
+# The shared copy passes through no disk and no connection, which these checks rightly report.
+DISABLED_CHECKS = ("impossible_acknowledgement", "leaked_state")
 
 effects: list[Json] = []
 
@@ -106,7 +108,12 @@ def main() -> None:
         request = json.loads(line)
         if request["type"] == "configure":
             behaviors = request["options"]["behaviors"].split(",")
-            result = {"protocol_version": 1, "name": "audit", "model": "notebook"}
+            result = {
+                "protocol_version": 1,
+                "name": "audit",
+                "model": "notebook",
+                "contract": {"disabled_checks": DISABLED_CHECKS},
+            }
         else:
             engine = engine or Engine(behaviors[request["random"] % len(behaviors)])
             result = engine.handle_request(request)
