@@ -61,6 +61,15 @@ The encoding is unchanged, so nodes of release 0.1 order the IDs correctly too.
 The simulation models the registry's spread, and runs the real boot IDs. In half of its seeds connections of a revoked key
 are not refused, so that the boot IDs alone must stop it.
 
+| Run of `syncsim-farm-simulation` | Result |
+| --- | --- |
+| `--first-seed 1000 --seed-count 5000` | No violation, in 8,733 replacements at a new address, of which 4,237 were during another node's recovery |
+| `--first-seed 100000 --seed-count 2000` | No violation |
+| `--seed-count 200 --defect skip-generation-check` | A replaced machine rejoins in 109 seeds |
+
+The first run grew to 11 GB: each simulated node's clock held its machine, which held the node. With a weak reference,
+160 seeds take 55 MB, where 40 had taken 123 MB.
+
 ## Time until saving resumes
 
 `syncsim-farm-load replacement --worker-count 200 --result-rate 4000 --round-count 8`, in a development build on a 32-core
