@@ -5,10 +5,10 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use syncsim_core::scenario::Scenario;
 
-use crate::workspace::{Workspace, parse_json_lines};
+use crate::workspace::{Workspace, assert_contains, parse_json_lines};
 
 const BUILD: &str = "out/builds/87166aa263000389e6cc5cab205de0b4691c587d6685e8d27f5aeb2d7ab68c87";
 const SEED_COUNT: usize = 8;
@@ -100,6 +100,27 @@ fn released_build_runs_the_current_quick_preset() {
     );
     assert_eq!(workspace.read_verdicts("new").len(), 8);
     assert_eq!(workspace.read_text("new/harness_errors.jsonl"), "");
+    let summary = workspace.read_json("new/summary.json");
+    let untested = summary["untested"].as_array().unwrap();
+    assert!(
+        untested.iter().any(|entry| entry["name"] == "view"),
+        "{untested:?}"
+    );
+}
+
+#[test]
+fn released_build_refuses_a_plan_with_a_later_step_kind() {
+    let workspace = create_released_workspace();
+    let mut failure = workspace.read_json("out/failures/0.json");
+    let steps = failure["shrunk_failure"]["steps"].as_array_mut().unwrap();
+    let action = json!({"read": {"client": 0, "message_count": 0}});
+    steps.push(json!({"id": 999, "at": steps.last().unwrap()["at"], "action": action}));
+    workspace.write_file("out/failures/new.json", failure.to_string());
+    let output = workspace.run_command("replay out/failures/new.json", 2);
+    assert_contains(
+        &output.stderr,
+        "`steps.action.read` is unknown; rebuild the engine",
+    );
 }
 
 #[test]
