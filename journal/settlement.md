@@ -94,3 +94,7 @@ A busy plan never has 10 quiet minutes before its barrier, and retries under fau
 judge it there. Moving the barrier forward can, but an engine that then calms down needs the rest of its plan. Executing
 it again from the start would keep the statics and child processes of the first attempt. So the probe interrupts the plan,
 and the later steps are delayed. Each probe that finds nothing doubles the threshold of the next.
+
+Four executions of full_scale.toml took 6,964 million instructions before these changes and 7,382 million with their first
+version. One recovery stage and a `Cause` of two words gave 7,196. Not metering slow timers that descend from no edit gave
+7,082, which is 1.7% more than before.
