@@ -30,7 +30,7 @@ fn main() {
     add_files(
         &mut typescript_files,
         "",
-        &root.join("sdk/typescript/template"),
+        &root.join("hosts/javascript/template"),
     );
     write_file_list(
         &output_directory.join("typescript_project.rs"),
@@ -96,6 +96,7 @@ fn add_rust_sdk(files: &mut FileList, root: &Path, output_directory: &Path) {
     }
     let mut manifest = read_manifest(&root.join("Cargo.toml"));
     manifest.retain(|key, _| key == "workspace");
+    manifest["workspace"]["members"] = Value::from(vec!["crates/*"]);
     let dependencies = manifest["workspace"]["dependencies"]
         .as_table_mut()
         .expect("it is a table");

@@ -2,6 +2,6 @@
 
 fn main() {
     for directory in ["src", "bundler"] {
-        println!("cargo::rerun-if-changed=../../sdk/typescript/{directory}");
+        println!("cargo::rerun-if-changed=../../hosts/javascript/{directory}");
     }
 }

@@ -3,5 +3,5 @@
 set -euo pipefail
 
 cargo clippy --no-deps -p syncsim-cli --features conformance --test conformance --locked -- -D warnings
-cargo fmt --manifest-path conformance/rust/Cargo.toml --check
-cargo clippy --locked --manifest-path conformance/rust/Cargo.toml --target-dir target/standalone -- -D warnings
+cargo fmt --manifest-path tests/conformance/rust/Cargo.toml --check
+cargo clippy --locked --manifest-path tests/conformance/rust/Cargo.toml --target-dir target/standalone -- -D warnings

@@ -12,6 +12,6 @@ mapfile -t executables < <(grep -rlI --exclude='*.py' '^#!/usr/bin/env python' s
 "$environment/bin/ruff" check . "${executables[@]}"
 
 run_mypy() { "$environment/bin/mypy" --strict --cache-dir "$environment/cache" "$@"; }
-run_mypy scripts/farm_audit scripts/audit
-run_mypy conformance/python conformance/misbehaving
-run_mypy conformance/access
+run_mypy tests/audit
+run_mypy tests/conformance/python tests/conformance/misbehaving
+run_mypy tests/conformance/access

@@ -2,8 +2,8 @@
 # Formats, type-checks and lints every TypeScript project with the SDK's tools and settings.
 set -euo pipefail
 
-sdk=sdk/typescript
-projects=("$sdk" "$sdk/test" "$sdk/probes" "$sdk/template" conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase)
+sdk=hosts/javascript
+projects=("$sdk" "$sdk/test" "$sdk/probes" "$sdk/template" tests/conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase)
 scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo adapters/tinybase
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use syncsim_core::result::Outcome;
 use syncsim_executor::ExecutorError;
-use syncsim_farm_protocol::client::ClientError;
-use syncsim_farm_protocol::config::ConfigError;
-use syncsim_farm_protocol::message::FarmError;
+use syncsim_farm::client::ClientError;
+use syncsim_farm::config::ConfigError;
+use syncsim_farm::message::FarmError;
 use syncsim_report::summary::CampaignOutcome;
 use syncsim_store::StoreError;
 

@@ -7,8 +7,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use syncsim_farm_protocol::http::TlsContext;
-use syncsim_farm_protocol::message::{FarmError, NodeRole, Response};
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::message::{FarmError, NodeRole, Response};
 
 use crate::error::StoreError;
 use crate::node::Node;

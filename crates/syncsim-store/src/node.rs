@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use openraft::LogIdOptionExt;
-use syncsim_farm_protocol::config::{AdmissionConfig, SchedulerConfig};
+use syncsim_farm::config::{AdmissionConfig, SchedulerConfig};
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
-use syncsim_farm_protocol::client::BoxFuture;
-use syncsim_farm_protocol::id::{LogId, SeedRange};
-use syncsim_farm_protocol::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Task};
-use syncsim_farm_protocol::record::ShrinkResult;
+use syncsim_farm::client::BoxFuture;
+use syncsim_farm::id::{LogId, SeedRange};
+use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Task};
+use syncsim_farm::record::ShrinkResult;
 
 /// Dropping a returned future cancels its work.
 pub trait Backend: Send + Sync {

@@ -6,11 +6,11 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
 use syncsim_core::runner::*;
-use syncsim_farm_protocol::client::*;
-use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::*;
-use syncsim_farm_protocol::message::*;
+use syncsim_farm::client::*;
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::*;
+use syncsim_farm::message::*;
 use syncsim_worker::*;
 use tokio::sync::{mpsc, oneshot};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::limits::MAX_SEED_COUNT;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::limits::MAX_SEED_COUNT;
 
 use super::value::{parse_duration, parse_seed, parse_store_count};
 use super::{EngineArguments, ScenarioArgument, WorkerCountArguments};

@@ -7,7 +7,7 @@ use clap::{Args, ValueEnum};
 use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
 use syncsim_executor::CargoOptions;
-use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
+use syncsim_farm::limits::MAX_JOB_COUNT;
 
 use super::value::{parse_duration, parse_engine_option};
 use crate::error::{CliError, CliResult};

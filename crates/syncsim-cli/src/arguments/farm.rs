@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
-use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::identity::{Identity, TeamName};
-use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::{Identity, TeamName};
+use syncsim_farm::limits::MAX_JOB_COUNT;
 
 use super::value::{parse_duration, parse_store_count, parse_validity};
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use syncsim_core::id::{ClientId, NodeId, Seed};
-use syncsim_farm_protocol::authority::MAX_VALIDITY;
+use syncsim_farm::authority::MAX_VALIDITY;
 
 /// The longest accepted duration. It keeps deadlines far from overflow.
 const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use syncsim_farm_protocol::authority::Authority;
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::config::{ClientConfig, ConfigFile, FarmDirectory, WorkerConfig};
-use syncsim_farm_protocol::http::TlsContext;
-use syncsim_farm_protocol::identity::{Identity, TeamName};
-use syncsim_farm_protocol::registry::Expiry;
+use syncsim_farm::authority::Authority;
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory, WorkerConfig};
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::identity::{Identity, TeamName};
+use syncsim_farm::registry::Expiry;
 
 use crate::error::{CliError, CliResult};
 use crate::terminal::print_warning;

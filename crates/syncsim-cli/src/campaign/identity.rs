@@ -3,9 +3,9 @@
 //! The random key in an ID ensures that, but a farm of protocol version 1 assigns IDs without one,
 //! and assigns them again after a restore.
 
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::message::{CampaignSpec, CampaignStatus, FarmError};
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::{CampaignSpec, CampaignStatus, FarmError};
 
 use crate::error::{CliError, CliResult};
 

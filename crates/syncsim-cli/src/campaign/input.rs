@@ -4,11 +4,11 @@ use serde::de::DeserializeOwned;
 use syncsim_core::runner::{EngineDescription, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
 use syncsim_executor::Build;
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::SeedRange;
-use syncsim_farm_protocol::message::{CampaignSpec, CampaignStatus};
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::SeedRange;
+use syncsim_farm::message::{CampaignSpec, CampaignStatus};
 use syncsim_report::text::truncate_text;
 
 use crate::arguments::SpecArguments;

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::message::{CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup};
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::{CampaignCounts, CampaignSpec, CampaignStatus, FailureGroup};
 use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds, join_items,
 };

@@ -6,7 +6,7 @@ use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
 use syncsim_core::runner::EngineDescription;
-use syncsim_farm_protocol::message::{
+use syncsim_farm::message::{
     CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
     HarnessErrorGroup, SchedulingStatus,
 };

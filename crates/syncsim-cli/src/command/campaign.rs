@@ -4,8 +4,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use syncsim_farm_protocol::id::generate_random_u64;
-use syncsim_farm_protocol::message::CampaignStatus;
+use syncsim_farm::id::generate_random_u64;
+use syncsim_farm::message::CampaignStatus;
 use syncsim_report::text::{escape_control_characters, format_count};
 
 use crate::arguments::{CampaignArguments, CampaignCommand, ClientArguments, SpecArguments};

@@ -6,12 +6,12 @@ use std::process::Child;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use syncsim_farm_protocol::authority::{Authority, DEFAULT_VALIDITY};
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::config::{
+use syncsim_farm::authority::{Authority, DEFAULT_VALIDITY};
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
 };
-use syncsim_farm_protocol::id::generate_random_u64;
+use syncsim_farm::id::generate_random_u64;
 
 use super::farm_authority::run_authority_command;
 use super::farm_status::{find_status_config, is_revoked, print_farm_status};

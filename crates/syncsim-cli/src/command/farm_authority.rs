@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::time::Duration;
 
-use syncsim_farm_protocol::authority::{Authority, Delivery, NodeView};
-use syncsim_farm_protocol::config::FarmDirectory;
-use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::identity::Identity;
-use syncsim_farm_protocol::message::NodeRole;
-use syncsim_farm_protocol::registry::FIRST_GENERATION;
+use syncsim_farm::authority::{Authority, Delivery, NodeView};
+use syncsim_farm::config::FarmDirectory;
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::NodeRole;
+use syncsim_farm::registry::FIRST_GENERATION;
 use syncsim_report::text::escape_control_characters;
 
 use super::farm::stop_processes;

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anstream::ColorChoice;
-use syncsim_farm_protocol::config::{ConfigFile, StoreConfig, WorkerConfig};
+use syncsim_farm::config::{ConfigFile, StoreConfig, WorkerConfig};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 

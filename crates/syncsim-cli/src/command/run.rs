@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::message::{CampaignSpec, CampaignState, CampaignStatus};
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
 use syncsim_report::summary::Summary;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 

@@ -9,7 +9,7 @@ mod supervisor;
 use std::path::Path;
 use std::time::Duration;
 
-use syncsim_farm_protocol::config::{ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
+use syncsim_farm::config::{ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
 
 pub use self::node::{LocalNode, list_worker_nodes};
 pub use self::process::{

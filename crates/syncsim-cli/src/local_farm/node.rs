@@ -6,8 +6,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use syncsim_farm_protocol::config::FarmDirectory;
-use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm::config::FarmDirectory;
+use syncsim_farm::id::StoreId;
 
 use super::count_cores;
 use crate::arguments::WorkerCountArguments;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, getppid, getrlimit, kill_process, setrlimit};
 use serde::Serialize;
-use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
+use syncsim_farm::limits::MAX_JOB_COUNT;
 
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::output::try_lock_exclusively;

@@ -6,12 +6,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_executor::{Build, delete_abandoned_extractions};
-use syncsim_farm_protocol::authority::MAX_VALIDITY;
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::config::{
+use syncsim_farm::authority::MAX_VALIDITY;
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
 };
-use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm::identity::TeamName;
 use syncsim_worker::BuildCache;
 use tokio::sync::watch;
 use tokio::task::JoinSet;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::id::SeedRange;
+use syncsim_farm::id::SeedRange;
 
 use super::directory::*;
 use super::file::{remove_files, remove_path};

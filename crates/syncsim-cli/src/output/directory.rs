@@ -14,8 +14,8 @@ use syncsim_core::id::Seed;
 use syncsim_core::runner::{BuildDigest, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
 use syncsim_executor::Build;
-use syncsim_farm_protocol::id::{CampaignId, ClusterId, Digest, SeedRange, generate_random_u64};
-use syncsim_farm_protocol::message::{CampaignSpec, Environment};
+use syncsim_farm::id::{CampaignId, ClusterId, Digest, SeedRange, generate_random_u64};
+use syncsim_farm::message::{CampaignSpec, Environment};
 use syncsim_report::summary::Summary;
 
 use super::deletion::delete_results;

@@ -4,9 +4,9 @@
 
 use syncsim_core::failure::{Failure, ShrunkFailure};
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_farm_protocol::message::{FailureEntry, ShrinkState};
-use syncsim_farm_protocol::record::ShrinkResult;
-use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_farm::message::{FailureEntry, ShrinkState};
+use syncsim_farm::record::ShrinkResult;
+use syncsim_farm::verdict::Verdict;
 
 use super::directory::OutputDirectory;
 use super::file::{sync_path, write_file_atomically};

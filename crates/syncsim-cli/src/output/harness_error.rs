@@ -6,8 +6,8 @@ use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_core::runner::Checkpoints;
-use syncsim_farm_protocol::message::{FailureEntry, ShrinkState};
-use syncsim_farm_protocol::record::{AttemptRecord, ResultRecord, ShrinkResult, find_hang_attempt};
+use syncsim_farm::message::{FailureEntry, ShrinkState};
+use syncsim_farm::record::{AttemptRecord, ResultRecord, ShrinkResult, find_hang_attempt};
 use syncsim_report::summary::{HarnessErrorGroup, MAX_LISTED_SEED_COUNT};
 use syncsim_report::trace_text::describe_result;
 

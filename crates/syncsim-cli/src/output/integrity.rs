@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use syncsim_farm_protocol::id::Digest;
+use syncsim_farm::id::Digest;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary};
 
 use super::directory::*;

@@ -3,10 +3,10 @@
 use serde::Serialize;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::id::{CampaignId, SeedRange};
-use syncsim_farm_protocol::message::VerdictEntry;
-use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::message::VerdictEntry;
+use syncsim_farm::verdict::Verdict;
 
 use super::AtomicFile;
 use crate::error::CliResult;

@@ -11,7 +11,7 @@ use syncsim_core::result::Violation;
 use syncsim_core::runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
 use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, PlanSource};
-use syncsim_farm_protocol::id::Digest;
+use syncsim_farm::id::Digest;
 use syncsim_report::text::join_items;
 
 use crate::arguments::PlanArguments;

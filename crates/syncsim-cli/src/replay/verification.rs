@@ -12,7 +12,7 @@ use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Or
 use syncsim_core::runner::hang::retry_after_hang;
 use syncsim_core::runner::{Attempt, BuildDigest, Divergence};
 use syncsim_executor::locate_divergence;
-use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
 use syncsim_report::trace_text::describe_result;
 

@@ -79,7 +79,7 @@ fn saved_automerge_repo_plans_fail() {
 
 #[test]
 fn tinybase_passes_with_a_periodic_resync_and_correct_clocks() {
-    let scenario = read_scenario("sdk/typescript/template/scenario.toml");
+    let scenario = read_scenario("hosts/javascript/template/scenario.toml");
     let options = [
         ("resync_seconds", "240"),
         ("excluded_faults", "clock_offset,clock_drift,clock_jump"),

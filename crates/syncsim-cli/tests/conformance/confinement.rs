@@ -14,7 +14,7 @@ use syncsim_confinement::{HostSupport, Policy, RUNTIME_PATHS_VARIABLE, confine_c
 use crate::project::resolve_path;
 use crate::workspace::Workspace;
 
-const ENGINE_DIRECTORY: &str = "conformance/access";
+const ENGINE_DIRECTORY: &str = "tests/conformance/access";
 const ALLOWED_ACCESSES: &str = "allowed_kill_child allowed_open_stream_pair allowed_read_build \
     allowed_read_runtime_path allowed_signal_self allowed_write_null";
 /// Without `open_memory` and `trace_process`, which the host may deny by itself.

@@ -16,13 +16,13 @@ use crate::project::{
     read_scenario,
 };
 
-static NATIVE: Project = Project::new("conformance/rust", BuildTarget::Native);
-static WASM: Project = Project::new("conformance/rust", BuildTarget::Wasm);
-static PYTHON: Project = Project::new("conformance/python", BuildTarget::Native);
-static TYPESCRIPT: Project = Project::new("conformance/typescript", BuildTarget::Native);
+static NATIVE: Project = Project::new("tests/conformance/rust", BuildTarget::Native);
+static WASM: Project = Project::new("tests/conformance/rust", BuildTarget::Wasm);
+static PYTHON: Project = Project::new("tests/conformance/python", BuildTarget::Native);
+static TYPESCRIPT: Project = Project::new("tests/conformance/typescript", BuildTarget::Native);
 
 fn read_fault_scenario() -> Scenario {
-    read_scenario("conformance/scenario.toml")
+    read_scenario("tests/conformance/scenario.toml")
 }
 
 fn passes_every_fault_with_the_native_trace_hash(project: &Project) {

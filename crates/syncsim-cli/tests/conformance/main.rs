@@ -1,11 +1,11 @@
 //! The conformance suite: the same tests on native, wasm and child-process engines, and the tests
-//! of the stdio protocol and the TypeScript SDK. conformance/README.md describes the engines.
+//! of the stdio protocol and the TypeScript SDK. tests/conformance/README.md describes the engines.
 
 mod adapters;
 #[cfg(target_os = "linux")]
 mod confinement;
 #[cfg(target_os = "linux")]
-#[path = "../../../syncsim-runner-tests/tests/runner/container_filter.rs"]
+#[path = "../../../../tests/runner/tests/runner/container_filter.rs"]
 #[expect(dead_code, reason = "the tests of the runner use the rest")]
 mod container_filter;
 mod engines;

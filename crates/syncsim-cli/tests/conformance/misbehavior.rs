@@ -9,7 +9,7 @@ use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, start_executor,
 };
 
-static CHILD: Project = Project::new("conformance/misbehaving", BuildTarget::Native);
+static CHILD: Project = Project::new("tests/conformance/misbehaving", BuildTarget::Native);
 
 fn expect_failed_attempt(misbehavior: &str, limits: ExecutionLimits) -> FailedAttempt {
     let mut executor = CHILD
@@ -122,7 +122,7 @@ fn hung_child_is_located_at_its_source_line() {
         let hang = attempt.hang.expect(&attempt.message);
         assert_eq!(hang.get_location(), "misbehave in child.py");
         assert!(hang.limit.is_wall_time() || !is_sleeping);
-        let source = include_str!("../../../../conformance/misbehaving/child.py");
+        let source = include_str!("../../../../tests/conformance/misbehaving/child.py");
         let case = format!("case \"{misbehavior}\"");
         let index = source
             .lines()

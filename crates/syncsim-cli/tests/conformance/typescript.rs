@@ -16,7 +16,7 @@ use crate::project::{
     resolve_path, start_executor,
 };
 
-static SDK_TEST: Project = Project::new("sdk/typescript/test", BuildTarget::Native);
+static SDK_TEST: Project = Project::new("hosts/javascript/test", BuildTarget::Native);
 
 fn execute_misuse(misuse: &str) -> Outcome {
     let mut executor = SDK_TEST.start_executor(&[("misuse", misuse)]).unwrap();
@@ -25,7 +25,7 @@ fn execute_misuse(misuse: &str) -> Outcome {
 
 /// Returns the `file:line` of the first line with `text` in a `file` of the SDK's test engine.
 fn find_line(file: &str, text: &str) -> String {
-    let source = fs::read_to_string(resolve_path("sdk/typescript/test").join(file)).unwrap();
+    let source = fs::read_to_string(resolve_path("hosts/javascript/test").join(file)).unwrap();
     let index = source.lines().position(|line| line.contains(text));
     format!("{file}:{}", index.unwrap() + 1)
 }
@@ -62,7 +62,7 @@ pub fn create_project(directory: &Path) {
 
 /// Type-checks the project with the SDK's own compiler and Node types, then builds it.
 fn check_and_build(directory: &Path) -> Build {
-    let packages = resolve_path("sdk/typescript/node_modules");
+    let packages = resolve_path("hosts/javascript/node_modules");
     std::os::unix::fs::symlink(&packages, directory.join("node_modules")).unwrap();
     let output = Command::new(packages.join(".bin/tsc"))
         .current_dir(directory)
@@ -78,7 +78,7 @@ fn check_and_build(directory: &Path) -> Build {
 
 /// The engine passes the template's scenario, and loses an edit with `defect_option`.
 fn assert_durability_depends_on(build: &Build, defect_option: (&str, &str)) {
-    let scenario = read_scenario("sdk/typescript/template/scenario.toml");
+    let scenario = read_scenario("hosts/javascript/template/scenario.toml");
     let mut defective = start_executor(build, &[defect_option]).unwrap();
     let (seed, violation) = find_failure(&mut defective, &scenario, 30);
     assert_eq!(

@@ -12,7 +12,7 @@ use crate::project::{
 };
 use crate::typescript::{create_project, read_log};
 
-static PROBES: Project = Project::new("sdk/typescript/probes", BuildTarget::Native);
+static PROBES: Project = Project::new("hosts/javascript/probes", BuildTarget::Native);
 
 /// The template's key-value store, as one item of `localStorage`. Its `sync` waits for DELAY.
 const LOCAL_STORAGE_ADAPTER: &str = r#"
@@ -50,15 +50,15 @@ fn start_template_on_local_storage(delay: &str) -> Executor {
 }
 
 fn read_template_scenario() -> Scenario {
-    read_scenario("sdk/typescript/template/scenario.toml")
+    read_scenario("hosts/javascript/template/scenario.toml")
 }
 
 #[test]
 fn every_probe_has_the_same_result_as_on_real_node() {
     let directory = tempfile::tempdir().unwrap();
     let bundle = directory.path().join("real.cjs");
-    let mut bundler = Command::new(resolve_path("sdk/typescript/node_modules/.bin/esbuild"));
-    bundler.arg(resolve_path("sdk/typescript/probes/src/real.ts"));
+    let mut bundler = Command::new(resolve_path("hosts/javascript/node_modules/.bin/esbuild"));
+    bundler.arg(resolve_path("hosts/javascript/probes/src/real.ts"));
     let code = run_command(bundler.args(["--bundle", "--platform=node"]));
     fs::write(&bundle, code).unwrap();
     let expected = run_command(

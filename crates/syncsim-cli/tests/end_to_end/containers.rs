@@ -1,6 +1,6 @@
 //! Campaigns run, and failures of a plain host replay, under the restrictions of containers.
 
-#[path = "../../../syncsim-runner-tests/tests/runner/container_filter.rs"]
+#[path = "../../../../tests/runner/tests/runner/container_filter.rs"]
 mod container_filter;
 
 use self::container_filter::Container;

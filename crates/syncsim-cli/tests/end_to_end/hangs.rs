@@ -2,7 +2,10 @@
 
 use crate::workspace::{Workspace, assert_contains};
 
-const CHILD_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../conformance/misbehaving");
+const CHILD_DIRECTORY: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../tests/conformance/misbehaving"
+);
 
 #[test]
 fn hang_is_a_located_harness_error_whose_shrunk_plan_replays() {

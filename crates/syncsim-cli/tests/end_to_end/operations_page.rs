@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use syncsim_farm_protocol::id::generate_random_u64;
+use syncsim_farm::id::generate_random_u64;
 
 use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::config::{AdmissionConfig, ClientConfig, ConfigFile, FarmDirectory};
-use syncsim_farm_protocol::id::{CampaignId, SeedRange};
-use syncsim_farm_protocol::message::{CampaignSpec, CampaignState, FarmError};
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::config::{AdmissionConfig, ClientConfig, ConfigFile, FarmDirectory};
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::message::{CampaignSpec, CampaignState, FarmError};
 use tokio::task::JoinSet;
 
 use crate::farm::FarmGuard;

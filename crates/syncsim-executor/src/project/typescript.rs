@@ -11,10 +11,10 @@ use super::command::{create_stdio_build, run_tool};
 use crate::Build;
 use crate::ExecutorError::{self, Host, InvalidInput};
 
-static SOURCES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/typescript/src");
-static BUNDLER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/typescript/bundler");
-const MANIFEST: &str = include_str!("../../../../sdk/typescript/package.json");
-const LOCK_FILE: &str = include_str!("../../../../sdk/typescript/package-lock.json");
+static SOURCES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascript/src");
+static BUNDLER: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../hosts/javascript/bundler");
+const MANIFEST: &str = include_str!("../../../../hosts/javascript/package.json");
+const LOCK_FILE: &str = include_str!("../../../../hosts/javascript/package-lock.json");
 
 /// The first version with `vm.constants.DONT_CONTEXTIFY`, for each major version that has older ones.
 const MIN_NODE_VERSIONS: [(u32, u32); 2] = [(20, 18), (22, 8)];

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{BuildChunk, BuildManifest};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{BuildChunk, BuildManifest};
 use tokio::time::Instant;
 
 use self::file::Slot;

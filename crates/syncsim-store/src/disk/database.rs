@@ -7,7 +7,7 @@
 use redb::{BackendError, Database, StorageBackend};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
+use syncsim_farm::encoding::ProtocolVersion;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Disk, DiskFile};

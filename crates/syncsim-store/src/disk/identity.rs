@@ -1,8 +1,8 @@
 //! `store.json`: the format version of a data directory, and the node that it belongs to.
 
 use serde::{Deserialize, Serialize};
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::{ClusterId, StoreId};
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{ClusterId, StoreId};
 
 use super::Disk;
 use crate::error::StoreError;

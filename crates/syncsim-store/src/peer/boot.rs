@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use syncsim_farm_protocol::registry::FIRST_GENERATION;
+use syncsim_farm::registry::FIRST_GENERATION;
 
 /// The bits of a sequence number above these count the node's replacements.
 const RUN_BIT_COUNT: u32 = 48;
@@ -68,7 +68,7 @@ impl BootVector {
 
 #[cfg(test)]
 mod tests {
-    use syncsim_farm_protocol::registry::MAX_GENERATION;
+    use syncsim_farm::registry::MAX_GENERATION;
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
-use syncsim_farm_protocol::id::StoreId;
+use syncsim_farm::id::StoreId;
 use tokio::time::timeout;
 
 use super::PeerError;

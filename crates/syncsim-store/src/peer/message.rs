@@ -6,8 +6,8 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::id::ClusterId;
-use syncsim_farm_protocol::message::{BuildChunk, BuildManifest};
+use syncsim_farm::id::ClusterId;
+use syncsim_farm::message::{BuildChunk, BuildManifest};
 
 use super::boot::{BootId, BootVector};
 use crate::raft::log::estimate_entry_bytes;

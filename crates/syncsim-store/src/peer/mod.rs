@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::{ClusterId, StoreId};
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{ClusterId, StoreId};
 use tokio::time::timeout;
 
 pub(crate) use self::boot::{BootId, BootVector};

@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
-use syncsim_farm_protocol::message::{BuildOffer, BuildState, ExchangeResponse, HeldBuild, Lease};
-use syncsim_farm_protocol::record::TaskKind;
+use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm::message::{BuildOffer, BuildState, ExchangeResponse, HeldBuild, Lease};
+use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::build_holders::SETTLING_TIME;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use syncsim_farm_protocol::id::{MachineId, WorkerId};
-use syncsim_farm_protocol::message::{BuildState, SchedulingStatus, WorkerState};
+use syncsim_farm::id::{MachineId, WorkerId};
+use syncsim_farm::message::{BuildState, SchedulingStatus, WorkerState};
 use tokio::time::Instant;
 
 /// How many workers download from the store nodes when the tree is on.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm_protocol::id::{MachineId, SeedRange};
-use syncsim_farm_protocol::limits::MAX_LEASE_SEED_COUNT;
-use syncsim_farm_protocol::message::{BuildKey, Task, Timing};
-use syncsim_farm_protocol::record::TaskKind;
+use syncsim_farm::id::{MachineId, SeedRange};
+use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
+use syncsim_farm::message::{BuildKey, Task, Timing};
+use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};

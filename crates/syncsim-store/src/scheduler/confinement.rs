@@ -1,7 +1,7 @@
 //! Keeps native builds off workers that cannot confine them, if the farm has several teams.
 
 use syncsim_core::runner::ContainmentLevel;
-use syncsim_farm_protocol::message::{CampaignSpec, FarmError};
+use syncsim_farm::message::{CampaignSpec, FarmError};
 
 use super::state::{Scheduler, Worker};
 

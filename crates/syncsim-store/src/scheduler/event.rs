@@ -2,9 +2,9 @@
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange};
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{BuildManifest, CampaignSpec};
+use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{BuildManifest, CampaignSpec};
 
 /// A change of the committed state. Events state absolute values, so repeating one has no effect.
 ///

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use syncsim_farm_protocol::id::{MachineId, WorkerId};
-use syncsim_farm_protocol::message::{Lease, Task};
+use syncsim_farm::id::{MachineId, WorkerId};
+use syncsim_farm::message::{Lease, Task};
 use tokio::time::Instant;
 
 use super::campaign::Campaign;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use syncsim_farm_protocol::id::MachineId;
+use syncsim_farm::id::MachineId;
 
 /// The score of a machine whose first lease has not ended. A result sets it to 0.
 const INITIAL_SCORE: u8 = 2;

@@ -23,13 +23,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-pub use syncsim_farm_protocol::config::SchedulerConfig;
-use syncsim_farm_protocol::id::{CampaignId, WorkerId};
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{
+pub use syncsim_farm::config::SchedulerConfig;
+use syncsim_farm::id::{CampaignId, WorkerId};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{
     CampaignSpec, ExchangeResponse, FarmError, FleetStatus, SchedulingStatus, WorkerState,
 };
-use syncsim_farm_protocol::record::RecordBatch;
+use syncsim_farm::record::RecordBatch;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 

@@ -2,9 +2,9 @@
 //!
 //! A preempted task counts no attempt, and starts again when a slot is idle.
 
-use syncsim_farm_protocol::id::LeaseId;
-use syncsim_farm_protocol::message::{ExchangeResponse, Lease};
-use syncsim_farm_protocol::record::TaskKind;
+use syncsim_farm::id::LeaseId;
+use syncsim_farm::message::{ExchangeResponse, Lease};
+use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::assignment::JobSlot;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use syncsim_farm_protocol::id::{LeaseId, WorkerId};
-use syncsim_farm_protocol::message::{HeldBuild, HeldLease, WorkerState};
-use syncsim_farm_protocol::record::TaskKind;
+use syncsim_farm::id::{LeaseId, WorkerId};
+use syncsim_farm::message::{HeldBuild, HeldLease, WorkerState};
+use syncsim_farm::record::TaskKind;
 use tokio::time::Instant;
 
 use super::lease::ActiveLease;

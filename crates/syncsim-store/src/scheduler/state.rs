@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use syncsim_farm_protocol::config::SchedulerConfig;
-use syncsim_farm_protocol::id::{CampaignId, LeaseId, SeedRange, WorkerId};
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{
+use syncsim_farm::config::SchedulerConfig;
+use syncsim_farm::id::{CampaignId, LeaseId, SeedRange, WorkerId};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{
     BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
 };
-use syncsim_farm_protocol::record::{RecordBatch, TaskKind};
+use syncsim_farm::record::{RecordBatch, TaskKind};
 use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;

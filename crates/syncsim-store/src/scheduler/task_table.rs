@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use syncsim_farm_protocol::id::{MachineId, WorkerId};
-use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
+use syncsim_farm::id::{MachineId, WorkerId};
+use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use syncsim_core::runner::AttemptFailureCause;
-use syncsim_farm_protocol::id::{ExecutionId, MachineId, WorkerId};
-use syncsim_farm_protocol::message::{ExchangeResponse, Lease};
-use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch};
+use syncsim_farm::id::{ExecutionId, MachineId, WorkerId};
+use syncsim_farm::message::{ExchangeResponse, Lease};
+use syncsim_farm::record::{AttemptRecord, RecordBatch};
 use tokio::time::Instant;
 
 use super::state::{Scheduler, Worker, is_waiting};

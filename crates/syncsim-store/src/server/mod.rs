@@ -11,11 +11,11 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Router, routing};
 use bytes::Bytes;
-use syncsim_farm_protocol::config::{ConfigFile, StoreConfig};
-use syncsim_farm_protocol::http::{TlsContext, bind_listener, create_rpc_router, serve_router};
-use syncsim_farm_protocol::id::generate_random_u64;
-use syncsim_farm_protocol::identity::Identity;
-use syncsim_farm_protocol::limits::MAX_MESSAGE_BYTES;
+use syncsim_farm::config::{ConfigFile, StoreConfig};
+use syncsim_farm::http::{TlsContext, bind_listener, create_rpc_router, serve_router};
+use syncsim_farm::id::generate_random_u64;
+use syncsim_farm::identity::Identity;
+use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use tokio::net::TcpListener;
 
 use self::transport::HttpPeerTransport;

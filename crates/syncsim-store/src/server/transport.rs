@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use syncsim_farm_protocol::config::FarmAccess;
-use syncsim_farm_protocol::http::{Connection, TlsContext};
-use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::identity::Identity;
+use syncsim_farm::config::FarmAccess;
+use syncsim_farm::http::{Connection, TlsContext};
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::Identity;
 
 use super::PEER_PATH;
 use crate::peer::{PeerChannel, PeerTransport};

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::limits::{MAX_NAME_BYTES, MAX_WAIT};
-use syncsim_farm_protocol::message::{CampaignSpec, FarmError, Response};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::limits::{MAX_NAME_BYTES, MAX_WAIT};
+use syncsim_farm::message::{CampaignSpec, FarmError, Response};
 use tokio::time::timeout;
 
 use super::RequestContext;

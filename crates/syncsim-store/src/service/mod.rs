@@ -9,9 +9,9 @@ mod version;
 use std::sync::{Arc, Mutex};
 
 use openraft::rt::WatchReceiver;
-use syncsim_farm_protocol::id::{self, CampaignId};
-use syncsim_farm_protocol::identity::{Identity, TeamName};
-use syncsim_farm_protocol::message::{ExchangeRequest, FarmError, Reply, Request, Response};
+use syncsim_farm::id::{self, CampaignId};
+use syncsim_farm::identity::{Identity, TeamName};
+use syncsim_farm::message::{ExchangeRequest, FarmError, Reply, Request, Response};
 
 use self::leadership::{Leadership, describe_unavailable};
 use crate::error::StoreError;

@@ -2,10 +2,8 @@
 
 use openraft::rt::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
-use syncsim_farm_protocol::id::{Digest, LogId};
-use syncsim_farm_protocol::message::{
-    FarmError, FarmStatus, NodeRole, NodeStatus, ReplicaStatus, Response,
-};
+use syncsim_farm::id::{Digest, LogId};
+use syncsim_farm::message::{FarmError, FarmStatus, NodeRole, NodeStatus, ReplicaStatus, Response};
 
 use super::leadership::get_leading_vote;
 use super::{RequestContext, convert_log_id};

@@ -3,9 +3,9 @@
 
 use std::fmt::Display;
 
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::message::FarmError;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::StoreId;
+use syncsim_farm::message::FarmError;
 
 use super::RequestContext;
 use super::leadership::Leadership;

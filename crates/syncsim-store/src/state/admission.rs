@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::result::Coverage;
-use syncsim_farm_protocol::config::AdmissionConfig;
-use syncsim_farm_protocol::encoding::since_version_2;
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{CampaignSpec, FarmError};
+use syncsim_farm::config::AdmissionConfig;
+use syncsim_farm::encoding::since_version_2;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{CampaignSpec, FarmError};
 
 use super::campaign::{Campaign, Totals};
 use super::command::{RequestError, Transaction};

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::Checkpoints;
-use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange};
-use syncsim_farm_protocol::verdict::{Fingerprint, Verdict};
+use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange};
+use syncsim_farm::verdict::{Fingerprint, Verdict};
 
 use super::campaign::Campaign;
 use super::key::{self, CampaignData};

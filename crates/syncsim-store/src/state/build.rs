@@ -3,8 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::BuildManifest;
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::BuildManifest;
 
 use super::command::Transaction;
 use super::key;

@@ -4,9 +4,9 @@ use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::id::{CampaignId, Digest, SeedRange};
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{
+use syncsim_farm::id::{CampaignId, Digest, SeedRange};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{
     CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError,
 };
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use syncsim_farm_protocol::encoding::ProtocolVersion;
+use syncsim_farm::encoding::ProtocolVersion;
 
 use super::rows::Changes;
 use super::{State, key};

@@ -1,11 +1,11 @@
 //! The commands of the replicated log. Applying one depends on nothing but the rows.
 
 use serde::{Deserialize, Serialize};
-use syncsim_farm_protocol::encoding::{EncodingError, ProtocolVersion};
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::message::{BuildManifest, FarmError};
-use syncsim_farm_protocol::record::RecordBatch;
+use syncsim_farm::encoding::{EncodingError, ProtocolVersion};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::message::{BuildManifest, FarmError};
+use syncsim_farm::record::RecordBatch;
 
 use super::admission::Submission;
 use super::rows::Rows;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::result::Coverage;
-use syncsim_farm_protocol::encoding::core_value::Embedded;
-use syncsim_farm_protocol::id::CampaignId;
+use syncsim_farm::encoding::core_value::Embedded;
+use syncsim_farm::id::CampaignId;
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;

@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::HarnessErrorReason;
-use syncsim_farm_protocol::encoding::{core_value, encode_canonically};
-use syncsim_farm_protocol::id::{CampaignId, Digest};
-use syncsim_farm_protocol::message::{FailureGroup, HarnessErrorGroup, ShrinkState};
-use syncsim_farm_protocol::record::ShrinkResult;
-use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_farm::encoding::{core_value, encode_canonically};
+use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::message::{FailureGroup, HarnessErrorGroup, ShrinkState};
+use syncsim_farm::record::ShrinkResult;
+use syncsim_farm::verdict::Verdict;
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;

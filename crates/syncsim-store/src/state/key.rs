@@ -3,8 +3,8 @@
 
 use syncsim_core::id::Seed;
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::id::{CampaignId, Digest};
-use syncsim_farm_protocol::identity::TeamName;
+use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::identity::TeamName;
 
 pub const APPLIED: &[u8] = &[0];
 pub const STORED_SIZE: &[u8] = &[1];

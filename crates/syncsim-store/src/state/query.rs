@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::id::{CampaignId, SeedRange};
-use syncsim_farm_protocol::identity::TeamName;
-use syncsim_farm_protocol::limits::MAX_PAGE_SEED_COUNT;
-use syncsim_farm_protocol::message::{
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::limits::MAX_PAGE_SEED_COUNT;
+use syncsim_farm::message::{
     CampaignPage, CampaignStatus, FailureEntry, FailurePage, Page, TeamQueue, VerdictEntry,
     VerdictPage,
 };

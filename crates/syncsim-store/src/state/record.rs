@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::id::{CampaignId, MachineId, SeedRange};
-use syncsim_farm_protocol::message::{CampaignCounts, CampaignState, ShrinkState};
-use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
-use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
+use syncsim_farm::message::{CampaignCounts, CampaignState, ShrinkState};
+use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
+use syncsim_farm::verdict::Verdict;
 
 use super::block::{Block, Slot, get_block_index};
 use super::campaign::Campaign;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use redb::ReadableTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
+use syncsim_farm::encoding::ProtocolVersion;
 
 use super::checkpoint::Checkpoint;
 use super::key;

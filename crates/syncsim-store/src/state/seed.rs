@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome, Violation};
 use syncsim_core::runner::AttemptFailureCause;
-use syncsim_farm_protocol::id::MachineId;
-use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
-use syncsim_farm_protocol::message::ShrinkState;
-use syncsim_farm_protocol::record::{
+use syncsim_farm::id::MachineId;
+use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
+use syncsim_farm::message::ShrinkState;
+use syncsim_farm::record::{
     AttemptRecord, ResultRecord, ShrinkResult, TaskKind, find_hang_attempt,
 };
-use syncsim_farm_protocol::verdict::{
+use syncsim_farm::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
 };
 
@@ -106,7 +106,7 @@ pub(super) struct SeedState {
 impl Rows {
     pub(super) fn load_seed(
         &self,
-        campaign: syncsim_farm_protocol::id::CampaignId,
+        campaign: syncsim_farm::id::CampaignId,
         seed: Seed,
         slot: Slot,
     ) -> Result<SeedState, StoreError> {

@@ -1,6 +1,6 @@
 //! Bounded queues, disk reservation, idempotent submission, cancellation and deletion.
 
-use syncsim_farm_protocol::message::{CampaignState, FarmError};
+use syncsim_farm::message::{CampaignState, FarmError};
 
 use crate::farm::{TestFarm, create_client, create_spec, get_farm_error, wait_until};
 

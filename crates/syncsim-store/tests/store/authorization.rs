@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::http::{Connection, TlsContext};
-use syncsim_farm_protocol::identity::Identity;
-use syncsim_farm_protocol::message::{CampaignState, FarmError, Request};
+use syncsim_farm::http::{Connection, TlsContext};
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::{CampaignState, FarmError, Request};
 
 use crate::farm::{TestFarm, create_client, create_exchange, get_farm_error};
 

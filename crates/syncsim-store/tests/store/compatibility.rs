@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use syncsim_farm_protocol::id::CampaignId;
-use syncsim_farm_protocol::message::{Request, Response};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::{Request, Response};
 use syncsim_store::NodeIdentity;
 
 use crate::farm::{TestFarm, create_client};

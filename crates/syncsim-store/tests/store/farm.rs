@@ -7,18 +7,18 @@ use std::time::Duration;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Outcome;
 use syncsim_core::runner::{BuildDigest, ContainmentLevel};
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::config::{
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmAccess, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
 };
-use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::http::{HttpTransport, TlsContext};
-use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange, StoreId};
-use syncsim_farm_protocol::message::{
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::http::{HttpTransport, TlsContext};
+use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange, StoreId};
+use syncsim_farm::message::{
     CampaignSpec, Environment, ExchangeRequest, FarmError, NodeRole, Request, WorkerState,
 };
-use syncsim_farm_protocol::record::{RecordBatch, ResultRecord};
+use syncsim_farm::record::{RecordBatch, ResultRecord};
 use syncsim_store::{Settings, StoreError, initialize_store, run_store_with_settings};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;

@@ -5,8 +5,8 @@ use std::fs;
 use std::time::Duration;
 
 use syncsim_core::id::TraceHash;
-use syncsim_farm_protocol::limits::BUILD_CHUNK_BYTES;
-use syncsim_farm_protocol::message::{BuildChunk, BuildManifest, CampaignState, Request};
+use syncsim_farm::limits::BUILD_CHUNK_BYTES;
+use syncsim_farm::message::{BuildChunk, BuildManifest, CampaignState, Request};
 use syncsim_store::{StoreError, initialize_store};
 
 use crate::farm::{TestFarm, create_pass, create_spec, wait_until};

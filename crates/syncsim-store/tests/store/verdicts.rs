@@ -4,13 +4,13 @@ use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{Oracle, Outcome, Violation};
 use syncsim_core::runner::AttemptFailureCause;
-use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::id::{CampaignId, ExecutionId};
-use syncsim_farm_protocol::message::{CampaignState, ShrinkState};
-use syncsim_farm_protocol::record::{
+use syncsim_farm::document::Document;
+use syncsim_farm::id::{CampaignId, ExecutionId};
+use syncsim_farm::message::{CampaignState, ShrinkState};
+use syncsim_farm::record::{
     AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult, TaskKind,
 };
-use syncsim_farm_protocol::verdict::Verdict;
+use syncsim_farm::verdict::Verdict;
 
 use crate::farm::{TestFarm, create_pass};
 

@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::id::Digest;
-use syncsim_farm_protocol::limits::BUILD_CHUNK_BYTES;
-use syncsim_farm_protocol::message::BuildManifest;
+use syncsim_farm::id::Digest;
+use syncsim_farm::limits::BUILD_CHUNK_BYTES;
+use syncsim_farm::message::BuildManifest;
 
 /// Beyond this size, the least recently used files are deleted.
 const MAX_CACHE_BYTES: u64 = 2 << 30;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_core::runner::BuildDigest;
-use syncsim_farm_protocol::message::{BuildChunk, FarmError};
+use syncsim_farm::message::{BuildChunk, FarmError};
 use tokio::sync::watch;
 
 use super::cache::BuildCache;

@@ -4,13 +4,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use syncsim_farm_protocol::client::FarmClient;
-use syncsim_farm_protocol::http::{Connection, TlsContext};
-use syncsim_farm_protocol::id::{Digest, generate_random_u64};
-use syncsim_farm_protocol::identity::Identity;
-use syncsim_farm_protocol::message::{
-    BuildChunk, BuildManifest, BuildOffer, FarmError, Request, Response,
-};
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::http::{Connection, TlsContext};
+use syncsim_farm::id::{Digest, generate_random_u64};
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::{BuildChunk, BuildManifest, BuildOffer, FarmError, Request, Response};
 use tokio::time::{Instant, timeout};
 
 use super::chunk_server::{CHUNK_WAIT, ChunkPublisher};

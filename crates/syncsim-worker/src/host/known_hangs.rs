@@ -10,7 +10,7 @@ use syncsim_core::runner::hang::Hang;
 use syncsim_core::runner::watchdog::WALL_TIME_FACTOR;
 use syncsim_core::runner::{Attempt, ExecutionLimits};
 use syncsim_executor::{Executor, ExecutorError, PlanSource};
-use syncsim_farm_protocol::id::Digest;
+use syncsim_farm::id::Digest;
 
 use crate::backend::Job;
 

@@ -6,8 +6,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use syncsim_core::runner::Attempt;
-use syncsim_farm_protocol::http::TlsContext;
-use syncsim_farm_protocol::record::RecordBatch;
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::record::RecordBatch;
 
 use crate::backend::{ExchangeEvent, JobOutput, TaskOutcome};
 

@@ -19,14 +19,14 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use syncsim_executor::{check_confinement, protect_path};
-use syncsim_farm_protocol::client::{ClientError, FarmClient};
-use syncsim_farm_protocol::config::{ConfigError, ConfigFile, WorkerConfig};
-use syncsim_farm_protocol::http::{
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::config::{ConfigError, ConfigFile, WorkerConfig};
+use syncsim_farm::http::{
     Connection, HttpTransport, TlsContext, bind_listener, create_rpc_router, serve_router,
 };
-use syncsim_farm_protocol::id::{ClusterId, MachineId, generate_random_u64};
-use syncsim_farm_protocol::limits::MAX_JOB_COUNT;
-use syncsim_farm_protocol::message::{FarmError, Reply, Request, Response};
+use syncsim_farm::id::{ClusterId, MachineId, generate_random_u64};
+use syncsim_farm::limits::MAX_JOB_COUNT;
+use syncsim_farm::message::{FarmError, Reply, Request, Response};
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 

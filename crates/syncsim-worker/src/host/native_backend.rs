@@ -5,9 +5,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
 
 use syncsim_executor::{Build, Executor};
-use syncsim_farm_protocol::client::{BoxFuture, FarmClient};
-use syncsim_farm_protocol::http::TlsContext;
-use syncsim_farm_protocol::message::{BuildKey, BuildOffer};
+use syncsim_farm::client::{BoxFuture, FarmClient};
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::message::{BuildKey, BuildOffer};
 
 use super::cache::{BuildCache, CacheLookup};
 use super::chunk_server::ChunkServer;

@@ -1,7 +1,7 @@
 //! Hides a farm's keys and data from engines.
 
 use syncsim_executor::protect_path;
-use syncsim_farm_protocol::config::{FarmAccess, FarmDirectory};
+use syncsim_farm::config::{FarmAccess, FarmDirectory};
 
 /// A team's key is this far beneath its farm directory: `clients/TEAM/private.key`.
 const MAX_KEY_DEPTH: usize = 3;

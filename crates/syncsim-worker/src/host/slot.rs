@@ -10,9 +10,9 @@ use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, Failed
 use syncsim_core::scenario::Scenario;
 use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, PlanSource};
-use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::message::{BuildKey, Environment, Task};
-use syncsim_farm_protocol::record::{ShrinkResult, TaskKind};
+use syncsim_farm::document::Document;
+use syncsim_farm::message::{BuildKey, Environment, Task};
+use syncsim_farm::record::{ShrinkResult, TaskKind};
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use syncsim_core::runner::ContainmentLevel;
-use syncsim_farm_protocol::client::{BoxFuture, Transport, TransportError};
-use syncsim_farm_protocol::config::{FarmDirectory, FarmOptions};
-use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::limits::BUILD_CHUNK_BYTES;
-use syncsim_farm_protocol::message::{BuildChunk, BuildManifest, BuildOffer, Environment};
+use syncsim_farm::client::{BoxFuture, Transport, TransportError};
+use syncsim_farm::config::{FarmDirectory, FarmOptions};
+use syncsim_farm::id::StoreId;
+use syncsim_farm::limits::BUILD_CHUNK_BYTES;
+use syncsim_farm::message::{BuildChunk, BuildManifest, BuildOffer, Environment};
 use tempfile::TempDir;
 
 use super::cache::CacheLookup;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use syncsim_farm_protocol::message::{BuildKey, BuildOffer, BuildState, HeldBuild};
+use syncsim_farm::message::{BuildKey, BuildOffer, BuildState, HeldBuild};
 use tokio::time::Instant;
 
 use super::outbox::truncate_text;

@@ -2,9 +2,9 @@
 
 use syncsim_core::result::{HarnessError, HarnessErrorReason, Outcome};
 use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::encoding::core_value::is_known_in;
-use syncsim_farm_protocol::message::CampaignSpec;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::encoding::core_value::is_known_in;
+use syncsim_farm::message::CampaignSpec;
 
 use crate::backend::TaskOutcome;
 

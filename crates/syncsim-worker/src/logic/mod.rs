@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use syncsim_farm_protocol::client::{ClientError, FarmClient, compute_retry_delay};
-use syncsim_farm_protocol::id::MachineId;
-use syncsim_farm_protocol::message::{
+use syncsim_farm::client::{ClientError, FarmClient, compute_retry_delay};
+use syncsim_farm::id::MachineId;
+use syncsim_farm::message::{
     BuildKey, ExchangeRequest, ExchangeResponse, FarmError, Request, Response,
 };
 use tokio::time::{Instant, sleep_until};

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::{CampaignId, LeaseId, WorkerId};
-use syncsim_farm_protocol::message::{
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease, Task,
     Timing, WorkerState,
 };

@@ -1,11 +1,11 @@
 //! What a farm waits for, and the command that helps.
 
 use serde::Serialize;
-use syncsim_farm_protocol::client::ClientError;
-use syncsim_farm_protocol::id::StoreId;
-use syncsim_farm_protocol::identity::Identity;
-use syncsim_farm_protocol::message::NodeRole;
-use syncsim_farm_protocol::registry::Expiry;
+use syncsim_farm::client::ClientError;
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::NodeRole;
+use syncsim_farm::registry::Expiry;
 
 use super::StoreReport;
 

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use syncsim_farm_protocol::authority::Authority;
-use syncsim_farm_protocol::client::ClientError;
-use syncsim_farm_protocol::config::{ClientConfig, ConfigFile, FarmAccess, FarmDirectory};
-use syncsim_farm_protocol::http::TlsContext;
-use syncsim_farm_protocol::id::{ClusterId, LogId, StoreId};
-use syncsim_farm_protocol::identity::Identity;
-use syncsim_farm_protocol::message::{FleetStatus, NodeRole, TeamQueue};
-use syncsim_farm_protocol::registry::Expiry;
+use syncsim_farm::authority::Authority;
+use syncsim_farm::client::ClientError;
+use syncsim_farm::config::{ClientConfig, ConfigFile, FarmAccess, FarmDirectory};
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::id::{ClusterId, LogId, StoreId};
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::{FleetStatus, NodeRole, TeamQueue};
+use syncsim_farm::registry::Expiry;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
 use self::diagnosis::{Diagnosis, diagnose_farm};

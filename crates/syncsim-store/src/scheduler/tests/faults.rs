@@ -6,10 +6,10 @@ use std::time::Duration;
 use proptest::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_core::runner::AttemptFailureCause;
-use syncsim_farm_protocol::id::{ExecutionId, SeedRange};
-use syncsim_farm_protocol::limits::MAX_ATTEMPT_COUNT;
-use syncsim_farm_protocol::message::{HeldLease, WorkerState};
-use syncsim_farm_protocol::record::{AttemptRecord, RecordBatch, TaskKind};
+use syncsim_farm::id::{ExecutionId, SeedRange};
+use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
+use syncsim_farm::message::{HeldLease, WorkerState};
+use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
 
 use super::fixture::{Fixture, create_worker};
 

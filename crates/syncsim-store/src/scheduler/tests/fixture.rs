@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
-use syncsim_farm_protocol::document::Document;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::{CampaignId, ExecutionId, MachineId, SeedRange, WorkerId};
-use syncsim_farm_protocol::message::*;
-use syncsim_farm_protocol::record::AttemptRecord;
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange, WorkerId};
+use syncsim_farm::message::*;
+use syncsim_farm::record::AttemptRecord;
 use tokio::time::Instant;
 
 use crate::scheduler::state::Scheduler;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_farm_protocol::encoding::ProtocolVersion;
-use syncsim_farm_protocol::id::{MachineId, SeedRange};
-use syncsim_farm_protocol::message::{BuildKey, BuildState, HeldBuild, Task, WorkerState};
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{MachineId, SeedRange};
+use syncsim_farm::message::{BuildKey, BuildState, HeldBuild, Task, WorkerState};
 
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
 use crate::scheduler::{AttemptCounts, SchedulerEvent, SeedProgress};

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_farm_protocol::id::{CampaignId, SeedRange};
-use syncsim_farm_protocol::message::{Lease, Task, WorkerState};
-use syncsim_farm_protocol::record::TaskKind;
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::message::{Lease, Task, WorkerState};
+use syncsim_farm::record::TaskKind;
 
 use super::fixture::{Fixture, MANY_SEEDS, create_worker};
 use crate::scheduler::{AttemptCounts, PendingShrink, SchedulerEvent};

@@ -1,0 +1,196 @@
+//! The client against scripted store nodes, under paused time.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use proptest::prelude::*;
+use syncsim_farm::client::*;
+use syncsim_farm::id::{CampaignId, ClusterId, LogId, StoreId};
+use syncsim_farm::limits::BUILD_CHUNK_BYTES;
+use syncsim_farm::message::*;
+use tokio::time::Instant;
+
+const CLUSTER_ID: ClusterId = ClusterId(7);
+const REQUEST: Request = Request::DeleteCampaign {
+    campaign: CampaignId(1),
+};
+
+/// The script returns `None` for a node that never answers.
+struct ScriptedTransport<F>(F);
+
+impl<F: Fn(StoreId, &Request) -> Option<Reply> + Send + Sync> Transport for ScriptedTransport<F> {
+    fn send_request<'a>(
+        &'a self,
+        store: StoreId,
+        request: &'a Request,
+    ) -> BoxFuture<'a, Result<Reply, TransportError>> {
+        match self.0(store, request) {
+            Some(reply) => Box::pin(std::future::ready(Ok(reply))),
+            None => Box::pin(std::future::pending()),
+        }
+    }
+}
+
+fn create_client(
+    script: impl Fn(StoreId, &Request) -> Option<Reply> + Send + Sync + 'static,
+) -> FarmClient {
+    FarmClient::new(Arc::new(ScriptedTransport(script)), CLUSTER_ID, 5)
+}
+
+fn create_reply(result: Result<Response, FarmError>) -> Option<Reply> {
+    Some(Reply {
+        cluster_id: CLUSTER_ID,
+        log_id: None,
+        result,
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_follows_the_leader_hint_and_remembers_it() {
+    let calls = Arc::new(Mutex::new(Vec::new()));
+    let recorded_calls = calls.clone();
+    let client = create_client(move |store, _| {
+        recorded_calls.lock().unwrap().push(store);
+        create_reply(match store {
+            1 => Err(FarmError::NotLeader { leader: Some(99) }),
+            2 => Err(FarmError::NotLeader { leader: Some(5) }),
+            _ => Ok(Response::Done),
+        })
+    });
+    client.call_leader(&REQUEST).await.unwrap();
+    client.call_leader(&REQUEST).await.unwrap();
+    assert_eq!(*calls.lock().unwrap(), [1, 2, 5, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_leader_is_replaced_within_a_second() {
+    let client = create_client(|id, request| match (id, request) {
+        (1 | 2, _) => None,
+        (_, Request::GetNodeStatus) => {
+            let role = if id == 4 {
+                NodeRole::Leader
+            } else {
+                NodeRole::Follower
+            };
+            create_reply(Ok(Response::Node(NodeStatus {
+                id,
+                role,
+                leader: None,
+                last_applied: None,
+            })))
+        }
+        _ => create_reply(Ok(Response::Done)),
+    });
+    let start = Instant::now();
+    client.call_leader(&REQUEST).await.unwrap();
+    assert!(start.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_farm_ends_the_call_but_a_refusal_is_not_retried() {
+    let result = create_client(|_, _| None).call_leader(&REQUEST).await;
+    assert!(
+        matches!(result, Err(ClientError::Unreachable(_))),
+        "{result:?}"
+    );
+    let client = create_client(|_, _| create_reply(Err(FarmError::Refused("full".to_owned()))));
+    let result = client.call_leader(&REQUEST).await;
+    assert!(
+        matches!(result, Err(ClientError::Farm(FarmError::Refused(_)))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn reply_of_another_farm_is_an_error() {
+    let client = create_client(|_, _| {
+        Some(Reply {
+            cluster_id: ClusterId(8),
+            log_id: None,
+            result: Ok(Response::Done),
+        })
+    });
+    assert!(matches!(
+        client.call_leader(&REQUEST).await,
+        Err(ClientError::WrongCluster { .. })
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_id_below_a_confirmed_one_is_a_regression() {
+    for (term, index, expected) in [(2, 10, false), (3, 11, false), (3, 9, true), (1, 12, true)] {
+        let log_ids = Mutex::new(vec![LogId { term, index }, LogId { term: 2, index: 10 }]);
+        let client = create_client(move |_, _| {
+            let log_id = log_ids.lock().unwrap().pop();
+            Some(Reply {
+                cluster_id: CLUSTER_ID,
+                log_id,
+                result: Ok(Response::Done),
+            })
+        });
+        client.call_leader(&REQUEST).await.unwrap();
+        let result = client.call_leader(&REQUEST).await;
+        assert_eq!(
+            matches!(result, Err(ClientError::LogRegression { .. })),
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_starts_again_when_a_new_leader_lacks_chunks() {
+    let put_count = Arc::new(AtomicU64::new(0));
+    let counter = put_count.clone();
+    let client = create_client(move |_, request| {
+        create_reply(match request {
+            Request::GetBuild { .. } => Ok(Response::Build(None)),
+            Request::CommitBuild(_) if counter.load(Ordering::Relaxed) < 4 => {
+                Err(FarmError::UploadIncomplete)
+            }
+            Request::CommitBuild(_) => Ok(Response::Done),
+            _ => {
+                counter.fetch_add(1, Ordering::Relaxed);
+                Ok(Response::Done)
+            }
+        })
+    });
+    client
+        .upload_build(&vec![1; BUILD_CHUNK_BYTES + 1])
+        .await
+        .unwrap();
+    assert_eq!(put_count.load(Ordering::Relaxed), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_skips_nodes_with_a_corrupt_or_missing_chunk() {
+    let manifest = BuildManifest::from_content(b"build");
+    let build = manifest.digest;
+    let client = create_client(move |store, request| {
+        create_reply(match (store, request) {
+            (_, Request::GetBuild { .. }) => Ok(Response::Build(Some(manifest.clone()))),
+            (1, _) => Ok(Response::BuildChunk(BuildChunk::compress(b"built"))),
+            (2, _) => Ok(Response::BuildChunk(BuildChunk::compress(
+                &[0; 2 * BUILD_CHUNK_BYTES],
+            ))),
+            (3, _) => Err(FarmError::NotFound("build".to_owned())),
+            _ => Ok(Response::BuildChunk(BuildChunk::compress(b"build"))),
+        })
+    });
+    assert_eq!(client.download_build(build).await.unwrap(), b"build");
+}
+
+proptest! {
+    #[test]
+    fn decoded_request_survives_both_encodings(
+        variant in 0..16u8,
+        rest in prop::collection::vec(prop_oneof![0..4u8, any::<u8>()], 0..200),
+    ) {
+        if let Ok(request) = postcard::from_bytes::<Request>(&[&[variant], &rest[..]].concat()) {
+            let json = serde_json::to_string(&request).unwrap();
+            prop_assert_eq!(&serde_json::from_str::<Request>(&json).unwrap(), &request);
+            let bytes = postcard::to_stdvec(&request).unwrap();
+            prop_assert_eq!(postcard::from_bytes::<Request>(&bytes).unwrap(), request);
+        }
+    }
+}

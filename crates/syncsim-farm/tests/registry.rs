@@ -1,0 +1,355 @@
+//! Renewal, revocation, replacement and rotation on running servers, over real sockets on loopback.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair};
+use syncsim_farm::authority::{Authority, Delivery};
+use syncsim_farm::config::*;
+use syncsim_farm::http::*;
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::{Identity, TeamName};
+use syncsim_farm::message::*;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+
+/// A farm of one node. Each process runs from its own copy of its directory, which no command writes to.
+struct TestFarm {
+    root: TempDir,
+    directory: FarmDirectory,
+    /// Notified when the node receives `GetFarmStatus`, which it never answers.
+    request_held: Arc<Notify>,
+}
+
+fn get_team() -> Identity {
+    Identity::Client {
+        team: TeamName::default(),
+    }
+}
+
+async fn bind_loopback() -> (TcpListener, String) {
+    let listener = bind_listener("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+impl TestFarm {
+    async fn create() -> (Self, TcpListener) {
+        let root = tempfile::tempdir().unwrap();
+        let (listener, address) = bind_loopback().await;
+        let directory = FarmDirectory::new(root.path().join("farm"));
+        let options = FarmOptions {
+            store_addresses: vec![address],
+            teams: vec![TeamName::default()],
+            worker_port: 0,
+        };
+        directory.generate(&options).unwrap();
+        (
+            Self {
+                root,
+                directory,
+                request_held: Arc::default(),
+            },
+            listener,
+        )
+    }
+
+    fn copy_role(&self, identity: &Identity) -> FarmAccess {
+        let target = tempfile::tempdir_in(self.root.path()).unwrap().keep();
+        for entry in fs::read_dir(self.directory.get_role_directory(identity)).unwrap() {
+            let entry = entry.unwrap();
+            fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+        match identity {
+            Identity::Store(_) => StoreConfig::load(&target.join("store.toml")).unwrap().farm,
+            Identity::Worker => {
+                WorkerConfig::load(&target.join("worker.toml"))
+                    .unwrap()
+                    .farm
+            }
+            Identity::Client { .. } => {
+                ClientConfig::load(&target.join("client.toml"))
+                    .unwrap()
+                    .farm
+            }
+        }
+    }
+
+    fn start_server(&self, access: &FarmAccess, listener: TcpListener) -> JoinHandle<()> {
+        let cluster_id = access.cluster_id;
+        let request_held = self.request_held.clone();
+        let router = create_rpc_router(cluster_id, move |_, request| {
+            let request_held = request_held.clone();
+            async move {
+                if request == Request::GetFarmStatus {
+                    request_held.notify_one();
+                    std::future::pending::<()>().await;
+                }
+                Reply {
+                    cluster_id,
+                    log_id: None,
+                    result: Ok(Response::Done),
+                }
+            }
+        });
+        tokio::spawn(serve_router(
+            listener,
+            TlsContext::load(access).unwrap(),
+            router,
+        ))
+    }
+
+    async fn publish_change(
+        &self,
+        change: impl FnOnce(&mut Authority) -> Result<(), ConfigError>,
+    ) -> Vec<(StoreId, Delivery)> {
+        let mut authority = Authority::open(&self.directory).unwrap();
+        change(&mut authority).unwrap();
+        authority.publish().await.unwrap()
+    }
+
+    /// Gives every holder a certificate as release 0.1 did, and deletes the registry.
+    fn remove_registry(&self) {
+        let cluster_id = self.copy_role(&get_team()).cluster_id;
+        let authority_path = self.directory.get_root().join("authority");
+        let read_key = |path: &Path| KeyPair::from_pem(&fs::read_to_string(path).unwrap()).unwrap();
+        let mut parameters = CertificateParams::default();
+        parameters
+            .distinguished_name
+            .push(DnType::CommonName, format!("syncsim {cluster_id}"));
+        let issuer = Issuer::new(parameters, read_key(&authority_path.join("ca.key")));
+        for identity in [Identity::Store(1), Identity::Worker, get_team()] {
+            let path = self.directory.get_role_directory(&identity);
+            let mut parameters = CertificateParams::new([identity.to_dns_name()]).unwrap();
+            parameters.extended_key_usages = vec![
+                ExtendedKeyUsagePurpose::ClientAuth,
+                ExtendedKeyUsagePurpose::ServerAuth,
+            ];
+            let certificate = parameters.signed_by(&read_key(&path.join("private.key")), &issuer);
+            fs::write(path.join("certificate.pem"), certificate.unwrap().pem()).unwrap();
+            fs::remove_file(path.join("registry.json")).unwrap();
+        }
+        fs::remove_file(authority_path.join("registry.json")).unwrap();
+    }
+}
+
+fn connect(access: &FarmAccess) -> Connection {
+    Connection::new(
+        &TlsContext::load(access).unwrap(),
+        &access.store_addresses[0],
+        Identity::Store(1),
+    )
+}
+
+/// Sends a request on a new connection, and returns `"ok"` or the error's message.
+async fn probe_access(access: &FarmAccess) -> String {
+    match connect(access).send_request(&Request::GetNodeStatus).await {
+        Ok(reply) => reply
+            .result
+            .map_or_else(|error| error.to_string(), |_| "ok".to_owned()),
+        Err(error) => error.to_string(),
+    }
+}
+
+/// Waits until the outcome has `expected`. A rejected connection may close before its reply is sent.
+async fn wait_for_outcome(access: &FarmAccess, expected: &str) {
+    let mut outcome = String::new();
+    for _ in 0..3000 {
+        outcome = probe_access(access).await;
+        if outcome.contains(expected) {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    panic!("{expected:?} is not in {outcome:?}");
+}
+
+#[tokio::test]
+async fn revocation_ends_an_open_request_and_survives_a_restart() {
+    let (farm, listener) = TestFarm::create().await;
+    let store = farm.copy_role(&Identity::Store(1));
+    let client = farm.copy_role(&get_team());
+    let server = farm.start_server(&store, listener);
+    let connection = connect(&client);
+    let revoke = async {
+        farm.request_held.notified().await;
+        farm.publish_change(|authority| authority.revoke(&get_team()))
+            .await
+    };
+    let (reply, deliveries) =
+        tokio::join!(connection.send_request(&Request::GetFarmStatus), revoke);
+    assert!(reply.is_err());
+    assert!(
+        matches!(deliveries[..], [(1, Delivery::Confirmed)]),
+        "{deliveries:?}"
+    );
+
+    server.abort();
+    let (listener, address) = bind_loopback().await;
+    farm.start_server(&store, listener);
+    let client = FarmAccess {
+        store_addresses: vec![address],
+        ..client
+    };
+    wait_for_outcome(
+        &client,
+        "permission denied: the certificate of a client of team default has been revoked",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn server_that_missed_a_revocation_learns_it_from_a_peer() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let client = farm.copy_role(&get_team());
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.revoke(&get_team()).unwrap();
+    authority.save().unwrap();
+    assert_eq!(probe_access(&client).await, "ok");
+    assert_eq!(probe_access(&farm.copy_role(&Identity::Worker)).await, "ok");
+    assert_ne!(probe_access(&client).await, "ok");
+}
+
+#[tokio::test]
+async fn expiry_ends_an_open_request_and_renewal_needs_no_new_files() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let connection = connect(&farm.copy_role(&get_team()));
+    let shorten = async {
+        farm.request_held.notified().await;
+        farm.publish_change(|it| it.renew(&get_team(), Some(Duration::from_secs(2))))
+            .await
+    };
+    let (reply, _) = tokio::join!(connection.send_request(&Request::GetFarmStatus), shorten);
+    assert!(reply.is_err());
+    let expired_client = farm.copy_role(&get_team());
+    wait_for_outcome(
+        &expired_client,
+        "unavailable: the certificate of a client of team default expired",
+    )
+    .await;
+
+    farm.publish_change(|authority| authority.renew(&get_team(), None))
+        .await;
+    assert_eq!(probe_access(&expired_client).await, "ok");
+    assert!(
+        !TlsContext::load(&expired_client)
+            .unwrap()
+            .get_own_expiry()
+            .is_near()
+    );
+}
+
+#[tokio::test]
+async fn certificates_without_a_registry_work_until_they_are_revoked() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.remove_registry();
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let client = farm.copy_role(&get_team());
+    let worker = farm.copy_role(&Identity::Worker);
+    assert_eq!(probe_access(&client).await, "ok");
+    // The authority has no record of this team's key.
+    fs::remove_dir_all(farm.directory.get_role_directory(&get_team())).unwrap();
+    farm.directory.add_team(&TeamName::default()).unwrap();
+    farm.publish_change(|_| Ok(())).await;
+    assert_eq!(probe_access(&client).await, "ok");
+
+    farm.publish_change(|authority| authority.revoke_old_keys(&get_team()))
+        .await;
+    wait_for_outcome(&client, "revoked").await;
+    assert_eq!(probe_access(&farm.copy_role(&get_team())).await, "ok");
+    farm.publish_change(Authority::rotate).await;
+    assert_eq!(probe_access(&worker).await, "ok");
+}
+
+#[tokio::test]
+async fn rotation_keeps_the_listed_keys_and_voids_the_old_authority() {
+    let (farm, listener) = TestFarm::create().await;
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let first_client = farm.copy_role(&get_team());
+    let old_farm = TestFarm {
+        root: tempfile::tempdir().unwrap(),
+        directory: FarmDirectory::new(farm.root.path().join("old")),
+        request_held: Arc::default(),
+    };
+    let copy = std::process::Command::new("cp")
+        .arg("-rp")
+        .args([farm.directory.get_root(), old_farm.directory.get_root()])
+        .status();
+    assert!(copy.unwrap().success());
+    for _ in 0..3 {
+        let deliveries = farm.publish_change(Authority::rotate).await;
+        assert!(
+            matches!(deliveries[..], [(1, Delivery::Confirmed)]),
+            "{deliveries:?}"
+        );
+    }
+    assert_eq!(probe_access(&first_client).await, "ok");
+    assert_eq!(probe_access(&farm.copy_role(&get_team())).await, "ok");
+
+    old_farm.directory.add_team(&TeamName::default()).unwrap();
+    assert_ne!(probe_access(&old_farm.copy_role(&get_team())).await, "ok");
+    let deliveries = old_farm.publish_change(|it| it.revoke(&get_team())).await;
+    assert!(!matches!(deliveries[..], [(1, Delivery::Confirmed)]));
+    assert_eq!(probe_access(&first_client).await, "ok");
+}
+
+#[tokio::test]
+async fn client_refuses_a_replaced_node_and_finds_its_replacement() {
+    let (farm, listener) = TestFarm::create().await;
+    let old_server = farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let client = farm.copy_role(&get_team());
+    let (listener, address) = bind_loopback().await;
+    let mut authority = Authority::open(&farm.directory).unwrap();
+    authority.replace_store(1, &address).unwrap();
+    authority
+        .replace_store(1, &client.store_addresses[0])
+        .unwrap();
+    authority.save().unwrap();
+    assert!(
+        probe_access(&farm.copy_role(&get_team()))
+            .await
+            .contains("store node 1 has been revoked")
+    );
+
+    authority.replace_store(1, &address).unwrap();
+    authority.save().unwrap();
+    farm.start_server(&farm.copy_role(&Identity::Store(1)), listener);
+    let connection = connect(&client);
+    old_server.abort();
+    old_server.await.unwrap_err();
+    let registry_path = client.certificate_file.with_file_name("registry.json");
+    fs::copy(
+        farm.directory.get_root().join("authority/registry.json"),
+        registry_path,
+    )
+    .unwrap();
+    assert!(
+        connection
+            .send_request(&Request::GetNodeStatus)
+            .await
+            .is_err()
+    );
+    assert!(
+        connection
+            .send_request(&Request::GetNodeStatus)
+            .await
+            .is_ok()
+    );
+}
+
+#[tokio::test]
+async fn damaged_registry_is_never_taken_for_one_without_revocations() {
+    let (farm, _) = TestFarm::create().await;
+    let store = farm.copy_role(&Identity::Store(1));
+    fs::write(store.certificate_file.with_file_name("registry.json"), "").unwrap();
+    let error = TlsContext::load(&store).err().unwrap();
+    assert!(error.to_string().contains("intact copy"), "{error}");
+    let tls = TlsContext::load_with_state(&store, &farm.directory.get_root().join("authority"));
+    assert_eq!(tls.unwrap().get_registry_version(), 1);
+}

@@ -1,0 +1,125 @@
+//! A team that uploads builds and submits, reads, cancels and deletes campaigns.
+
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_core::runner::{BuildDigest, ExecutionLimits};
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::{CampaignSpec, CampaignState, FarmError, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::process::Process;
+use crate::worker::create_environment;
+use crate::world::World;
+
+const MAX_RETAINED_CAMPAIGN_COUNT: usize = 4;
+
+pub struct Team {
+    world: World,
+    name: String,
+    pub client: FarmClient,
+    /// The confirmed campaigns that were not deleted.
+    pub campaigns: Vec<CampaignId>,
+    pub deleted_campaigns: Vec<CampaignId>,
+    submission_count: u64,
+}
+
+impl Team {
+    pub fn new(world: &World, name: &str) -> Self {
+        let identity = Identity::Client {
+            team: name.parse().expect("the team name is valid"),
+        };
+        let client = world.create_client(Process::new(world.allocate_host()), identity);
+        Self {
+            world: world.clone(),
+            name: name.to_owned(),
+            client: client.with_retry_timeout(Duration::MAX),
+            campaigns: Vec::new(),
+            deleted_campaigns: Vec::new(),
+            submission_count: 0,
+        }
+    }
+
+    /// Every call is retried until it is answered, so any error is a violation.
+    pub async fn run_workload(&mut self, end: Instant) -> Result<(), ClientError> {
+        let random = self.world.random.clone();
+        self.submit_campaign().await?;
+        while Instant::now() < end {
+            sleep(random.draw_millis(0..=1000)).await;
+            let campaign = random.choose(&self.campaigns);
+            let status = self.client.get_campaign(campaign).await?;
+            let is_full = self.campaigns.len() >= MAX_RETAINED_CAMPAIGN_COUNT;
+            match random.draw_in(0..=19) {
+                0..6 if !is_full => self.submit_campaign().await?,
+                0..6 if status.overview.state.has_ended() => self.delete_campaign(campaign).await?,
+                6 => {
+                    let state = self.client.cancel_campaign(campaign).await?.overview.state;
+                    self.world.history.add_to_count(
+                        "canceled_campaign",
+                        (state == CampaignState::Canceled).into(),
+                    );
+                }
+                _ => {
+                    let (first, max_count) = (status.spec.seeds.first, 1000);
+                    let request = Request::ListVerdicts {
+                        campaign,
+                        first,
+                        max_count,
+                    };
+                    self.client.call_leader(&request).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn submit_campaign(&mut self) -> Result<(), ClientError> {
+        self.submission_count += 1;
+        let name = format!("{}-{}", self.name, self.submission_count);
+        // Teams share a few builds and scenarios, so that campaigns have equal inputs.
+        let content = vec![self.world.random.draw_in(0..=2) as u8; 100];
+        let spec = self.draw_spec(&name, self.client.upload_build(&content).await?);
+        loop {
+            match self.client.submit_campaign(&name, &spec).await {
+                // Another team has deleted the build's last campaign.
+                Err(ClientError::Farm(FarmError::NotFound(_))) => {
+                    self.client.upload_build(&content).await?
+                }
+                result => {
+                    self.campaigns.push(result?.overview.id);
+                    return Ok(());
+                }
+            };
+        }
+    }
+
+    pub fn draw_spec(&self, name: &str, build: BuildDigest) -> CampaignSpec {
+        let random = &self.world.random;
+        let count = random.draw_in(1..=random.choose(&[10, 40, 100]));
+        let first = Seed(random.choose(&[0, 0, 50, u64::MAX - (count - 1)]));
+        CampaignSpec {
+            name: name.to_owned(),
+            build,
+            engine: Document::from_value(&()),
+            scenario: Document::from_value(&random.draw_in(0..=1)),
+            seeds: SeedRange { first, count },
+            execution_count: random.choose(&[1, 2, 2]),
+            max_shrink_count: random.choose(&[None, None, Some(2)]),
+            environment: create_environment(),
+            limits: ExecutionLimits::default(),
+            protocol_version: ProtocolVersion::CURRENT,
+        }
+    }
+
+    async fn delete_campaign(&mut self, campaign: CampaignId) -> Result<(), ClientError> {
+        self.client.delete_campaign(campaign).await?;
+        self.campaigns.retain(|&id| id != campaign);
+        self.deleted_campaigns.push(campaign);
+        self.world.history.count_event("deleted_campaign");
+        Ok(())
+    }
+}

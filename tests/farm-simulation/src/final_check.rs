@@ -1,0 +1,157 @@
+//! What must hold once the faults have stopped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use syncsim_farm::client::{CampaignExport, ClientError};
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::{CampaignState, FarmError, NodeRole, Request, ShrinkState};
+use syncsim_farm::verdict::Verdict;
+use tokio::time::sleep;
+
+use crate::client::Team;
+use crate::cluster::Machine;
+use crate::world::World;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+type CheckResult = Result<(), Box<dyn std::error::Error>>;
+
+/// Waits for the team's campaigns and checks their exports. The history checks each verdict.
+pub async fn check_team(world: &World, team: &Team, machines: &[Arc<Machine>]) -> CheckResult {
+    for &campaign in &team.campaigns {
+        while !team
+            .client
+            .get_campaign(campaign)
+            .await?
+            .overview
+            .state
+            .has_ended()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    for &campaign in &team.campaigns {
+        let export = team.client.export_campaign(campaign).await?;
+        check_export(campaign, &export)?;
+        let overview = &export.status.overview;
+        world.history.add_to_count(
+            "verdict",
+            overview.counts.seed_count - overview.counts.pending_count,
+        );
+        world.history.add_to_count("revision", overview.revision);
+        let build = export.status.spec.build;
+        team.client.download_build(build).await?;
+        for machine in machines {
+            wait_until_served(machine, Request::GetBuildChunk { build, index: 0 }).await;
+        }
+    }
+    for &campaign in &team.deleted_campaigns {
+        let result = team.client.get_campaign(campaign).await;
+        if !matches!(result, Err(ClientError::Farm(FarmError::NotFound(_)))) {
+            return Err(format!("deleted campaign {campaign} still exists").into());
+        }
+    }
+    Ok(())
+}
+
+async fn wait_until_served(machine: &Machine, request: Request) {
+    loop {
+        if let Some(node) = machine.get_node()
+            && node
+                .handle_request(Identity::Worker, request.clone())
+                .await
+                .result
+                .is_ok()
+        {
+            return;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn check_export(campaign: CampaignId, export: &CampaignExport) -> Result<(), String> {
+    let (status, counts) = (&export.status, export.status.overview.counts);
+    let count_verdicts = |name| {
+        let verdicts = export.verdicts.iter().filter_map(|entry| entry.verdict);
+        verdicts
+            .filter(|verdict| verdict.get_name() == name)
+            .count() as u64
+    };
+    let listed_counts = ["pass", "fail", "harness_error"].map(count_verdicts);
+    let non_passes = (export.verdicts.iter())
+        .filter_map(|entry| Some((entry.seed, entry.verdict.filter(|&it| it != Verdict::Pass)?)));
+    let grouped_count: u64 = status
+        .failure_groups
+        .iter()
+        .map(|group| group.failure_count)
+        .sum();
+    let failures = || {
+        export
+            .failures
+            .iter()
+            .filter(|it| matches!(it.verdict, Verdict::Fail(_)))
+    };
+    let shrunk_count = failures()
+        .filter(|it| matches!(it.shrink, ShrinkState::Ended(_)))
+        .count() as u64;
+    let expected_shrunk_count = counts
+        .fail_count
+        .min(status.spec.max_shrink_count.unwrap_or(u64::MAX));
+    let message = if !export
+        .verdicts
+        .iter()
+        .map(|entry| entry.seed)
+        .eq(status.spec.seeds.iter())
+    {
+        "the export does not list each seed once"
+    } else if listed_counts
+        != [
+            counts.pass_count,
+            counts.fail_count,
+            counts.harness_error_count,
+        ]
+    {
+        "the counts differ from the verdicts"
+    } else if !non_passes.eq(export
+        .failures
+        .iter()
+        .map(|entry| (entry.seed, entry.verdict)))
+    {
+        "the failures differ from the verdicts"
+    } else if failures().any(|failure| failure.results.is_empty()) {
+        "a failure has no evidence"
+    } else if grouped_count != counts.fail_count || shrunk_count != counts.shrunk_count {
+        "the groups or shrunk plans differ from the counts"
+    } else if status.overview.state == CampaignState::Complete
+        && shrunk_count != expected_shrunk_count
+    {
+        "it is complete, but a failure is not shrunk"
+    } else {
+        return Ok(());
+    };
+    Err(format!("campaign {campaign}: {message}: {counts:?}"))
+}
+
+/// Waits until all nodes have recovered and applied the same entries, and compares their states.
+pub async fn check_replicas(machines: &[Arc<Machine>]) -> CheckResult {
+    loop {
+        let mut states = Vec::new();
+        for machine in machines
+            .iter()
+            .filter(|it| it.get_role() != NodeRole::Recovering)
+        {
+            if let Some(node) = machine.get_node() {
+                states.extend(node.compute_state_digest().await.ok());
+            }
+        }
+        if states.len() == machines.len() && states.iter().all(|state| state.0 == states[0].0) {
+            return match states.iter().all(|state| *state == states[0]) {
+                true => Ok(()),
+                false => Err(format!("the replicas have diverged: {states:?}").into()),
+            };
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,215 @@
+//! The checks of one reply. A read must show all that was confirmed before it was sent, and nothing
+//! that was not sent before it was answered.
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::{
+    CampaignState, CampaignStatus, FarmError, Request, Response, VerdictEntry,
+};
+use syncsim_farm::verdict::{Fingerprint, Verdict};
+
+use super::{ConfirmedCampaign, EventNumber, ObservedVerdict, Record, SentResult};
+use crate::engine::Behavior;
+
+/// The store ignores further equal results of one seed.
+const MAX_COUNTED_RESULT_COUNT: usize = 16;
+
+impl SentResult {
+    fn is_confirmed_before(&self, event: EventNumber) -> bool {
+        self.confirmed_at
+            .is_some_and(|confirmed_at| confirmed_at < event)
+    }
+}
+
+impl Record {
+    pub(super) fn check_reply(
+        &mut self,
+        sent_at: EventNumber,
+        request: &Request,
+        result: &Result<Response, FarmError>,
+    ) -> Result<(), String> {
+        match (request, result) {
+            (
+                Request::SubmitCampaign {
+                    idempotency_key,
+                    spec,
+                },
+                Ok(Response::Campaign(status)),
+            ) => {
+                let id = status.overview.id;
+                let mut others = self
+                    .campaigns
+                    .iter()
+                    .filter(|&(&other_id, _)| other_id != id);
+                if others.any(|(_, other)| other.idempotency_key == *idempotency_key) {
+                    return Err(format!("key {idempotency_key} has a second campaign, {id}"));
+                }
+                self.campaigns.entry(id).or_insert(ConfirmedCampaign {
+                    idempotency_key: idempotency_key.clone(),
+                    spec: (**spec).clone(),
+                    is_cancel_requested: false,
+                    is_delete_requested: false,
+                });
+                self.check_status(sent_at, status)
+            }
+            (_, Ok(Response::Campaign(status))) => self.check_status(sent_at, status),
+            (Request::ListVerdicts { campaign, .. }, Ok(Response::Verdicts(page))) => {
+                page.entries.iter().try_for_each(|entry| {
+                    let result = (self.check_verdict(sent_at, *campaign, entry)).and_then(|()| {
+                        self.check_stability(sent_at, *campaign, page.revision, entry)
+                    });
+                    result.map_err(|message| format!("campaign {campaign}: {message}: {entry:?}"))
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn list_results(&self, campaign: CampaignId, seed: Seed) -> impl Iterator<Item = &SentResult> {
+        let executions = self
+            .results
+            .get(&campaign)
+            .and_then(|seeds| seeds.get(&seed));
+        executions
+            .into_iter()
+            .flat_map(|executions| executions.values())
+    }
+
+    fn check_status(&self, sent_at: EventNumber, status: &CampaignStatus) -> Result<(), String> {
+        let (id, counts) = (status.overview.id, status.overview.counts);
+        let campaign = &self.campaigns[&id];
+        let (mut confirmed_count, mut sent_count) = (0, 0);
+        for executions in self
+            .results
+            .get(&id)
+            .into_iter()
+            .flat_map(|seeds| seeds.values())
+        {
+            let confirmed = executions
+                .values()
+                .filter(|it| it.is_confirmed_before(sent_at));
+            confirmed_count += confirmed.count().min(MAX_COUNTED_RESULT_COUNT) as u64;
+            sent_count += executions.len() as u64;
+        }
+        let verdict_count = counts.pass_count + counts.fail_count + counts.harness_error_count;
+        let is_finished = counts.pending_count == 0 && counts.pending_shrink_count == 0;
+        let message = if status.spec != campaign.spec {
+            "a confirmed campaign was replaced by another".into()
+        } else if counts.result_count < confirmed_count && !campaign.is_cancel_requested {
+            format!("results are lost: {confirmed_count} were confirmed")
+        } else if counts.result_count > sent_count {
+            format!("results are counted twice: {sent_count} were sent")
+        } else if verdict_count + counts.pending_count != campaign.spec.seeds.count {
+            "the counts do not add up to the seed count".into()
+        } else if status.overview.state == CampaignState::Complete && !is_finished {
+            "it is complete, but has pending work".into()
+        } else {
+            return Ok(());
+        };
+        Err(format!("campaign {id}: {message}: {counts:?}"))
+    }
+
+    /// Returns the results for the seed that the store must have compared with each other.
+    fn list_confirmed_fingerprints(
+        &self,
+        sent_at: EventNumber,
+        id: CampaignId,
+        seed: Seed,
+    ) -> Vec<Fingerprint> {
+        let input_digest = self.campaigns[&id].spec.compute_input_digest();
+        (self.campaigns.iter())
+            .filter(|(_, other)| !other.is_cancel_requested && !other.is_delete_requested)
+            .filter(|(_, other)| other.spec.compute_input_digest() == input_digest)
+            .flat_map(|(&other_id, _)| self.list_results(other_id, seed))
+            .filter(|result| result.is_confirmed_before(sent_at))
+            .map(|result| result.fingerprint)
+            .collect()
+    }
+
+    fn check_verdict(
+        &self,
+        sent_at: EventNumber,
+        id: CampaignId,
+        entry: &VerdictEntry,
+    ) -> Result<(), String> {
+        let campaign = &self.campaigns[&id];
+        let behavior = Behavior::for_seed(&campaign.spec.scenario, entry.seed);
+        let expected = (behavior.get_outcome().as_ref())
+            .map_or(Verdict::ATTEMPTS_EXHAUSTED, Verdict::from_outcome);
+        let required_count = match expected {
+            Verdict::Pass => campaign.spec.execution_count.into(),
+            Verdict::ATTEMPTS_EXHAUSTED => 0,
+            _ => 2,
+        };
+        let results = || self.list_results(id, entry.seed);
+        let is_listed = |fingerprint: Fingerprint| Some(fingerprint.trace_hash) == entry.trace_hash;
+        let confirmed_count = results()
+            .filter(|it| it.is_confirmed_before(sent_at))
+            .count();
+        let message = match entry.verdict {
+            None if confirmed_count >= required_count.max(1) && !campaign.is_cancel_requested => {
+                "the seed is pending, but its results were confirmed"
+            }
+            None => return Ok(()),
+            Some(Verdict::NONDETERMINISM) if behavior == Behavior::Nondeterministic => {
+                return Ok(());
+            }
+            Some(verdict) if verdict != expected => "the verdict is wrong",
+            Some(_)
+                if results().filter(|it| is_listed(it.fingerprint)).count() < required_count =>
+            {
+                "the verdict rests on too few executions"
+            }
+            Some(_)
+                if behavior == Behavior::Nondeterministic
+                    && !self
+                        .list_confirmed_fingerprints(sent_at, id, entry.seed)
+                        .into_iter()
+                        .all(is_listed) =>
+            {
+                "the seed passed, but a different result was confirmed"
+            }
+            Some(_) => return Ok(()),
+        };
+        Err(message.into())
+    }
+
+    fn check_stability(
+        &mut self,
+        sent_at: EventNumber,
+        id: CampaignId,
+        revision: u64,
+        entry: &VerdictEntry,
+    ) -> Result<(), String> {
+        let key = (id, entry.seed);
+        match self.verdicts.get(&key) {
+            Some(earlier)
+                if earlier.observed_at > sent_at || entry.verdict == Some(earlier.verdict) =>
+            {
+                return Ok(());
+            }
+            Some(earlier)
+                if entry.verdict != Some(Verdict::NONDETERMINISM)
+                    || revision <= earlier.revision =>
+            {
+                return Err(format!(
+                    "the verdict was {:?} at revision {}",
+                    earlier.verdict, earlier.revision
+                ));
+            }
+            _ => {}
+        }
+        if let Some(verdict) = entry.verdict {
+            let observed_at = self.event_count;
+            self.verdicts.insert(
+                key,
+                ObservedVerdict {
+                    verdict,
+                    revision,
+                    observed_at,
+                },
+            );
+        }
+        Ok(())
+    }
+}

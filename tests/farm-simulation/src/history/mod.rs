@@ -1,0 +1,150 @@
+//! Records what clients and workers send and receive. [`check`] compares each reply with the record.
+
+mod check;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::{CampaignId, ExecutionId};
+use syncsim_farm::message::{CampaignSpec, Reply, Request, Response};
+use syncsim_farm::verdict::{Fingerprint, Verdict};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::RunReport;
+
+/// Orders requests and replies.
+pub type EventNumber = u64;
+
+struct SentResult {
+    fingerprint: Fingerprint,
+    confirmed_at: Option<EventNumber>,
+}
+
+struct ConfirmedCampaign {
+    idempotency_key: String,
+    spec: CampaignSpec,
+    is_cancel_requested: bool,
+    is_delete_requested: bool,
+}
+
+struct ObservedVerdict {
+    verdict: Verdict,
+    revision: u64,
+    observed_at: EventNumber,
+}
+
+#[derive(Default)]
+struct Record {
+    event_count: EventNumber,
+    results: BTreeMap<CampaignId, BTreeMap<Seed, BTreeMap<ExecutionId, SentResult>>>,
+    campaigns: BTreeMap<CampaignId, ConfirmedCampaign>,
+    verdicts: BTreeMap<(CampaignId, Seed), ObservedVerdict>,
+    hasher: Xxh3Default,
+    report: RunReport,
+}
+
+#[derive(Clone)]
+pub struct History {
+    record: Arc<Mutex<Record>>,
+    start: Instant,
+}
+
+impl History {
+    pub fn new() -> Self {
+        Self {
+            record: Arc::default(),
+            start: Instant::now(),
+        }
+    }
+
+    /// Keeps the first violation.
+    pub fn report_violation(&self, message: String) {
+        tracing::error!("{message}");
+        let message = format!("at {:?}: {message}", self.start.elapsed());
+        self.record
+            .lock()
+            .unwrap()
+            .report
+            .violation
+            .get_or_insert(message);
+    }
+
+    pub fn has_violation(&self) -> bool {
+        self.record.lock().unwrap().report.violation.is_some()
+    }
+
+    pub fn count_event(&self, name: impl Into<String>) {
+        self.add_to_count(name, 1);
+    }
+
+    pub fn add_to_count(&self, name: impl Into<String>, count: u64) {
+        let report = &mut self.record.lock().unwrap().report;
+        *report.event_counts.entry(name.into()).or_default() += count;
+    }
+
+    pub fn get_report(&self) -> RunReport {
+        let record = self.record.lock().unwrap();
+        RunReport {
+            history_hash: record.hasher.digest(),
+            ..record.report.clone()
+        }
+    }
+
+    pub fn record_request(&self, request: &Request) -> EventNumber {
+        let mut record = self.record.lock().unwrap();
+        match request {
+            Request::Exchange(exchange) => {
+                for batch in &exchange.batches {
+                    let seeds = record.results.entry(batch.campaign).or_default();
+                    for result in &batch.results {
+                        let executions = seeds.entry(result.seed).or_default();
+                        executions.entry(result.execution_id).or_insert(SentResult {
+                            fingerprint: result.into(),
+                            confirmed_at: None,
+                        });
+                    }
+                }
+            }
+            Request::CancelCampaign { campaign } | Request::DeleteCampaign { campaign } => {
+                if let Some(campaign) = record.campaigns.get_mut(campaign) {
+                    campaign.is_cancel_requested |=
+                        matches!(request, Request::CancelCampaign { .. });
+                    campaign.is_delete_requested |=
+                        matches!(request, Request::DeleteCampaign { .. });
+                }
+            }
+            _ => {}
+        }
+        record.event_count += 1;
+        record.event_count
+    }
+
+    pub fn record_reply(&self, sent_at: EventNumber, request: &Request, reply: &Reply) {
+        let mut record = self.record.lock().unwrap();
+        record.event_count += 1;
+        let event = postcard::to_stdvec(&(self.start.elapsed(), sent_at, reply));
+        record
+            .hasher
+            .update(&event.expect("replies are serializable"));
+        if let (Request::Exchange(exchange), Ok(Response::Exchange(_))) = (request, &reply.result) {
+            let now = record.event_count;
+            for batch in &exchange.batches {
+                let seeds = record.results.entry(batch.campaign).or_default();
+                for result in &batch.results {
+                    let executions = seeds.get_mut(&result.seed);
+                    let sent = executions.and_then(|it| it.get_mut(&result.execution_id));
+                    sent.expect("the request was recorded")
+                        .confirmed_at
+                        .get_or_insert(now);
+                }
+            }
+        }
+        let result = record.check_reply(sent_at, request, &reply.result);
+        drop(record);
+        if let Err(message) = result {
+            self.report_violation(message);
+        }
+    }
+}

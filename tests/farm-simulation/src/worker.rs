@@ -1,0 +1,190 @@
+//! The real worker logic on a simulated engine.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use syncsim_core::failure::FailureGroupKey;
+use syncsim_core::id::Seed;
+use syncsim_core::result::{ExecutionResult, Oracle};
+use syncsim_core::runner::{
+    Attempt, AttemptFailureCause, ContainmentLevel, ExecutionReport, FailedAttempt,
+};
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::document::Document;
+use syncsim_farm::id::MachineId;
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::{BuildKey, BuildOffer, Environment, Task};
+use syncsim_farm::record::ShrinkResult;
+use syncsim_worker::{Backend, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic};
+use tokio::time::{Instant, sleep};
+
+use crate::engine::{Behavior, compute_trace_hash};
+use crate::process::{Host, Process};
+use crate::random::Random;
+use crate::world::World;
+
+pub fn create_environment() -> Environment {
+    Environment {
+        platform: "simulated".into(),
+        containment_level: ContainmentLevel::Full,
+    }
+}
+
+/// The ranges from which a worker's job count and the durations of its tasks are drawn.
+#[derive(Clone)]
+pub struct WorkerProfile {
+    pub job_counts: RangeInclusive<u64>,
+    pub execution_millis: RangeInclusive<u64>,
+    pub shrink_millis: RangeInclusive<u64>,
+    pub thorough_shrink_millis: RangeInclusive<u64>,
+}
+
+const POOL_PROFILE: WorkerProfile = WorkerProfile {
+    job_counts: 1..=3,
+    execution_millis: 10..=200,
+    shrink_millis: 10..=200,
+    thorough_shrink_millis: 10..=3000,
+};
+
+pub struct WorkerPool {
+    world: World,
+    processes: Vec<Process>,
+}
+
+impl WorkerPool {
+    pub fn start(world: &World) -> Self {
+        let start = |_| start_worker(world, world.allocate_host(), POOL_PROFILE);
+        Self {
+            world: world.clone(),
+            processes: (0..world.random.draw_in(1..=4)).map(start).collect(),
+        }
+    }
+
+    pub fn restart_worker(&mut self) {
+        let index = self
+            .world
+            .random
+            .draw_in(0..=self.processes.len() as u64 - 1);
+        let process = &mut self.processes[index as usize];
+        process.kill();
+        *process = start_worker(&self.world, process.get_host(), POOL_PROFILE);
+    }
+
+    pub fn pause_worker(&self, duration: Duration) {
+        self.world.random.choose(&self.processes).pause(duration);
+    }
+}
+
+pub fn start_worker(world: &World, host: Host, profile: WorkerProfile) -> Process {
+    let process = Process::new(host);
+    let backend = SimulatedBackend {
+        client: world.create_client(process.clone(), Identity::Worker),
+        random: world.random.clone(),
+        profile: profile.clone(),
+    };
+    let options = WorkerOptions {
+        confinement_problem: None,
+        machine: MachineId(host),
+        job_count: world.random.draw_in(profile.job_counts) as u32,
+        peer_address: None,
+        random_seed: world.random.draw_u64(),
+    };
+    let (history, handle) = (world.history.clone(), process.clone());
+    tokio::spawn(async move {
+        let worker = run_worker_logic(options, backend.client.clone(), &backend);
+        if let Some(error) = handle.run_task(worker).await {
+            history.report_violation(format!("a worker stopped: {error}"));
+        }
+    });
+    process
+}
+
+struct SimulatedBackend {
+    client: FarmClient,
+    random: Random,
+    profile: WorkerProfile,
+}
+
+impl SimulatedBackend {
+    fn execute_seed(&self, scenario: &Document, seed: Seed) -> Attempt {
+        let behavior = Behavior::for_seed(scenario, seed);
+        let Some(outcome) = behavior.get_outcome() else {
+            return Attempt::Failed(FailedAttempt {
+                hang: None,
+                cause: AttemptFailureCause::CpuTimeout,
+                message: "message".into(),
+                cpu_micros: 1,
+            });
+        };
+        let mut trace_hash = compute_trace_hash(scenario, seed);
+        trace_hash.0 +=
+            u128::from(behavior == Behavior::Nondeterministic && self.random.draw_bool(25));
+        Attempt::Completed(Box::new(ExecutionReport {
+            result: ExecutionResult {
+                outcome,
+                trace_hash,
+                client_count: 2,
+                edit_count: 10,
+                event_count: 100,
+                coverage: Default::default(),
+            },
+            checkpoints: Default::default(),
+            cpu_micros: 1,
+            peak_memory_bytes: 1,
+        }))
+    }
+}
+
+fn shrink_seed(seed: Seed) -> ShrinkResult {
+    ShrinkResult::Shrunk {
+        group: FailureGroupKey {
+            oracle: Oracle::Model,
+            kind: "kind".into(),
+            step_kinds: [format!("step{}", seed.0 % 3)].into(),
+        },
+        step_count: (seed.0 % 7) as u32,
+        shrunk_failure: Document::from_value(&seed),
+    }
+}
+
+impl Backend for SimulatedBackend {
+    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), String>> {
+        let download = async move {
+            let result = self.client.download_chunk(&offer.manifest, 0, &mut 1).await;
+            result.map(drop).map_err(|error| error.to_string())
+        };
+        download.boxed()
+    }
+
+    fn release_build(&self, _: &BuildKey) {}
+
+    fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
+        let run = async move {
+            let (start, mut output) = (Instant::now(), JobOutput::default());
+            for seed in job.seeds.iter() {
+                let millis = match job.task {
+                    Task::Execute { .. } => &self.profile.execution_millis,
+                    Task::Shrink { is_thorough: true } => &self.profile.thorough_shrink_millis,
+                    _ => &self.profile.shrink_millis,
+                };
+                sleep(self.random.draw_millis(millis.clone())).await;
+                let outcome = match job.task {
+                    Task::Execute { .. } => {
+                        TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
+                    }
+                    Task::Shrink { .. } | Task::ShrinkHang => {
+                        TaskOutcome::Shrink(shrink_seed(seed))
+                    }
+                };
+                output.outcomes.push((seed, outcome));
+                if start.elapsed() >= Job::TARGET_DURATION {
+                    break;
+                }
+            }
+            output
+        };
+        run.boxed()
+    }
+}

@@ -1,0 +1,65 @@
+//! What all parts of one run share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::id::ClusterId;
+use syncsim_farm::identity::Identity;
+use tokio::time::Instant;
+
+use crate::Defect;
+use crate::history::History;
+use crate::network::{ClientEndpoint, Network};
+use crate::process::{Host, Process};
+use crate::random::Random;
+
+pub const CLUSTER_ID: ClusterId = ClusterId(1);
+
+#[derive(Clone)]
+pub struct World {
+    pub store_count: u64,
+    pub defect: Option<Defect>,
+    pub start: Instant,
+    pub random: Random,
+    pub network: Network,
+    pub history: History,
+    host_count: Arc<AtomicU64>,
+}
+
+impl World {
+    pub fn new(seed: u64, store_count: u64, defect: Option<Defect>) -> Self {
+        let random = Random::new(seed);
+        let network = Network::new(random.clone());
+        network.lock_state().registry.is_enforced =
+            random.draw_bool(50) && defect != Some(Defect::SkipGenerationCheck);
+        Self {
+            store_count,
+            defect,
+            start: Instant::now(),
+            network,
+            random,
+            history: History::new(),
+            host_count: Arc::default(),
+        }
+    }
+
+    pub fn allocate_host(&self) -> Host {
+        self.host_count.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn list_hosts(&self) -> Vec<Host> {
+        (0..self.host_count.load(Ordering::Relaxed)).collect()
+    }
+
+    pub fn create_client(&self, process: Process, identity: Identity) -> FarmClient {
+        let endpoint = ClientEndpoint {
+            network: self.network.clone(),
+            process,
+            identity,
+            store_count: self.store_count,
+            history: self.history.clone(),
+        };
+        FarmClient::new(Arc::new(endpoint), CLUSTER_ID, self.store_count)
+    }
+}

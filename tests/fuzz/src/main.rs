@@ -1,0 +1,69 @@
+//! One libFuzzer binary for all targets, which `scripts/fuzz` builds and runs.
+//!
+//! `FUZZ_TARGET` selects the target. If `FUZZ_CORPUS` names a directory that does not exist, it is
+//! created with the target's seed inputs.
+
+#![no_main]
+
+mod mutator;
+mod peer_recording;
+mod samples;
+mod store_node;
+mod targets;
+
+// These modules are private to their crates, and syncsim-executor would also compile wasmtime.
+#[path = "../../../crates/syncsim-executor/src/build.rs"]
+#[allow(dead_code)]
+mod build;
+#[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
+mod runner_file;
+#[path = "../../../hosts/stdio/src/protocol.rs"]
+#[allow(dead_code)]
+mod stdio_protocol;
+
+// The disk in memory of the farm simulation, and the modules that it uses.
+#[path = "../../farm-simulation/src/disk/mod.rs"]
+#[allow(dead_code)]
+mod disk;
+#[path = "../../farm-simulation/src/process.rs"]
+#[allow(dead_code)]
+mod process;
+#[path = "../../farm-simulation/src/random.rs"]
+#[allow(dead_code)]
+mod random;
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::{env, fs};
+
+use syncsim_core::runner::protocol::RunnerError as ExecutorError;
+
+use self::targets::{TARGETS, Target};
+
+static TARGET: LazyLock<Target> = LazyLock::new(|| {
+    let name = env::var("FUZZ_TARGET").unwrap_or_default();
+    let names = TARGETS.map(|target| target.name);
+    (TARGETS.into_iter().find(|target| target.name == name))
+        .unwrap_or_else(|| panic!("FUZZ_TARGET is {name:?}; expected one of {names:?}"))
+});
+
+libfuzzer_sys::fuzz_target!(init: create_corpus(), |input: &[u8]| (TARGET.check_input)(input));
+
+libfuzzer_sys::fuzz_mutator!(
+    |buffer: &mut [u8], size: usize, max_size: usize, seed: u32| {
+        mutator::mutate_input(buffer, size, max_size, seed)
+    }
+);
+
+fn create_corpus() {
+    let corpus_directory = env::var_os("FUZZ_CORPUS").map(PathBuf::from);
+    let Some(corpus_directory) = corpus_directory.filter(|path| !path.exists()) else {
+        return;
+    };
+    let inputs = (TARGET.list_seed_inputs)();
+    fs::create_dir_all(&corpus_directory).expect("FUZZ_CORPUS can be created");
+    for (index, input) in inputs.iter().enumerate() {
+        fs::write(corpus_directory.join(format!("seed-{index}")), input)
+            .expect("FUZZ_CORPUS is writable");
+    }
+}

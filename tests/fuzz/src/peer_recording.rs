@@ -1,0 +1,169 @@
+//! Seed inputs for the peer target: what node 1 receives in a real farm of three nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use syncsim_farm::document::Document;
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::{Identity, TeamName};
+use syncsim_farm::message::{NodeRole, Request};
+use syncsim_farm::record::ShrinkResult;
+use syncsim_store::{Node, PeerChannel, PeerTransport};
+use tokio::time::sleep;
+
+use crate::store_node::{Frame, NODE_COUNT, Origin, encode_frames, open_node, run_in_virtual_time};
+use crate::targets::list_farm_requests;
+
+#[derive(Default)]
+struct Network {
+    nodes: BTreeMap<StoreId, Arc<Node>>,
+    /// The peers that have no connection with node 1.
+    partitioned_peers: BTreeSet<StoreId>,
+    frames: Vec<Frame>,
+}
+
+#[derive(Clone, Default)]
+struct Farm(Arc<Mutex<Network>>);
+
+struct Endpoint(Farm, StoreId);
+
+impl PeerTransport for Endpoint {
+    fn send_request(
+        &self,
+        target: StoreId,
+        channel: PeerChannel,
+        request: Bytes,
+    ) -> BoxFuture<'_, Result<Bytes, String>> {
+        let Self(farm, sender) = self;
+        Box::pin(async move {
+            sleep(Duration::from_millis(1)).await;
+            let node = farm.find_node(*sender, target).ok_or("unreachable")?;
+            farm.record_message(target, Origin::Request(*sender), &request);
+            let response = node.handle_peer_request(*sender, &request).await;
+            farm.record_message(*sender, Origin::Response(target, channel), &response);
+            Ok(response)
+        })
+    }
+}
+
+impl Farm {
+    fn find_node(&self, sender: StoreId, target: StoreId) -> Option<Arc<Node>> {
+        let network = self.0.lock().unwrap();
+        let is_partitioned =
+            sender.min(target) == 1 && network.partitioned_peers.contains(&sender.max(target));
+        network
+            .nodes
+            .get(&target)
+            .cloned()
+            .filter(|_| !is_partitioned)
+    }
+
+    fn record_message(&self, receiver: StoreId, origin: Origin, message: &Bytes) {
+        let frames = &mut self.0.lock().unwrap().frames;
+        let message = message.clone();
+        let frame = Frame { origin, message };
+        let is_repeated_request = matches!(origin, Origin::Request(_)) && frames.contains(&frame);
+        if receiver == 1 && !is_repeated_request {
+            frames.push(frame);
+        }
+    }
+
+    /// Starts a node on an empty disk, which supersedes an earlier one with that ID.
+    async fn start_node(&self, node_id: StoreId, unix_millis: u64) {
+        let transport = Arc::new(Endpoint(self.clone(), node_id));
+        let is_bootstrap = node_id != 1 && unix_millis == 1;
+        let node = open_node(node_id, unix_millis, is_bootstrap, transport).await;
+        self.0.lock().unwrap().nodes.insert(node_id, node.clone());
+        tokio::spawn(async move { node.run(std::future::pending()).await });
+    }
+
+    fn set_partition(&self, peers: &[StoreId]) {
+        self.0.lock().unwrap().partitioned_peers = peers.iter().copied().collect();
+    }
+
+    /// Waits until a node other than node 1 leads.
+    async fn wait_for_leader(&self) -> (StoreId, Arc<Node>) {
+        loop {
+            sleep(Duration::from_millis(10)).await;
+            let nodes = self.0.lock().unwrap().nodes.clone();
+            let mut peers = nodes.into_iter().skip(1);
+            if let Some(leader) = peers.find(|it| it.1.get_node_status().role == NodeRole::Leader) {
+                return leader;
+            }
+        }
+    }
+
+    async fn run_workload(&self) {
+        let (_, leader) = self.wait_for_leader().await;
+        for mut request in list_farm_requests() {
+            remove_documents(&mut request);
+            let identity = match request {
+                Request::Exchange(_) => Identity::Worker,
+                _ => Identity::Client {
+                    team: TeamName::default(),
+                },
+            };
+            let reply = leader.handle_request(identity, request).await;
+            reply.result.expect("the sample requests are valid");
+        }
+    }
+
+    /// Returns all that node 1 has received since the last call.
+    async fn take_input(&self) -> Vec<u8> {
+        sleep(Duration::from_secs(1)).await;
+        encode_frames(&std::mem::take(&mut self.0.lock().unwrap().frames))
+    }
+}
+
+/// The store does not parse documents, so their bytes would only dilute the mutations.
+fn remove_documents(request: &mut Request) {
+    let empty_document = || Document::from_value(&());
+    match request {
+        Request::SubmitCampaign { spec, .. } => {
+            (spec.engine, spec.scenario) = (empty_document(), empty_document());
+        }
+        Request::Exchange(exchange) => {
+            for record in exchange.batches.iter_mut().flat_map(|it| &mut it.shrinks) {
+                if let ShrinkResult::Shrunk { shrunk_failure, .. } = &mut record.result {
+                    *shrunk_failure = empty_document();
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+pub fn list_inputs() -> Vec<Vec<u8>> {
+    run_in_virtual_time(async {
+        let (farm, mut inputs) = (Farm::default(), Vec::new());
+        // Recovery from all peers by a copy of the log, an election, and then a snapshot from Raft.
+        for node_id in 1..=NODE_COUNT {
+            farm.start_node(node_id, 1).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+        farm.set_partition(&[2, 3]);
+        farm.run_workload().await;
+        sleep(Duration::from_secs(30)).await;
+        farm.set_partition(&[]);
+        inputs.push(farm.take_input().await);
+        // Recovery from all peers by a snapshot, and then appended entries.
+        farm.start_node(1, 2).await;
+        farm.run_workload().await;
+        inputs.push(farm.take_input().await);
+        // Recovery by a blank entry.
+        let (leader_id, _) = farm.wait_for_leader().await;
+        farm.set_partition(&[if leader_id == 2 { 3 } else { 2 }]);
+        farm.start_node(1, 3).await;
+        inputs.push(farm.take_input().await);
+        // Node 1 serves the recovery of a peer.
+        farm.set_partition(&[]);
+        farm.start_node(1, 4).await;
+        sleep(Duration::from_secs(1)).await;
+        farm.start_node(leader_id, 5).await;
+        inputs.push(farm.take_input().await);
+        inputs
+    })
+}

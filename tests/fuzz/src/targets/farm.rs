@@ -1,0 +1,217 @@
+//! Farm requests and replies, with the validation that their receiver runs.
+
+use syncsim_core::failure::ShrunkFailure;
+use syncsim_core::id::Seed;
+use syncsim_core::result::Outcome;
+use syncsim_core::runner::protocol::encode_value;
+use syncsim_core::runner::{ContainmentLevel, EngineDescription};
+use syncsim_core::scenario::Scenario;
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::identity::Identity;
+use syncsim_farm::message::*;
+use syncsim_farm::record::{RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+
+use crate::samples;
+
+pub fn check_json(input: &[u8]) {
+    serde_json::from_slice(input)
+        .into_iter()
+        .for_each(check_request);
+    serde_json::from_slice(input)
+        .into_iter()
+        .for_each(check_reply);
+    if let Ok(dns_name) = str::from_utf8(input) {
+        Identity::from_dns_name(dns_name);
+    }
+}
+
+pub fn check_postcard(input: &[u8]) {
+    postcard::from_bytes(input)
+        .into_iter()
+        .for_each(check_request);
+    postcard::from_bytes(input)
+        .into_iter()
+        .for_each(check_reply);
+}
+
+fn check_request(request: Request) {
+    request.get_wait();
+    assert_eq!(
+        postcard::from_bytes(&encode_value(&request)).as_ref(),
+        Ok(&request)
+    );
+    match request {
+        Request::Exchange(exchange) if exchange.validate().is_ok() => {
+            exchange.batches.iter().for_each(check_batch);
+        }
+        Request::PutBuildChunk { chunk, .. } => drop(chunk.decompress()),
+        Request::CommitBuild(manifest) => drop(manifest.validate()),
+        Request::SubmitCampaign { spec, .. } => check_spec(&spec),
+        _ => {}
+    }
+}
+
+fn check_reply(reply: Reply) {
+    samples::encode_json(&reply);
+    match reply.result {
+        Ok(Response::Exchange(exchange)) => {
+            exchange
+                .campaigns
+                .iter()
+                .for_each(|(_, spec)| check_spec(spec));
+        }
+        Ok(Response::Build(Some(manifest))) => drop(manifest.validate()),
+        Ok(Response::BuildChunk(chunk)) => drop(chunk.decompress()),
+        Ok(Response::Campaign(status)) => check_spec(&status.spec),
+        _ => {}
+    }
+}
+
+fn check_batch(batch: &RecordBatch) {
+    batch.coverage.clone().merge(&batch.coverage);
+    for record in &batch.shrinks {
+        if let ShrinkResult::Shrunk { shrunk_failure, .. } = &record.result {
+            let _ = shrunk_failure
+                .parse()
+                .map(|shrunk: ShrunkFailure| shrunk.plan.validate());
+        }
+    }
+}
+
+fn check_spec(spec: &CampaignSpec) {
+    if spec.validate().is_ok() {
+        spec.compute_input_digest();
+        let _ = spec.engine.parse::<EngineDescription>();
+        let _ = spec
+            .scenario
+            .parse()
+            .map(|scenario: Scenario| scenario.validate());
+    }
+}
+
+pub fn list_json_inputs() -> Vec<Vec<u8>> {
+    let (requests, replies) = (list_requests(), list_replies());
+    let requests = requests.iter().map(samples::encode_json);
+    requests
+        .chain(replies.iter().map(samples::encode_json))
+        .collect()
+}
+
+pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
+    let (requests, replies) = (list_requests(), list_replies());
+    requests
+        .iter()
+        .map(encode_value)
+        .chain(replies.iter().map(encode_value))
+        .collect()
+}
+
+/// A store accepts the requests in this order.
+pub fn list_requests() -> Vec<Request> {
+    let content = &samples::FAILURE_FILE.as_bytes()[..256];
+    let manifest = BuildManifest::from_content(content);
+    let (build, campaign) = (manifest.digest, CampaignId(1));
+    let worker = WorkerState {
+        job_count: 1,
+        ..WorkerState::default()
+    };
+    vec![
+        Request::PutBuildChunk {
+            build,
+            index: 0,
+            chunk: BuildChunk::compress(content),
+        },
+        Request::CommitBuild(manifest),
+        Request::SubmitCampaign {
+            idempotency_key: "key".into(),
+            spec: Box::new(CampaignSpec {
+                build,
+                ..create_spec()
+            }),
+        },
+        Request::Exchange(Box::new(ExchangeRequest {
+            batches: vec![create_batch()],
+            worker,
+        })),
+        Request::GetCampaign {
+            campaign,
+            wait_millis: 1_000,
+        },
+        Request::ListVerdicts {
+            campaign,
+            first: Seed(0),
+            max_count: 10,
+        },
+    ]
+}
+
+fn list_replies() -> Vec<Reply> {
+    let exchange = ExchangeResponse {
+        campaigns: vec![(CampaignId(1), create_spec())],
+        ..ExchangeResponse::default()
+    };
+    let results = [
+        Ok(Response::Exchange(exchange)),
+        Ok(Response::BuildChunk(BuildChunk::compress(b"content"))),
+        Err(FarmError::NotLeader { leader: Some(1) }),
+    ];
+    results
+        .map(|result| Reply {
+            cluster_id: Default::default(),
+            log_id: None,
+            result,
+        })
+        .into()
+}
+
+fn create_spec() -> CampaignSpec {
+    let failure = samples::get_failure();
+    let description = EngineDescription {
+        engine_name: "reference".into(),
+        model_name: "notebook".into(),
+        checks_convergence_only: false,
+        contract: samples::get_contract(),
+        platform: "wasm32".into(),
+        containment_level: ContainmentLevel::Wasm,
+    };
+    CampaignSpec {
+        name: "campaign".into(),
+        build: failure.build,
+        engine: Document::from_value(&description),
+        scenario: Document::from_value(&failure.scenario),
+        seeds: SeedRange::from_seed(failure.seed),
+        execution_count: 2,
+        max_shrink_count: None,
+        environment: Environment::from(&description),
+        limits: Default::default(),
+        protocol_version: ProtocolVersion::CURRENT,
+    }
+}
+
+fn create_batch() -> RecordBatch {
+    let failure = samples::get_failure();
+    let shrunk_failure = failure.shrunk_failure.expect("the sample is shrunk");
+    let mut batch = RecordBatch::new(CampaignId(1), Default::default());
+    batch.results.push(ResultRecord {
+        seed: failure.seed,
+        execution_id: Default::default(),
+        outcome: Outcome::Fail(Box::new(failure.violation)),
+        trace_hash: failure.trace_hash,
+        client_count: 3,
+        edit_count: 10,
+        event_count: 100,
+        checkpoints: Default::default(),
+    });
+    batch.shrinks.push(ShrinkRecord {
+        seed: failure.seed,
+        execution_id: Default::default(),
+        result: ShrinkResult::Shrunk {
+            group: shrunk_failure.get_group_key(),
+            step_count: shrunk_failure.plan.steps.len() as u32,
+            shrunk_failure: Document::from_value(&shrunk_failure),
+        },
+    });
+    batch
+}

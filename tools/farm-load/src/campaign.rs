@@ -1,0 +1,110 @@
+//! Synthetic campaigns: their specification, and the check of their verdicts.
+
+use anyhow::{Result, ensure};
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::runner::ContainmentLevel;
+use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::document::Document;
+use syncsim_farm::encoding::ProtocolVersion;
+use syncsim_farm::id::{CampaignId, SeedRange};
+use syncsim_farm::message::{CampaignCounts, CampaignSpec, Environment, VerdictEntry};
+use syncsim_farm::verdict::Verdict;
+use xxhash_rust::xxh3::xxh3_128;
+
+pub fn compute_trace_hash(seed: Seed) -> TraceHash {
+    TraceHash(xxh3_128(&seed.0.to_le_bytes()))
+}
+
+/// Uploads a small build and returns a specification with new seeds.
+pub async fn create_spec(
+    client: &FarmClient,
+    build_name: &str,
+    seed_count: u64,
+) -> Result<CampaignSpec, ClientError> {
+    Ok(CampaignSpec {
+        name: "load".into(),
+        build: client.upload_build(build_name.as_bytes()).await?,
+        engine: Document::from_value(&()),
+        scenario: Document::from_value(&()),
+        seeds: SeedRange {
+            first: Seed(fastrand::u64(..1 << 48)),
+            count: seed_count,
+        },
+        execution_count: 2,
+        max_shrink_count: None,
+        environment: Environment {
+            platform: "synthetic".into(),
+            containment_level: ContainmentLevel::Full,
+        },
+        limits: Default::default(),
+        protocol_version: ProtocolVersion::CURRENT,
+    })
+}
+
+pub async fn submit_spec(
+    client: &FarmClient,
+    spec: &CampaignSpec,
+) -> Result<CampaignId, ClientError> {
+    let idempotency_key = fastrand::u128(..).to_string();
+    Ok(client
+        .submit_campaign(&idempotency_key, spec)
+        .await?
+        .overview
+        .id)
+}
+
+pub async fn submit_campaign(
+    client: &FarmClient,
+    seed_count: u64,
+) -> Result<CampaignId, ClientError> {
+    submit_spec(client, &create_spec(client, "build", seed_count).await?).await
+}
+
+/// Checks that a seed is pending or has the right verdict and hash.
+pub fn check_entry(entry: &VerdictEntry) -> Result<()> {
+    let is_pass = entry.verdict == Some(Verdict::Pass)
+        && entry.trace_hash == Some(compute_trace_hash(entry.seed))
+        && entry.execution_count == 2;
+    ensure!(
+        is_pass || entry.verdict.is_none(),
+        "wrong verdict: {entry:?}"
+    );
+    Ok(())
+}
+
+/// Cancels the campaign if it still runs, and checks each of its verdicts.
+pub async fn check_campaign(client: &FarmClient, campaign: CampaignId) -> Result<CampaignCounts> {
+    let counts = client.cancel_campaign(campaign).await?.overview.counts;
+    let (mut next, mut pass_count) = (Some(Seed(0)), 0);
+    while let Some(first) = next {
+        let page = client.list_verdicts(campaign, first).await?;
+        page.entries.iter().try_for_each(check_entry)?;
+        pass_count += page
+            .entries
+            .iter()
+            .filter(|entry| entry.verdict.is_some())
+            .count() as u64;
+        next = page.next;
+    }
+    ensure!(
+        pass_count == counts.pass_count && pass_count + counts.pending_count == counts.seed_count,
+        "campaign {campaign} lists {pass_count} passes, but has {counts:?}"
+    );
+    Ok(counts)
+}
+
+/// Checks all campaigns of the client's team, and that they have every confirmed result.
+pub async fn check_team(client: &FarmClient, confirmed_count: u64) -> Result<()> {
+    let (mut saved_count, mut verdict_count) = (0, 0);
+    for campaign in client.list_campaigns().await? {
+        let counts = check_campaign(client, campaign.id).await?;
+        saved_count += counts.result_count;
+        verdict_count += counts.pass_count;
+    }
+    ensure!(
+        saved_count >= confirmed_count,
+        "{confirmed_count} results were confirmed, but {saved_count} are saved"
+    );
+    println!("checked {verdict_count} verdicts; {confirmed_count} confirmed results are saved");
+    Ok(())
+}

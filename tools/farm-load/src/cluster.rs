@@ -1,0 +1,192 @@
+//! Store processes on loopback, in a temporary directory.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use syncsim_farm::authority::Authority;
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
+use syncsim_farm::id::StoreId;
+use syncsim_farm::identity::{Identity, TeamName};
+use syncsim_farm::message::{NodeRole, NodeStatus};
+use tokio::time::sleep;
+
+use crate::child::ChildProcess;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
+/// Below the kernel's ephemeral ports, so that no connection takes a stopped node's port.
+const PORTS: std::ops::Range<u16> = 10_000..30_000;
+
+#[derive(clap::Args)]
+pub struct ClusterArguments {
+    #[arg(long, default_value_t = 3)]
+    pub store_count: u64,
+    /// Where the temporary data directories are created
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    directory: PathBuf,
+}
+
+pub struct Cluster {
+    nodes: Vec<Option<ChildProcess>>,
+    pub client: FarmClient,
+    pub directory: FarmDirectory,
+    _temporary_directory: tempfile::TempDir,
+}
+
+fn find_free_address() -> Result<String> {
+    let mut addresses = (0..100).map(|_| format!("127.0.0.1:{}", fastrand::u16(PORTS)));
+    addresses
+        .find(|address| TcpListener::bind(address).is_ok())
+        .context("no port is free")
+}
+
+fn load_client(config_path: PathBuf) -> Result<FarmClient> {
+    let config = ClientConfig {
+        state_file: None,
+        ..ClientConfig::load(&config_path)?
+    };
+    Ok(FarmClient::from_config(&config)?.with_retry_timeout(RETRY_TIMEOUT))
+}
+
+impl Cluster {
+    pub async fn start(arguments: &ClusterArguments) -> Result<Self> {
+        let temporary_directory = tempfile::tempdir_in(&arguments.directory)?;
+        let directory = FarmDirectory::new(temporary_directory.path());
+        let ids = 1..=arguments.store_count;
+        directory.generate(&FarmOptions {
+            store_addresses: ids
+                .clone()
+                .map(|_| find_free_address())
+                .collect::<Result<_>>()?,
+            teams: vec![TeamName::default()],
+            worker_port: 0,
+        })?;
+        let mut cluster = Self {
+            nodes: ids.clone().map(|_| None).collect(),
+            client: load_client(directory.get_client_config_path(&TeamName::default()))?,
+            directory,
+            _temporary_directory: temporary_directory,
+        };
+        for id in ids {
+            syncsim_store::initialize_store(&cluster.load_config(id)?)?;
+            cluster.start_node(id)?;
+        }
+        cluster.find_leader().await?;
+        Ok(cluster)
+    }
+
+    pub fn list_node_ids(&self) -> std::ops::RangeInclusive<StoreId> {
+        1..=self.nodes.len() as u64
+    }
+
+    pub fn load_config(&self, id: StoreId) -> Result<StoreConfig> {
+        Ok(StoreConfig::load(
+            &self.directory.get_store_config_path(id),
+        )?)
+    }
+
+    pub fn add_team(&self, name: &str) -> Result<FarmClient> {
+        load_client(self.directory.add_team(&name.parse()?)?)
+    }
+
+    pub fn start_node(&mut self, id: StoreId) -> Result<()> {
+        let config_path = self.directory.get_store_config_path(id);
+        self.nodes[id as usize - 1] = Some(ChildProcess::start(["store".into(), config_path])?);
+        Ok(())
+    }
+
+    /// Does what `syncsim farm replace-node` does for the dead node `id`, with a new address.
+    pub async fn replace_node(&self, id: StoreId) -> Result<()> {
+        // The authority has a copy of its own, so that only the network tells the other processes.
+        let directory = FarmDirectory::new(self.directory.get_root().join("operator"));
+        let mut authority = Authority::open(&directory)?;
+        authority.replace_store(id, &find_free_address()?)?;
+        authority.publish().await?;
+        authority.write_replacement_config(id)?;
+        let get_path =
+            |directory: &FarmDirectory| directory.get_role_directory(&Identity::Store(id));
+        fs::remove_dir_all(get_path(&self.directory))?;
+        Ok(fs::rename(get_path(&directory), get_path(&self.directory))?)
+    }
+
+    /// Moves the authority to where [`Self::replace_node`] expects it.
+    pub fn separate_authority(&self) -> Result<()> {
+        let root = self.directory.get_root();
+        let directory = FarmDirectory::new(root.join("operator"));
+        fs::create_dir_all(directory.get_role_directory(&Identity::Worker))?;
+        fs::copy(
+            self.directory.get_worker_config_path(),
+            directory.get_worker_config_path(),
+        )?;
+        Ok(fs::rename(
+            root.join("authority"),
+            directory.get_root().join("authority"),
+        )?)
+    }
+
+    pub fn kill_node(&mut self, id: StoreId) {
+        self.nodes[id as usize - 1] = None;
+    }
+
+    pub fn get_process(&self, id: StoreId) -> Result<&ChildProcess> {
+        self.nodes[id as usize - 1]
+            .as_ref()
+            .context("the node is not running")
+    }
+
+    pub async fn find_leader(&self) -> Result<StoreId> {
+        Ok(self.client.get_farm_status().await?.leader)
+    }
+
+    pub async fn get_term(&self) -> Result<u64> {
+        self.find_leader().await?;
+        Ok(self.client.get_confirmed_log_id().term)
+    }
+
+    /// Waits until the node votes and answers, and returns its status.
+    pub async fn wait_until_recovered(&mut self, id: StoreId) -> Result<NodeStatus> {
+        loop {
+            if let Ok(status) = self.client.get_node_status(id).await
+                && status.role != NodeRole::Recovering
+            {
+                return Ok(status);
+            }
+            let process = self.nodes[id as usize - 1]
+                .as_mut()
+                .context("the node is not running")?;
+            anyhow::ensure!(
+                process.0.try_wait()?.is_none(),
+                "store node {id} has exited"
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the node has applied all that was confirmed a moment ago.
+    pub async fn wait_until_caught_up(&mut self, id: StoreId) -> Result<()> {
+        loop {
+            self.find_leader().await?;
+            let confirmed = self.client.get_confirmed_log_id();
+            sleep(10 * POLL_INTERVAL).await;
+            if self.wait_until_recovered(id).await?.last_applied >= Some(confirmed) {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn print_resource_use(&self) -> Result<()> {
+        for id in self.list_node_ids() {
+            let process = self.get_process(id)?;
+            let (cpu_time, memory) = (
+                process.read_cpu_time()?,
+                process.read_peak_memory_mebibytes()?,
+            );
+            println!("node {id}: CPU time {cpu_time:.1?}, peak memory {memory} MiB");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Benchmarks the store: real store processes, and thousands of workers that run the real worker
+//! logic over mutual TLS but only pretend to execute seeds. Every benchmark checks its verdicts.
+
+mod benchmark;
+mod campaign;
+mod child;
+mod cluster;
+mod fleet;
+mod statistics;
+mod synthetic_worker;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use syncsim_farm::config::{ConfigFile, StoreConfig};
+use tracing_subscriber::EnvFilter;
+
+use crate::benchmark::{failover, fairness, reconnect, replacement, retention, throughput};
+
+/// Benchmarks the store with real store processes and synthetic workers.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Durable results a second and commit latency, also during an upload
+    Throughput(throughput::Arguments),
+    /// All workers drop their connections at once
+    Reconnect(reconnect::Arguments),
+    /// The time until saving resumes after the loss of the leader or of all nodes
+    Failover(failover::Arguments),
+    /// The time until saving resumes after a dead node of a stalled farm is replaced
+    Replacement(replacement::Arguments),
+    /// Restart, lookup, memory and catch-up with many stored verdicts
+    Retention(retention::Arguments),
+    /// Small campaigns of many teams beside large ones and a flood
+    Fairness(fairness::Arguments),
+    #[command(hide = true)]
+    Store { config: PathBuf },
+    #[command(hide = true)]
+    Workers(synthetic_worker::Arguments),
+}
+
+fn main() -> Result<()> {
+    let command = Arguments::parse().command;
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
+    subscriber.with_writer(std::io::stderr).init();
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )?;
+    // A store node has as many threads here as in `syncsim store`.
+    let max_thread_count = if matches!(command, Command::Store { .. }) {
+        16
+    } else {
+        4
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(
+            std::thread::available_parallelism()?
+                .get()
+                .clamp(2, max_thread_count),
+        )
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(run_command(command));
+    // A thread may be blocked on standard input.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Throughput(arguments) => throughput::run_benchmark(arguments).await,
+        Command::Reconnect(arguments) => reconnect::run_benchmark(arguments).await,
+        Command::Failover(arguments) => failover::run_benchmark(arguments).await,
+        Command::Replacement(arguments) => replacement::run_benchmark(arguments).await,
+        Command::Retention(arguments) => retention::run_benchmark(arguments).await,
+        Command::Fairness(arguments) => fairness::run_benchmark(arguments).await,
+        Command::Workers(arguments) => synthetic_worker::run_workers(arguments).await,
+        Command::Store { config } => {
+            let parent_exit = child::read_parent_commands(|| {});
+            Ok(syncsim_store::run_store(StoreConfig::load(&config)?, None, parent_exit).await?)
+        }
+    }
+}
