@@ -1,0 +1,75 @@
+//! Executes seeds on a mutant as a worker does.
+
+use anyhow::{Context, Result, bail};
+use syncsim_core::id::Seed;
+use syncsim_core::result::Outcome;
+use syncsim_core::runner::{Attempt, ExecutionLimits};
+use syncsim_core::scenario::Scenario;
+use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
+
+use crate::record::Detection;
+
+pub struct Preset {
+    name: &'static str,
+    scenario: Scenario,
+}
+
+impl Preset {
+    pub fn load(name: &'static str) -> Result<Self> {
+        let scenario = Scenario::get_preset(name).with_context(|| format!("no preset {name}"))?;
+        Ok(Self { name, scenario })
+    }
+
+    /// Returns `None` if `seed` passes.
+    fn execute_seed(&self, executor: &mut Executor, seed: u64) -> Result<Option<Detection>> {
+        let source = PlanSource::Seed(&self.scenario, Seed(seed));
+        let outcome = match executor.execute(source, ExecutionLimits::default())? {
+            Attempt::Completed(report) => report.result.outcome,
+            Attempt::Failed(attempt) => Outcome::HarnessError(attempt.into()),
+        };
+        let (cause, message) = match outcome {
+            Outcome::Pass => return Ok(None),
+            Outcome::Fail(violation) => (
+                violation.oracle.to_string(),
+                format!("{}: {}", violation.kind, violation.message),
+            ),
+            Outcome::HarnessError(error) => (error.reason.to_string(), error.message),
+        };
+        Ok(Some(Detection {
+            preset: self.name.into(),
+            seed,
+            cause,
+            message,
+        }))
+    }
+}
+
+/// A started mutant, with the unmodified engine to compare it with.
+pub struct Subject<'a> {
+    executor: Executor,
+    original: &'a Build,
+}
+
+impl<'a> Subject<'a> {
+    pub fn start(mutant: &Build, original: &'a Build) -> Result<Self> {
+        let executor = start_executor(mutant)?;
+        Ok(Self { executor, original })
+    }
+
+    /// Returns `None` if the mutant passes `seed`, and an error if the original does not either.
+    pub fn test_seed(&mut self, preset: &Preset, seed: u64) -> Result<Option<Detection>> {
+        let detection = preset.execute_seed(&mut self.executor, seed)?;
+        if detection.is_some()
+            && let Some(failure) = preset.execute_seed(&mut start_executor(self.original)?, seed)?
+        {
+            bail!("the unmodified engine does not pass: {failure:?}");
+        }
+        Ok(detection)
+    }
+}
+
+fn start_executor(build: &Build) -> Result<Executor, ExecutorError> {
+    let mut executor = Executor::start(build, None)?;
+    executor.locate_hangs(false);
+    Ok(executor)
+}
