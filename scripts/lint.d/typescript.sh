@@ -3,8 +3,8 @@
 set -euo pipefail
 
 sdk=hosts/javascript
-projects=("$sdk" "$sdk/test" "$sdk/probes" "$sdk/template" tests/conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase)
-scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo adapters/tinybase
+projects=("$sdk" "$sdk/test" "$sdk/probes" "$sdk/template" tests/conformance/typescript adapters/yjs adapters/automerge-repo adapters/tinybase tests/mutation/stryker)
+scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo adapters/tinybase tests/mutation/stryker
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 
 # The template is checked against the SDK at the path where a build would write it.

@@ -1,4 +1,4 @@
-//! The mutants of the TypeScript template, which `stryker/list-mutations.js` finds.
+//! The mutants of the TypeScript template, which `stryker/src/list-mutations.js` finds.
 
 use std::fs;
 use std::path::Path;
@@ -11,7 +11,7 @@ use crate::engine::Engine;
 use crate::mutant::{Mutant, Mutation, Position, create_mutants};
 use crate::process::run_command;
 
-const SCRIPT_PATH: &str = "tests/mutation/stryker/list-mutations.js";
+const SCRIPT_PATH: &str = "tests/mutation/stryker/src/list-mutations.js";
 const SOURCE_PATH: &str = "engine.ts";
 /// The rest of the file declares the contract and the options.
 const DECLARATION_START: &str = "export default defineEngine";

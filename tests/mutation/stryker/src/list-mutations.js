@@ -7,8 +7,10 @@ import { readFileSync } from "node:fs";
 import process from "node:process";
 
 import { parse } from "@babel/parser";
+import { traverseFast } from "@babel/types";
 import { Instrumenter } from "@stryker-mutator/instrumenter";
 
+/** @typedef {ConstructorParameters<typeof Instrumenter>[0]} Logger */
 /** @typedef {{ line: number, column: number }} Position */
 /** @typedef {{ start: Position, end: Position, replacement: string }} Mutation */
 
@@ -18,7 +20,8 @@ import { Instrumenter } from "@stryker-mutator/instrumenter";
  * @returns {Promise<Mutation[]>}
  */
 async function listStrykerMutations(name, content) {
-  const logger = { info() {}, debug() {}, isDebugEnabled: () => false };
+  // Each method of the logger writes nothing, and reports its level as disabled.
+  const logger = /** @type {Logger} */ (new Proxy({}, { get: () => () => false }));
   const options = { plugins: null, excludedMutations: [], ignorers: [] };
   const files = [{ name, content, mutate: true }];
   const { mutants } = await new Instrumenter(logger).instrument(files, options);
@@ -30,18 +33,24 @@ async function listStrykerMutations(name, content) {
 }
 
 /**
- * @param {unknown} node
+ * @param {string} content
  * @returns {Mutation[]}
  */
-function listStatementDeletions(node) {
-  if (typeof node !== "object" || node === null) return [];
-  const deletions = Object.values(node).flatMap(listStatementDeletions);
-  if (node.type !== "ExpressionStatement") return deletions;
-  return [{ start: node.loc.start, end: node.loc.end, replacement: ";" }, ...deletions];
+function listStatementDeletions(content) {
+  /** @type {Mutation[]} */
+  const deletions = [];
+  traverseFast(parse(content, { sourceType: "module", plugins: ["typescript"] }), (node) => {
+    if (node.type !== "ExpressionStatement" || !node.loc) return;
+    deletions.push({ start: node.loc.start, end: node.loc.end, replacement: ";" });
+  });
+  return deletions;
 }
 
 const path = process.argv[2];
+if (path === undefined) throw new Error("expected the path of a TypeScript file");
 const content = readFileSync(path, "utf8");
-const tree = parse(content, { sourceType: "module", plugins: ["typescript"] });
-const mutations = [...(await listStrykerMutations(path, content)), ...listStatementDeletions(tree)];
+const mutations = [
+  ...(await listStrykerMutations(path, content)),
+  ...listStatementDeletions(content),
+];
 process.stdout.write(JSON.stringify(mutations));
