@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::{Engine, EngineResult, ItemId, Seed};
-use syncsim_core::plan::generate_plan;
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan_without_cleanup;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 use syncsim_relay::{RelayEngine, Replica, ReplicaId};
 
 thread_local!(static LIBRARY_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) });

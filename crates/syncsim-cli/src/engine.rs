@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_core::runner::{ContainmentLevel, EngineDescription};
 use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, build_project};
+use syncsim_runner::{ContainmentLevel, EngineDescription};
 
 use crate::arguments::EngineArguments;
 use crate::confinement::warn_if_unconfined;

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use syncsim_core::failure::Failure;
-use syncsim_core::scenario::{MAX_SCENARIO_BYTES, Scenario};
+use syncsim_generator::scenario::{MAX_SCENARIO_BYTES, Scenario};
+use syncsim_runner::failure::Failure;
 
 use crate::error::{CliError, CliResult};
 use crate::terminal::print_warning;

@@ -11,9 +11,10 @@ use syncsim_core::id::{EditId, ItemId, NotebookId, Seed};
 use syncsim_core::ledger::{EditRecord, Ledger, Requirement};
 use syncsim_core::model::notebook::{Note, NotebookModel};
 use syncsim_core::model::{Model, StateReader};
-use syncsim_core::plan::{Action, EditIntent, Plan, Step, generate_plan};
+use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::result::Coverage;
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 const SEED_COUNT: u32 = 10;
 

@@ -270,3 +270,34 @@ impl fmt::Display for FaultKind {
         self.serialize(formatter)
     }
 }
+
+/// What an edit kind does to the set of items.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ItemEffect {
+    Create,
+    Update,
+    Delete,
+}
+
+/// Returns the effect of an edit of `kind`.
+pub fn get_item_effect(kind: &EditKind) -> ItemEffect {
+    match kind {
+        EditKind::CreateNote | EditKind::InsertRow => ItemEffect::Create,
+        EditKind::DeleteNote | EditKind::DeleteRow => ItemEffect::Delete,
+        _ => ItemEffect::Update,
+    }
+}
+
+/// Returns whether a plan for `contract` may contain faults of `kind`.
+pub fn is_fault_allowed(contract: &Contract, kind: FaultKind) -> bool {
+    let is_survived = |kind| contract.survived_faults.contains(&kind);
+    is_survived(kind)
+        && match (contract.transport_mode, kind) {
+            (TransportMode::Ordered, FaultKind::MessageDuplication) => false,
+            // A loss resets an ordered connection.
+            (TransportMode::Ordered, FaultKind::MessageLoss) => {
+                is_survived(FaultKind::ConnectionReset)
+            }
+            _ => true,
+        }
+}

@@ -1,4 +1,4 @@
-//! Scenarios, plans, simulator, models, oracles and shrinker of syncsim.
+//! What runs inside one execution of a plan: the simulator, the models and the oracles.
 //!
 //! This crate does no I/O and uses no thread, clock or `HashMap`, so it builds for wasm32 and every
 //! function in it is deterministic.
@@ -7,7 +7,6 @@ mod activity;
 pub mod contract;
 pub mod distribution;
 pub mod engine;
-pub mod failure;
 pub mod id;
 pub mod ledger;
 pub mod model;
@@ -16,9 +15,6 @@ mod oracle;
 pub mod plan;
 pub mod random;
 pub mod result;
-pub mod runner;
-pub mod scenario;
-pub mod shrink;
 pub mod simulator;
 mod text_serde;
 pub mod time;

@@ -41,6 +41,18 @@ impl OptionalEditKind {
         }
     }
 
+    /// Returns the default kinds that this kind varies, and how many times rarer than them it is.
+    pub fn get_relative_frequency(self) -> (&'static [EditKind], u64) {
+        match self {
+            Self::ReaddTag => (&[EditKind::SetTag], 2),
+            Self::RewriteValue => (
+                &[EditKind::SetTitle, EditKind::MoveNote, EditKind::UpdateRow],
+                8,
+            ),
+            Self::DeleteAbsent => (&[EditKind::DeleteNote, EditKind::DeleteRow], 2),
+        }
+    }
+
     /// Returns what `kind` means to a built-in model. An engine's own model may reuse the name.
     pub fn from_edit_kind(kind: &EditKind) -> Option<Self> {
         let EditKind::Custom(name) = kind else {

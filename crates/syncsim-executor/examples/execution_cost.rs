@@ -9,9 +9,9 @@ use std::time::Instant;
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::{Attempt, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::engine::EngineOptions;
-use syncsim_core::runner::BuildDigest;
-use syncsim_core::runner::protocol::{EngineConfiguration, append_message, decode_value};
+use syncsim_runner::BuildDigest;
+use syncsim_runner::protocol::{EngineConfiguration, append_message, decode_value};
 
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
 use crate::runner_file::RunnerFile;

@@ -6,11 +6,9 @@ use std::path::Path;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use syncsim_core::result::{Outcome, Violation};
-use syncsim_core::runner::protocol::{TaskMessage, TaskSettings, decode_value, encode_value};
-use syncsim_core::runner::{
-    Attempt, ContainmentLevel, Divergence, ExecutionLimits, HashSeedSensitivity,
-};
 use syncsim_core::trace::{HandlerFrame, TraceEvent};
+use syncsim_runner::protocol::{TaskMessage, TaskSettings, decode_value, encode_value};
+use syncsim_runner::{Attempt, ContainmentLevel, Divergence, ExecutionLimits, HashSeedSensitivity};
 use syncsim_sandbox::DEBUG_ARGUMENT;
 
 use crate::executor::create_settings;

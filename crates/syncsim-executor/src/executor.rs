@@ -7,14 +7,14 @@ use std::sync::{Arc, Mutex};
 
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
-use syncsim_core::runner::protocol::{ContainmentReport, TaskMessage, TaskSettings};
-use syncsim_core::runner::server_pair::ServerPair;
-use syncsim_core::runner::session::{Session, TaskRunner};
-use syncsim_core::runner::{
+use syncsim_core::trace::TraceRecord;
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::protocol::{ContainmentReport, TaskMessage, TaskSettings};
+use syncsim_runner::server_pair::ServerPair;
+use syncsim_runner::session::{Session, TaskRunner};
+use syncsim_runner::{
     Attempt, ContainmentLevel, EngineDescription, ExecutionLimits, MechanismStatus,
 };
-use syncsim_core::scenario::Scenario;
-use syncsim_core::trace::TraceRecord;
 
 use crate::confinement::explain_start_error;
 use crate::native::NativeRunner;

@@ -6,7 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
-use syncsim_core::runner::BuildDigest;
+use syncsim_runner::BuildDigest;
 use tempfile::TempDir;
 
 use crate::fixed_address::fix_load_address;

@@ -6,16 +6,16 @@
 use std::time::{Duration, Instant};
 
 use syncsim_core::contract::Contract;
-use syncsim_core::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
-use syncsim_core::runner::hang::{HANG_KIND, Hang};
-use syncsim_core::runner::protocol::TaskSettings;
-use syncsim_core::runner::session::Session;
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
-use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 use syncsim_core::trace::FiredFault;
+use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
+use syncsim_runner::hang::{HANG_KIND, Hang};
+use syncsim_runner::protocol::TaskSettings;
+use syncsim_runner::session::Session;
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
+use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::executor::create_settings;
 use crate::shrink::{Interruption, ShrinkResult, convert_interruption, execute_plan};

@@ -15,8 +15,8 @@ mod symbols;
 mod wasm;
 
 pub use syncsim_confinement::{UnsupportedHost, protect_path};
-pub use syncsim_core::runner::protocol::RunnerError as ExecutorError;
-pub use syncsim_core::runner::session::PlanSource;
+pub use syncsim_runner::protocol::RunnerError as ExecutorError;
+pub use syncsim_runner::session::PlanSource;
 
 pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
 pub use self::confinement::check_confinement;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::layout::Codec;
-use syncsim_core::runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
-use syncsim_core::runner::session::{TaskRunner, TaskStream};
-use syncsim_core::runner::termination::{SourceFrame, Termination};
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::layout::Codec;
+use syncsim_runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
+use syncsim_runner::session::{TaskRunner, TaskStream};
+use syncsim_runner::termination::{SourceFrame, Termination};
 use syncsim_sandbox::RunnerProcess;
 
 use crate::confinement::create_runner_command;

@@ -1,7 +1,7 @@
 //! Recognizes a runner without executing it.
 
 use object::{Architecture, BinaryFormat, Object, ObjectSection};
-use syncsim_core::runner::protocol::{MARKER_SECTION_NAME, PROTOCOL_VERSION};
+use syncsim_runner::protocol::{MARKER_SECTION_NAME, PROTOCOL_VERSION};
 
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
 

@@ -3,11 +3,11 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
-use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
-use syncsim_core::runner::session::Session;
-use syncsim_core::runner::{Attempt, ExecutionLimits, FailedAttempt};
-use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 use syncsim_core::trace::FiredFault;
+use syncsim_runner::protocol::{TaskMessage, TaskSettings};
+use syncsim_runner::session::Session;
+use syncsim_runner::{Attempt, ExecutionLimits, FailedAttempt};
+use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::executor::create_settings;
 use crate::{Executor, ExecutorError, PlanSource};

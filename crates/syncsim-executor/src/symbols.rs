@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
-use syncsim_core::runner::hang::{SAMPLE_END, merge_samples};
-use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
+use syncsim_runner::hang::{SAMPLE_END, merge_samples};
+use syncsim_runner::termination::{SourceFrame, Termination, TerminationCause};
 
 use crate::Build;
 
@@ -20,7 +20,14 @@ const HARNESS_PATTERNS: [&str; 6] = [
     "syncsim_sandbox::",
     "syncsim::runner::",
 ];
-const SIMULATOR_PATTERNS: [&str; 2] = ["syncsim-core/src/", "syncsim_core::"];
+const SIMULATOR_PATTERNS: [&str; 6] = [
+    "syncsim-core/src/",
+    "syncsim-generator/src/",
+    "syncsim-runner/src/",
+    "syncsim_core::",
+    "syncsim_generator::",
+    "syncsim_runner::",
+];
 const STANDARD_LIBRARY_PATHS: [&str; 3] = ["/rustc/", "/rust/deps/", "/rustlib/"];
 const STANDARD_LIBRARY_NAMES: [&str; 5] = ["std::", "core::", "alloc::", "__rust", "rust_"];
 

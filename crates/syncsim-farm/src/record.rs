@@ -1,10 +1,11 @@
 //! What workers report and the store saves: results, failed attempts and shrunk failures.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{Coverage, Outcome};
-use syncsim_core::runner::{AttemptFailureCause, Checkpoints};
+use syncsim_core::trace::Checkpoints;
+use syncsim_runner::AttemptFailureCause;
+use syncsim_runner::failure::FailureGroupKey;
 
 use crate::document::Document;
 use crate::encoding::{core_value, since_version_2};
@@ -107,7 +108,7 @@ pub enum ShrinkResult {
         #[serde(with = "core_value")]
         group: FailureGroupKey,
         step_count: u32,
-        /// A `syncsim_core::failure::ShrunkFailure`.
+        /// A `syncsim_runner::failure::ShrunkFailure`.
         shrunk_failure: Document,
     },
     /// Two executions of one plan differed. The seed's verdict changes to `nondeterminism`.

@@ -1,16 +1,17 @@
 //! Each protocol version keeps its layout while the core's types grow.
 
 use serde_json::json;
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome, Violation};
-use syncsim_core::runner::{Checkpoints, ExecutionLimits};
+use syncsim_core::trace::Checkpoints;
 use syncsim_farm::encoding::core_value::Embedded;
 use syncsim_farm::encoding::{EncodingError, ProtocolVersion, encode_canonically};
 use syncsim_farm::id::ExecutionId;
 use syncsim_farm::message::WorkerState;
 use syncsim_farm::record::ResultRecord;
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::failure::FailureGroupKey;
 
 const FIRST: ProtocolVersion = ProtocolVersion::FIRST;
 const CURRENT: ProtocolVersion = ProtocolVersion::CURRENT;

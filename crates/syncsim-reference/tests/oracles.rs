@@ -1,11 +1,12 @@
 //! The correct engine passes, and each bug fails its oracle.
 
 use syncsim::{Engine, EngineOptions, Seed};
-use syncsim_core::plan::{Plan, generate_plan};
+use syncsim_core::plan::Plan;
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, Leak, ReferenceEngine};
 
 const MAX_SEED_COUNT: u64 = 3_000;

@@ -7,9 +7,10 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::id::StepId;
 use syncsim_core::plan::*;
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, ReferenceEngine};
 
 const WRITER: ClientId = ClientId(0);

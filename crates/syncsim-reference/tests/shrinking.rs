@@ -5,14 +5,15 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use syncsim::{Contract, Engine, EngineOptions, Seed};
-use syncsim_core::failure::ShrinkStatus;
-use syncsim_core::plan::{Plan, generate_plan};
+use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome};
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::{FiredFault, Interest, NullObserver, Observer};
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, ReferenceEngine};
+use syncsim_runner::failure::ShrinkStatus;
+use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 const MAX_SEED_COUNT: u64 = 3_000;
 const FAILURES_PER_BUG: usize = 2;

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use syncsim_core::failure::{Failure, FailureGroupKey};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
+use syncsim_runner::failure::{Failure, FailureGroupKey};
 
 use crate::summary::MAX_LISTED_SEED_COUNT;
 

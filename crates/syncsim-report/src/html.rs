@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use askama::Template;
 use syncsim_core::result::Violation;
-use syncsim_core::runner::ContainmentLevel;
+use syncsim_runner::ContainmentLevel;
 
 use crate::diagram::Diagram;
 use crate::explanation::ExplainedStep;

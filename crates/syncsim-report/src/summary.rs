@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::contract::{AcknowledgementLevel, Contract, FaultKind};
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::list_disabled_features;
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle};
-use syncsim_core::runner::{Divergence, EngineDescription, HashSeedSensitivity};
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::list_disabled_features;
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
 
 use crate::text::{format_count, format_quantity, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};

@@ -6,8 +6,8 @@ use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::CloseReason;
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::Divergence;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
+use syncsim_runner::Divergence;
 
 use crate::explanation::NumberedSteps;
 use crate::text::{escape_control_characters, escape_lines, format_quantity, format_timestamp};
@@ -312,9 +312,9 @@ pub(crate) fn describe_drop(cause: DropCause) -> &'static str {
 mod tests {
     use syncsim_core::contract::Contract;
     use syncsim_core::id::{NodeId, Seed};
-    use syncsim_core::plan::generate_plan;
-    use syncsim_core::scenario::Scenario;
     use syncsim_core::time::VirtualTime;
+    use syncsim_generator::generate_plan;
+    use syncsim_generator::scenario::Scenario;
 
     use super::*;
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
-use syncsim_core::plan::{is_fault_stated, list_disabled_features};
 use syncsim_core::result::Coverage;
-use syncsim_core::runner::EngineDescription;
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
+use syncsim_generator::{is_fault_stated, list_disabled_features};
+use syncsim_runner::EngineDescription;
 
 use crate::text::join_items;
 
@@ -220,7 +220,7 @@ fn list_scenario_keys(scenario: &Scenario, engine: &EngineDescription) -> Entrie
 #[cfg(test)]
 mod tests {
     use syncsim_core::contract::Contract;
-    use syncsim_core::runner::ContainmentLevel;
+    use syncsim_runner::ContainmentLevel;
 
     use super::*;
 

@@ -13,8 +13,8 @@ mod native;
 #[cfg(target_family = "wasm")]
 mod wasm;
 
-pub use syncsim_core::runner::protocol::PROTOCOL_VERSION;
-use syncsim_core::runner::protocol::TaskSettings;
+pub use syncsim_runner::protocol::PROTOCOL_VERSION;
+use syncsim_runner::protocol::TaskSettings;
 
 #[cfg(unix)]
 pub use self::native::*;

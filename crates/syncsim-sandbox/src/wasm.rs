@@ -7,12 +7,12 @@ use std::ptr::null_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use syncsim_core::runner::layout;
-use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::protocol::{
+use syncsim_core::trace::progress::Progress;
+use syncsim_runner::layout;
+use syncsim_runner::protocol::{
     LAYOUT_REQUEST, Request, TaskMessage, append_message, decode_value, encode_value,
 };
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_runner::termination::TerminationCause;
 
 use crate::heap::Heap;
 use crate::{RunnerDefinition, TaskBytes};

@@ -4,7 +4,7 @@
 //!
 //! ```no_run
 //! fn open_database() -> syncsim::EngineResult<rusqlite::Connection> {
-//!     syncsim_sqlite::install()?;
+//!     crate::install()?;
 //!     let database = rusqlite::Connection::open("notes.db")?;
 //!     database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")?;
 //!     Ok(database)
@@ -36,7 +36,7 @@ struct IsInstalled(Cell<bool>);
 pub fn install() -> EngineResult<()> {
     let is_installed = ambient::try_get_node_local::<IsInstalled>().ok_or_else(|| {
         EngineError::new(
-            "`syncsim_sqlite::install` needs a running node: call it when a client or the backend \
+            "`crate::install` needs a running node: call it when a client or the backend \
              starts, and in a sans-I/O node inside `NodeScope::enter`",
         )
     })?;

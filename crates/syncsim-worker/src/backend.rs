@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_farm::client::BoxFuture;
 use syncsim_farm::id::{LogId, SeedRange};
 use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Task};
 use syncsim_farm::record::ShrinkResult;
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
 /// Dropping a returned future cancels its work.
 pub trait Backend: Send + Sync {

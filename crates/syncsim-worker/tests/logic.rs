@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
-use syncsim_core::runner::*;
+use syncsim_core::trace::Checkpoints;
 use syncsim_farm::client::*;
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::*;
 use syncsim_farm::message::*;
+use syncsim_runner::*;
 use syncsim_worker::*;
 use tokio::sync::{mpsc, oneshot};
 

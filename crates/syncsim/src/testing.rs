@@ -16,15 +16,15 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessError, Outcome};
-use syncsim_core::runner::Attempt;
-use syncsim_core::runner::hang::retry_after_hang;
-use syncsim_core::runner::protocol::{EngineConfiguration, TaskSettings};
-use syncsim_core::runner::server_pair::ServerPair;
-use syncsim_core::runner::session::{PlanSource, Session};
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::Attempt;
+use syncsim_runner::failure::Failure;
+use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::protocol::{EngineConfiguration, TaskSettings};
+use syncsim_runner::server_pair::ServerPair;
+use syncsim_runner::session::{PlanSource, Session};
 use syncsim_sandbox::RunnerProcess;
 
 /// A started runner. Its methods panic when their assertion does not hold or an input is invalid.

@@ -8,9 +8,10 @@ use syncsim::{ClientId, EditKind, Engine, NodeId, NotebookId, Seed, VirtualDurat
 use syncsim_core::id::StepId;
 use syncsim_core::plan::*;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 const AUTHOR: ClientId = ClientId(0);
 const CRASH_MODES: [UnsyncedWrites; 4] = [

@@ -32,7 +32,7 @@ impl<M: Model> Engine for ChildEngine<M> {
 
     fn configure(_options: &EngineOptions) -> EngineResult<Self> {
         Err(EngineError::new(
-            "a child-process engine is created by `syncsim_stdio::run_task`",
+            "a child-process engine is created by `crate::run_task`",
         ))
     }
 

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::runner::{BuildDigest, ExecutionLimits};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::{CampaignSpec, CampaignState, FarmError, Request};
+use syncsim_runner::{BuildDigest, ExecutionLimits};
 use tokio::time::{Instant, sleep};
 
 use crate::process::Process;

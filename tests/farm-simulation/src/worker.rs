@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, Oracle};
-use syncsim_core::runner::{
-    Attempt, AttemptFailureCause, ContainmentLevel, ExecutionReport, FailedAttempt,
-};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::MachineId;
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::{BuildKey, BuildOffer, Environment, Task};
 use syncsim_farm::record::ShrinkResult;
+use syncsim_runner::failure::FailureGroupKey;
+use syncsim_runner::{
+    Attempt, AttemptFailureCause, ContainmentLevel, ExecutionReport, FailedAttempt,
+};
 use syncsim_worker::{Backend, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic};
 use tokio::time::{Instant, sleep};
 

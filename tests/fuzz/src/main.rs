@@ -36,7 +36,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::{env, fs};
 
-use syncsim_core::runner::protocol::RunnerError as ExecutorError;
+use syncsim_runner::protocol::RunnerError as ExecutorError;
 
 use self::targets::{TARGETS, Target};
 

@@ -4,14 +4,15 @@ use serde::Serialize;
 use syncsim_core::contract::Contract;
 use syncsim_core::distribution::Distribution::Constant;
 use syncsim_core::engine::Engine;
-use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::{Plan, generate_plan};
-use syncsim_core::scenario::Scenario;
+use syncsim_core::plan::Plan;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::ReferenceEngine;
+use syncsim_runner::failure::Failure;
 
 pub const FAILURE_FILE: &str =
-    include_str!("../../../crates/syncsim-core/tests/fixtures/failure_v1.json");
+    include_str!("../../../crates/syncsim-runner/tests/fixtures/failure_v1.json");
 
 pub fn list_scenario_texts() -> Vec<&'static str> {
     let mut texts = vec![

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result, bail};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::{Attempt, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::record::Detection;
 

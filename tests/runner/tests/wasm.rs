@@ -8,10 +8,10 @@ use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{Build, BuildTarget, Executor, PlanSource, build_project};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits};
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::fixture::*;
 

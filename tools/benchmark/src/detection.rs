@@ -8,7 +8,7 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::id::Seed;
 use syncsim_core::random::Probability;
 use syncsim_core::result::Outcome;
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
 
 use crate::Arguments;

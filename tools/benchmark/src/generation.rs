@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use syncsim_core::contract::Contract;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::generate_plan;
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 use crate::Arguments;
 use crate::statistics::compute_percentile;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use syncsim_core::failure::{FailureGroupKey, ShrunkFailure};
 use syncsim_core::result::Outcome;
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::ShrinkOutcome;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
 use syncsim_report::group::order_groups;
+use syncsim_runner::failure::{FailureGroupKey, ShrunkFailure};
+use syncsim_shrink::ShrinkOutcome;
 
 use crate::Arguments;
 use crate::detection::{Sample, run_seeds};

@@ -11,7 +11,7 @@ use std::error::Error;
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
 
 #[derive(Parser)]

@@ -6,11 +6,11 @@ use rustix::time::{ClockId, clock_gettime};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{HarnessError, HarnessErrorReason, Outcome};
-use syncsim_core::runner::{Attempt, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
+use syncsim_runner::{Attempt, ExecutionLimits};
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 static REFERENCE_BUILD: LazyLock<Build> = LazyLock::new(|| exit_on_error(Build::open_reference()));
 

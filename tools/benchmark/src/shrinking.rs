@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use rayon::prelude::*;
-use syncsim_core::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_core::result::Outcome;
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::ShrinkOutcome;
+use syncsim_generator::scenario::Scenario;
 use syncsim_reference::Bug;
+use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
+use syncsim_shrink::ShrinkOutcome;
 
 use crate::Arguments;
 use crate::detection::{Sample, run_seeds};

@@ -2,13 +2,13 @@
 
 use anyhow::{Result, ensure};
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::runner::ContainmentLevel;
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::message::{CampaignCounts, CampaignSpec, Environment, VerdictEntry};
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::ContainmentLevel;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub fn compute_trace_hash(seed: Seed) -> TraceHash {

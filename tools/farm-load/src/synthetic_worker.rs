@@ -11,12 +11,13 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, ExecutionResult, Outcome};
-use syncsim_core::runner::{Attempt, Checkpoints, ExecutionReport};
+use syncsim_core::trace::Checkpoints;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{ConfigFile, WorkerConfig};
 use syncsim_farm::http::{HttpTransport, TlsContext};
 use syncsim_farm::id::MachineId;
 use syncsim_farm::message::{BuildKey, BuildOffer};
+use syncsim_runner::{Attempt, ExecutionReport};
 use syncsim_worker::{
     Backend, ExchangeEvent, Job, JobOutput, TaskOutcome, WorkerOptions, keep_connected,
     run_worker_logic,

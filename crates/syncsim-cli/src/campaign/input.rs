@@ -1,15 +1,15 @@
 //! A campaign's specification together with the build and scenario that it names.
 
 use serde::de::DeserializeOwned;
-use syncsim_core::runner::{EngineDescription, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::Build;
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::SeedRange;
 use syncsim_farm::message::{CampaignSpec, CampaignStatus};
+use syncsim_generator::scenario::Scenario;
 use syncsim_report::text::truncate_text;
+use syncsim_runner::{EngineDescription, ExecutionLimits};
 
 use crate::arguments::SpecArguments;
 use crate::engine::Engine;

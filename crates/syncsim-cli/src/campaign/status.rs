@@ -5,7 +5,6 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Coverage;
-use syncsim_core::runner::EngineDescription;
 use syncsim_farm::message::{
     CampaignCounts, CampaignOverview, CampaignState, CampaignStatus, FailureGroup,
     HarnessErrorGroup, SchedulingStatus,
@@ -18,6 +17,7 @@ use syncsim_report::text::{
 use syncsim_report::untested::{
     UntestedFeature, describe_untested_features, list_untested_features,
 };
+use syncsim_runner::EngineDescription;
 
 use super::progress::{describe_group, describe_workers};
 use crate::error::ExitStatus;

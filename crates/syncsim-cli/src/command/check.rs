@@ -8,17 +8,17 @@ use syncsim::runtime::tokio_calls::find_tokio_calls;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{Coverage, HarnessError, HarnessErrorReason, Outcome};
-use syncsim_core::runner::hang::retry_after_hang;
-use syncsim_core::runner::{
-    Attempt, AttemptFailureCause, EngineDescription, ExecutionLimits, ExecutionReport,
-};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::time::VirtualDuration;
 use syncsim_executor::{Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
 use syncsim_report::html::describe_containment;
 use syncsim_report::summary::list_contract_exclusions;
 use syncsim_report::text::{
     escape_lines, format_count, format_quantity, format_seconds, join_items,
+};
+use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::{
+    Attempt, AttemptFailureCause, EngineDescription, ExecutionLimits, ExecutionReport,
 };
 use walkdir::WalkDir;
 
@@ -368,7 +368,7 @@ fn describe_busiest_timer(sample: &SampleReport) -> String {
 mod tests {
     use syncsim_core::id::TraceHash;
     use syncsim_core::result::{ExecutionResult, Oracle, Violation};
-    use syncsim_core::runner::FailedAttempt;
+    use syncsim_runner::FailedAttempt;
 
     use super::*;
 

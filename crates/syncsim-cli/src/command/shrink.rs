@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
-use syncsim_core::failure::{Failure, ShrinkStatus, ShrunkFailure};
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::FailedAttempt;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{Build, PlanSource};
 use syncsim_report::text::{escape_lines, format_quantity};
+use syncsim_runner::FailedAttempt;
+use syncsim_runner::failure::{Failure, ShrinkStatus, ShrunkFailure};
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::arguments::ShrinkArguments;
 use crate::error::{CliError, CliResult, ExitStatus};

@@ -9,14 +9,14 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
-use syncsim_core::runner::{BuildDigest, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::Build;
 use syncsim_farm::id::{CampaignId, ClusterId, Digest, SeedRange, generate_random_u64};
 use syncsim_farm::message::{CampaignSpec, Environment};
+use syncsim_generator::scenario::Scenario;
 use syncsim_report::summary::Summary;
+use syncsim_runner::failure::Failure;
+use syncsim_runner::{BuildDigest, ExecutionLimits};
 
 use super::deletion::delete_results;
 use super::file::{
@@ -98,7 +98,7 @@ impl CampaignRecord {
             farm,
             campaign_id,
             build: spec.build.to_string(),
-            scenario: Digest(scenario.compute_digest()),
+            scenario: Digest(syncsim_runner::compute_scenario_digest(scenario)),
             first_seed: spec.seeds.first,
             seed_count: spec.seeds.count,
             execution_count: spec.execution_count,
@@ -128,7 +128,7 @@ impl CampaignRecord {
     /// Returns true if `failure` has this campaign's build and scenario.
     pub fn matches_failure(&self, failure: &Failure) -> bool {
         self.build == failure.build.to_string()
-            && self.scenario == Digest(failure.scenario.compute_digest())
+            && self.scenario == Digest(syncsim_runner::compute_scenario_digest(&failure.scenario))
     }
 
     /// Returns true if `summary` has this campaign's build, seeds and execution count.

@@ -4,7 +4,6 @@
 //! that says `complete` vouches for every other file.
 
 use rayon::prelude::*;
-use syncsim_core::failure::Failure;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::client::{ClientError, FarmClient};
@@ -17,6 +16,7 @@ use syncsim_report::html::write_html_report;
 use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 use syncsim_report::untested::list_untested_features;
+use syncsim_runner::failure::Failure;
 
 use super::directory::*;
 use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};

@@ -7,14 +7,15 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
-use syncsim_core::failure::{Failure, ShrinkStatus};
-use syncsim_core::runner::{Checkpoints, ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
+use syncsim_core::trace::Checkpoints;
 use syncsim_executor::{PlanSource, locate_divergence};
 use syncsim_report::explanation::StepExplainer;
 use syncsim_report::group::CollectedGroup;
 use syncsim_report::html::FailureGroupDetail;
 use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
 use syncsim_report::text::format_quantity;
+use syncsim_runner::failure::{Failure, ShrinkStatus};
+use syncsim_runner::{ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
 
 use super::directory::{OutputDirectory, SCENARIO_FILE_NAME, get_relative_failure_path};
 use super::hangs::get_relative_hang_path;

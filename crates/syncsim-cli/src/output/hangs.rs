@@ -2,11 +2,11 @@
 //!
 //! They are failure files, but are kept apart from `failures/`, which has one for each `fail`.
 
-use syncsim_core::failure::{Failure, ShrunkFailure};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_farm::message::{FailureEntry, ShrinkState};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::failure::{Failure, ShrunkFailure};
 
 use super::directory::OutputDirectory;
 use super::file::{sync_path, write_file_atomically};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_core::runner::Checkpoints;
+use syncsim_core::trace::Checkpoints;
 use syncsim_farm::message::{FailureEntry, ShrinkState};
 use syncsim_farm::record::{AttemptRecord, ResultRecord, ShrinkResult, find_hang_attempt};
 use syncsim_report::summary::{HarnessErrorGroup, MAX_LISTED_SEED_COUNT};

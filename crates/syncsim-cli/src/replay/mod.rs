@@ -7,11 +7,11 @@ mod verification;
 
 use std::ops::ControlFlow;
 
-use syncsim_core::failure::ShrunkFailure;
-use syncsim_core::runner::{Attempt, ExecutionLimits};
 use syncsim_executor::PlanSource;
 use syncsim_report::diagram::{Diagram, Timeline};
 use syncsim_report::explanation::StepExplainer;
+use syncsim_runner::failure::ShrunkFailure;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 pub use self::filter::TraceFilter;
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_core::failure::{Failure, ShrunkFailure};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Violation;
-use syncsim_core::runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, PlanSource};
 use syncsim_farm::id::Digest;
+use syncsim_generator::scenario::Scenario;
 use syncsim_report::text::join_items;
+use syncsim_runner::failure::{Failure, ShrunkFailure};
+use syncsim_runner::{BuildDigest, ContainmentLevel, ExecutionLimits};
 
 use crate::arguments::PlanArguments;
 use crate::confinement::protect_local_farms;

@@ -1,12 +1,12 @@
 //! The explanation of a replay for a terminal.
 
-use syncsim_core::failure::ShrinkStatus;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::{Divergence, EngineDescription};
 use syncsim_report::explanation::ExplainedStep;
 use syncsim_report::summary::describe_reduced_checks;
 use syncsim_report::text::{escape_control_characters, escape_lines, format_quantity, join_items};
 use syncsim_report::trace_text::{describe_divergence_location, describe_divergence_record};
+use syncsim_runner::failure::ShrinkStatus;
+use syncsim_runner::{Divergence, EngineDescription};
 
 use super::Replay;
 use super::verification::OriginalVerification;

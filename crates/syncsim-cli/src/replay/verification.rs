@@ -9,12 +9,12 @@ use serde::Serialize;
 use syncsim_core::contract::Check;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome};
-use syncsim_core::runner::hang::retry_after_hang;
-use syncsim_core::runner::{Attempt, BuildDigest, Divergence};
 use syncsim_executor::locate_divergence;
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
 use syncsim_report::trace_text::describe_result;
+use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::{Attempt, BuildDigest, Divergence};
 
 use super::{MAX_EXPLAINED_STEP_COUNT, ReplaySubject};
 use crate::error::{CliResult, ExitStatus};

@@ -1,9 +1,9 @@
 //! The TypeScript adapters, and the real defects that they find in published engines.
 
-use syncsim_core::failure::Failure;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Oracle, Outcome};
 use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_runner::failure::Failure;
 
 use crate::project::{
     Project, execute_seed, execute_source, find_failure, read_scenario, resolve_path,

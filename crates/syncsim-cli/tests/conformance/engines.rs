@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 use syncsim_core::contract::FaultKind;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, Oracle, Outcome};
-use syncsim_core::runner::ExecutionLimits;
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{BuildTarget, ExecutorError, PlanSource};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::ExecutionLimits;
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, execute_source, find_failure,
@@ -111,7 +111,7 @@ fn trace_has_the_log_and_the_same_hash(project: &Project) {
         }
         ControlFlow::Continue(())
     });
-    let Ok(Some(syncsim_core::runner::Attempt::Completed(report))) = attempt else {
+    let Ok(Some(syncsim_runner::Attempt::Completed(report))) = attempt else {
         panic!("{attempt:?}");
     };
     assert_eq!(log_count, 3);

@@ -2,8 +2,8 @@
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 use syncsim_executor::{BuildTarget, ExecutorError, PlanSource, build_project};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, start_executor,

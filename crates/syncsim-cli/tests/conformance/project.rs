@@ -5,9 +5,9 @@ use std::sync::OnceLock;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, Outcome, Violation};
-use syncsim_core::runner::{Attempt, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, PlanSource, build_project};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 pub struct Project {
     directory: &'static str,

@@ -7,9 +7,9 @@ use std::process::Command;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_core::runner::ExecutionLimits;
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, PlanSource, build_project};
+use syncsim_runner::ExecutionLimits;
 
 use crate::project::{
     Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, read_scenario,

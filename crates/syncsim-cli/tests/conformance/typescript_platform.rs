@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::{BuildTarget, Executor, build_project};
+use syncsim_generator::scenario::Scenario;
 
 use crate::project::{
     Project, execute_seed, find_failure, read_scenario, resolve_path, start_executor,

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use serde_json::{Value, json};
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
 
 use crate::workspace::{Workspace, assert_contains, parse_json_lines};
 
@@ -141,7 +141,8 @@ fn released_build_shrinks_to_a_failure_that_replays() {
 fn released_scenario_keeps_its_digest() {
     let workspace = create_released_workspace();
     let scenario = Scenario::parse(&workspace.read_text("out/scenario.toml")).unwrap();
-    let digest = scenario.compute_digest().map(|byte| format!("{byte:02x}"));
+    let digest =
+        syncsim_runner::compute_scenario_digest(&scenario).map(|byte| format!("{byte:02x}"));
     assert_eq!(
         workspace.read_json("out/campaign.json")["scenario"],
         digest.concat()

@@ -65,7 +65,7 @@ impl<T: Quantity> Distribution<T> {
     }
 
     /// Returns a lower and an upper bound of every sample, in units. `T` must be unsigned.
-    pub(crate) fn get_bounds(&self) -> (u64, u64) {
+    pub fn get_bounds(&self) -> (u64, u64) {
         let (low, high) = self.get_parameter_range();
         match self {
             Self::LogNormal { .. } => (0, u64::MAX),

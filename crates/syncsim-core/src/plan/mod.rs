@@ -6,17 +6,11 @@
 
 mod action;
 mod description;
-mod generator;
 mod step;
 mod validation;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::generator::compute_latest_barrier;
-pub use self::generator::{
-    DisabledFeatures, generate_plan, is_fault_stated, list_disabled_features,
-};
-pub(crate) use self::generator::{ItemEffect, get_item_effect, is_fault_allowed};
 pub use self::step::*;
 pub use self::validation::*;
 use crate::id::{ClientId, NotebookId, Seed, StepId};

@@ -26,7 +26,7 @@ mod timers;
 mod world;
 
 pub use self::context::Context;
-pub(crate) use self::network::PROMPT_LATENCY;
+pub use self::network::PROMPT_LATENCY;
 use self::simulation::{Abort, Simulation};
 pub use self::storage::{FileId, SyncScope};
 use crate::engine::Engine;

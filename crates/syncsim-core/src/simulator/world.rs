@@ -19,9 +19,9 @@ use crate::ledger::Ledger;
 use crate::plan::Plan;
 use crate::random::{Probability, RandomKey};
 use crate::result::Violation;
-use crate::runner::progress::Progress;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::hasher::{Tag, TraceHasher};
+use crate::trace::progress::Progress;
 use crate::trace::{Handler, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
 
 /// The kinds of random choice that a handler makes. Each kind is numbered separately, so that one

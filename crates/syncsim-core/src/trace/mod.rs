@@ -3,18 +3,21 @@
 //! The simulator allocates the same whatever the observer asks for, so tracing cannot move an
 //! engine's addresses. An observer that allocates must do so on a heap of its own.
 
+mod checkpoints;
 pub(crate) mod hasher;
+pub mod progress;
 mod record;
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::checkpoints::{Checkpoints, DivergenceWindow};
 pub use self::record::{DropCause, TraceEvent, TraceRecord};
 use crate::id::{MessageKey, NodeId, TraceHash};
 use crate::plan::MessageFault;
-use crate::runner::progress::Progress;
 use crate::time::VirtualTime;
+use crate::trace::progress::Progress;
 
 /// The entry points of engine code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

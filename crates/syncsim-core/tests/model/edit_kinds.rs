@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use syncsim_core::contract::{Contract, EditKind};
 use syncsim_core::id::Seed;
-use syncsim_core::plan::{Action, generate_plan};
-use syncsim_core::scenario::Scenario;
+use syncsim_core::plan::Action;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 #[test]
 fn plans_have_exactly_the_declared_edit_kinds() {

@@ -6,9 +6,9 @@ use std::time::Duration;
 use syncsim_core::contract::{AcknowledgementLevel, TransportMode};
 use syncsim_core::engine::{Context, Event, SyncScope};
 use syncsim_core::id::{ClientId, NodeId, Seed};
-use syncsim_core::plan::generate_plan;
-use syncsim_core::scenario::Scenario;
 use syncsim_core::time::VirtualDuration;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 use crate::scripted_engine::*;
 

@@ -12,12 +12,13 @@ use syncsim_core::contract::{Check, ConflictScope, RegisterPolicy};
 use syncsim_core::id::Seed;
 use syncsim_core::model::notebook::{NoteEdit, NotebookModel};
 use syncsim_core::model::rows::{RowEdit, RowModel};
-use syncsim_core::plan::{Action, Plan, generate_plan};
+use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::time::VirtualDuration;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 use crate::design::{Design, EditModel};
 use crate::engine::PollingEngine;

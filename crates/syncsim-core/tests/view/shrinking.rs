@@ -9,9 +9,9 @@ use syncsim_core::engine::Engine;
 use syncsim_core::model::rows::RowModel;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, Outcome};
-use syncsim_core::shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::{FiredFault, NullObserver};
+use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::engine::PollingEngine;
 use crate::{create_row_design, execute_seeds, load_quick_scenario};

@@ -1,8 +1,8 @@
 //! Applies the handler timeout to a wasm instance, and samples its stack once that has expired.
 
-use syncsim_core::runner::hang::{Hang, SAMPLE_END};
-use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::watchdog::{Activity, HandlerWatchdog};
+use syncsim_core::trace::progress::Progress;
+use syncsim_runner::hang::{Hang, SAMPLE_END};
+use syncsim_runner::watchdog::{Activity, HandlerWatchdog};
 
 const SAMPLE_COUNT: usize = 12;
 /// Other instances interrupt this one too, and samples that are close together would be alike.

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 
 use rustix::time::{ClockId, clock_gettime};
-use syncsim_core::runner::ExecutionLimits;
-use syncsim_core::runner::layout::Codec;
-use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::termination::{Termination, TerminationCause};
+use syncsim_core::trace::progress::Progress;
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::layout::Codec;
+use syncsim_runner::termination::{Termination, TerminationCause};
 use wasmtime::{
     AsContext, ExternType, Linker, Memory, Module, Store, StoreContextMut, StoreLimits,
     StoreLimitsBuilder, Trap, UpdateDeadline, WasmBacktrace, format_err,

@@ -12,13 +12,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
-use syncsim_core::runner::ExecutionLimits;
-use syncsim_core::runner::layout::Codec;
-use syncsim_core::runner::protocol::{
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::layout::Codec;
+use syncsim_runner::protocol::{
     LAYOUT_REQUEST, PlanRequest, Request, TaskInput, TaskRequest, decode_value,
 };
-use syncsim_core::runner::session::{TaskRunner, TaskStream};
-use syncsim_core::runner::termination::{SourceFrame, Termination, TerminationCause};
+use syncsim_runner::session::{TaskRunner, TaskStream};
+use syncsim_runner::termination::{SourceFrame, Termination, TerminationCause};
 
 use self::instance::{InstanceInput, run_instance};
 use self::module::{LinkedModule, MAX_NATIVE_STACK_BYTES, load_module};

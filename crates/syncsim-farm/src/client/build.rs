@@ -1,7 +1,7 @@
 //! Upload and download of builds.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use syncsim_core::runner::BuildDigest;
+use syncsim_runner::BuildDigest;
 use tokio::time::{Instant, sleep};
 
 use super::{ClientError, FarmClient, compute_retry_delay, create_mismatch_error};

@@ -6,9 +6,9 @@
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle, Outcome};
-use syncsim_core::runner::{AttemptFailureCause, ContainmentLevel, ExecutionLimits};
+use syncsim_runner::failure::FailureGroupKey;
+use syncsim_runner::{AttemptFailureCause, ContainmentLevel, ExecutionLimits};
 
 use super::{ACTIVE_VERSION, ProtocolVersion, version_1};
 

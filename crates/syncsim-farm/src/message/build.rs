@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use syncsim_core::runner::BuildDigest;
+use syncsim_runner::BuildDigest;
 
 use super::FarmError;
 use crate::id::Digest;

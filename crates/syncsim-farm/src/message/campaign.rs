@@ -1,11 +1,11 @@
 //! The specification and status of a campaign.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Coverage, HarnessErrorReason};
-use syncsim_core::runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::failure::FailureGroupKey;
+use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 
 use super::FarmError;
 use crate::document::Document;
@@ -22,7 +22,7 @@ pub struct CampaignSpec {
     pub build: BuildDigest,
     /// The submitter's `EngineDescription` of the build, for reports.
     pub engine: Document,
-    /// A `syncsim_core::scenario::Scenario`.
+    /// A `syncsim_generator::scenario::Scenario`.
     pub scenario: Document,
     pub seeds: SeedRange,
     /// How many equal results a pass needs: 1 or 2.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::runner::BuildDigest;
+use syncsim_runner::BuildDigest;
 
 use super::{BuildManifest, CampaignSpec, Environment, FarmError};
 use crate::encoding::{ProtocolVersion, since_version_2};

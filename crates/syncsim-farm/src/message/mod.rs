@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
-use syncsim_core::runner::BuildDigest;
+use syncsim_runner::BuildDigest;
 
 pub use self::build::*;
 pub use self::campaign::*;

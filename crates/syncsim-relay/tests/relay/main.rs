@@ -7,11 +7,11 @@ mod table;
 use std::collections::BTreeSet;
 
 use syncsim::{Engine, EngineOptions, FaultKind, Seed};
-use syncsim_core::plan::generate_plan;
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 use syncsim_relay::{RelayEngine, Replica};
 
 use crate::numbers::Numbers;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use syncsim::model::convergence::ConvergenceModel;
 use syncsim::{Contract, EngineError, EngineResult, ItemId};
 use syncsim_core::result::Outcome;
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
 use syncsim_relay::{Replica, ReplicaId};
 
 use crate::execute_seeds;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_runner::termination::TerminationCause;
 
 use super::task::DATA_LIMIT_MARGIN_BYTES;
 use super::{map_memory, platform, terminate_task};

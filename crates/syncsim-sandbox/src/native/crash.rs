@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, mem, ptr};
 
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
 use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::protocol::{TaskRequest, decode_value};
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::protocol::{TaskRequest, decode_value};
+use syncsim_runner::termination::TerminationCause;
 
 use super::{crash, platform, server, shared, task};
 use crate::{RunnerDefinition, TaskBytes};

@@ -5,8 +5,8 @@ use std::ptr::with_exposed_provenance_mut;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_core::trace::progress::Progress;
+use syncsim_runner::termination::TerminationCause;
 
 use super::{get_progress, terminate_task};
 

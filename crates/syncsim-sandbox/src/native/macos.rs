@@ -5,7 +5,7 @@
 use std::ffi::c_int;
 use std::{io, mem};
 
-use syncsim_core::runner::ContainmentLevel;
+use syncsim_runner::ContainmentLevel;
 
 use super::check_status;
 use super::self_test::{Probe, has_finished, require};
@@ -42,7 +42,7 @@ impl ProcessReuse {
         run_task: fn(crate::TaskBytes<'_>),
         task: crate::TaskBytes<'_>,
         forward_output: super::running_task::OutputSink<'_>,
-    ) -> io::Result<syncsim_core::runner::termination::Termination> {
+    ) -> io::Result<syncsim_runner::termination::Termination> {
         supervisor.run_engine_task(run_task, task, forward_output)
     }
 }

@@ -10,14 +10,14 @@ use std::process::{Child, ChildStderr, Command, Stdio};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::layout::Codec;
-use syncsim_core::runner::protocol::{
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::layout::Codec;
+use syncsim_runner::protocol::{
     ContainmentReport, LENGTH_PREFIX_BYTES, PlanRequest, Request, Response, RunnerError,
     TaskRequest,
 };
-use syncsim_core::runner::session::{TaskRunner, TaskStream};
-use syncsim_core::runner::termination::Termination;
+use syncsim_runner::session::{TaskRunner, TaskStream};
+use syncsim_runner::termination::Termination;
 
 use super::server::read_message;
 use super::{SERVE_ARGUMENT, SERVE_UNCONTAINED_ARGUMENT};

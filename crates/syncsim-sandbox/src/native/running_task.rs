@@ -5,10 +5,10 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::protocol::TaskSettings;
-use syncsim_core::runner::termination::TerminationCause;
-use syncsim_core::runner::watchdog::{Activity, HandlerWatchdog};
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::protocol::TaskSettings;
+use syncsim_runner::termination::TerminationCause;
+use syncsim_runner::watchdog::{Activity, HandlerWatchdog};
 
 use super::shared::get_shared_state;
 use super::stack_sampling::locate_hang;

@@ -5,9 +5,9 @@ use std::hint::black_box;
 use std::io;
 use std::time::{Instant, SystemTime};
 
-use syncsim_core::runner::protocol::{ContainmentReport, RunnerError, TaskSettings};
-use syncsim_core::runner::termination::{Termination, TerminationCause};
-use syncsim_core::runner::{ContainmentLevel, MechanismStatus};
+use syncsim_runner::protocol::{ContainmentReport, RunnerError, TaskSettings};
+use syncsim_runner::termination::{Termination, TerminationCause};
+use syncsim_runner::{ContainmentLevel, MechanismStatus};
 
 use super::allocator::RESERVATION_ERROR;
 use super::interception::has_drawn_startup_entropy;

@@ -4,9 +4,9 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::layout::Layout;
-use syncsim_core::runner::protocol::{
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::layout::Layout;
+use syncsim_runner::protocol::{
     ContainmentReport, LAYOUT_REQUEST, LENGTH_PREFIX_BYTES, Request, Response, RunnerError,
     TaskRequest, append_message, decode_value,
 };

@@ -9,9 +9,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
 
-use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_core::trace::progress::Progress;
+use syncsim_runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
+use syncsim_runner::termination::TerminationCause;
 
 use super::stack_sampling::SAMPLE_COUNT;
 use super::{map_memory, terminate_task};

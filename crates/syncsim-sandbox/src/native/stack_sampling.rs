@@ -4,9 +4,9 @@ use std::ffi::c_int;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use syncsim_core::runner::hang::{Hang, SAMPLE_END};
-use syncsim_core::runner::termination::{SourceFrame, TerminationCause};
-use syncsim_core::runner::watchdog::{Activity, HandlerLimit};
+use syncsim_runner::hang::{Hang, SAMPLE_END};
+use syncsim_runner::termination::{SourceFrame, TerminationCause};
+use syncsim_runner::watchdog::{Activity, HandlerLimit};
 
 use super::crash::record_backtrace;
 use super::running_task::{has_exited, poll_descriptors};

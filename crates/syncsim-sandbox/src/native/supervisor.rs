@@ -5,9 +5,9 @@ use std::io::{self, PipeReader, PipeWriter};
 use std::mem;
 use std::os::fd::{OwnedFd, RawFd};
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::protocol::TaskSettings;
-use syncsim_core::runner::termination::{Termination, TerminationCause};
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::protocol::TaskSettings;
+use syncsim_runner::termination::{Termination, TerminationCause};
 
 use super::crash::describe_signal;
 use super::running_task::{OutputSink, ResourceUsage, RunningTask, reap_process};

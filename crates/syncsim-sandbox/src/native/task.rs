@@ -7,8 +7,8 @@ use std::process::{Child, Command};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::protocol::TaskSettings;
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::protocol::TaskSettings;
 
 use super::shared::get_shared_state;
 use super::{allocator, check_status, crash, interception, platform};

@@ -3,9 +3,9 @@
 
 use std::io;
 
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::limits::BUILD_CHUNK_BYTES;
 use syncsim_farm::message::{BuildChunk, BuildManifest};
+use syncsim_runner::BuildDigest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::disk::DiskFile;

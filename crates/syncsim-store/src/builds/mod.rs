@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{BuildChunk, BuildManifest};
+use syncsim_runner::BuildDigest;
 use tokio::time::Instant;
 
 use self::file::Slot;

@@ -8,9 +8,9 @@ use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use openraft::{EntryPayload, LogIdOptionExt};
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::id::StoreId;
 use syncsim_farm::message::{BuildChunk, BuildManifest};
+use syncsim_runner::BuildDigest;
 use tokio::time::{sleep, timeout};
 
 use super::UploadId;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::id::ClusterId;
 use syncsim_farm::message::{BuildChunk, BuildManifest};
+use syncsim_runner::BuildDigest;
 
 use super::boot::{BootId, BootVector};
 use crate::raft::log::estimate_entry_bytes;

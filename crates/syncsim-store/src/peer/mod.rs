@@ -81,7 +81,7 @@ pub(crate) enum PeerError {
     )]
     NotInitialized,
     #[error("no reachable node has a valid copy of build {0}")]
-    BuildUnavailable(syncsim_core::runner::BuildDigest),
+    BuildUnavailable(syncsim_runner::BuildDigest),
     #[error(transparent)]
     Store(#[from] StoreError),
 }

@@ -1,7 +1,7 @@
 //! Keeps native builds off workers that cannot confine them, if the farm has several teams.
 
-use syncsim_core::runner::ContainmentLevel;
 use syncsim_farm::message::{CampaignSpec, FarmError};
+use syncsim_runner::ContainmentLevel;
 
 use super::state::{Scheduler, Worker};
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm::id::{ExecutionId, MachineId, WorkerId};
 use syncsim_farm::message::{ExchangeResponse, Lease};
 use syncsim_farm::record::{AttemptRecord, RecordBatch};
+use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
 use super::state::{Scheduler, Worker, is_waiting};

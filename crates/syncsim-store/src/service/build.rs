@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering;
 
 use openraft::LogIdOptionExt;
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::limits::{BUILD_CHUNK_BYTES, MAX_BUILD_BYTES};
 use syncsim_farm::message::{BuildChunk, BuildManifest, FarmError, Response};
+use syncsim_runner::BuildDigest;
 
 use super::RequestContext;
 use crate::builds::UploadId;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use openraft::rt::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, ReadPolicy};
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::message::FarmError;
+use syncsim_runner::BuildDigest;
 use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 

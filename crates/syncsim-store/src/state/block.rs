@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syncsim_core::id::Seed;
-use syncsim_core::runner::Checkpoints;
+use syncsim_core::trace::Checkpoints;
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange};
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 

@@ -2,9 +2,9 @@
 //! among a team's latest uploads that the team has not submitted yet.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
+use syncsim_runner::BuildDigest;
 
 use super::command::Transaction;
 use super::key;

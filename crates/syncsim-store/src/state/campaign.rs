@@ -3,12 +3,12 @@
 use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::id::{CampaignId, Digest, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
     CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError,
 };
+use syncsim_runner::BuildDigest;
 
 use super::admission::Submission;
 use super::block::get_block_index;

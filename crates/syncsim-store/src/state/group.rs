@@ -2,7 +2,6 @@
 //! example is the first one, also after a member has left its group.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::Seed;
 use syncsim_core::result::HarnessErrorReason;
 use syncsim_farm::encoding::{core_value, encode_canonically};
@@ -10,6 +9,7 @@ use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::message::{FailureGroup, HarnessErrorGroup, ShrinkState};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::failure::FailureGroupKey;
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;

@@ -2,9 +2,9 @@
 //! big-endian, so that a scan visits them in order.
 
 use syncsim_core::id::Seed;
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::identity::TeamName;
+use syncsim_runner::BuildDigest;
 
 pub const APPLIED: &[u8] = &[0];
 pub const STORED_SIZE: &[u8] = &[1];

@@ -23,10 +23,10 @@ use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use openraft::{EntryPayload, StoredMembership};
 use prometheus_client::metrics::counter::Counter;
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::Digest;
 use syncsim_farm::message::BuildManifest;
+use syncsim_runner::BuildDigest;
 
 use self::checkpoint::Checkpoint;
 use self::command::{Command, Reply, Transaction};

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome, Violation};
-use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm::id::MachineId;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm::message::ShrinkState;
@@ -13,6 +12,7 @@ use syncsim_farm::record::{
 use syncsim_farm::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
 };
+use syncsim_runner::AttemptFailureCause;
 
 use super::block::{FirstResult, Slot};
 use super::key::{self, CampaignData};

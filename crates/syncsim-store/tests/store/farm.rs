@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::{BuildDigest, ContainmentLevel};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmAccess, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
@@ -19,6 +18,7 @@ use syncsim_farm::message::{
     CampaignSpec, Environment, ExchangeRequest, FarmError, NodeRole, Request, WorkerState,
 };
 use syncsim_farm::record::{RecordBatch, ResultRecord};
+use syncsim_runner::{BuildDigest, ContainmentLevel};
 use syncsim_store::{Settings, StoreError, initialize_store, run_store_with_settings};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;

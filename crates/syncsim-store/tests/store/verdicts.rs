@@ -1,9 +1,7 @@
 //! How records become verdicts, counts, groups and shrink tasks.
 
-use syncsim_core::failure::FailureGroupKey;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{Oracle, Outcome, Violation};
-use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::{CampaignId, ExecutionId};
 use syncsim_farm::message::{CampaignState, ShrinkState};
@@ -11,6 +9,8 @@ use syncsim_farm::record::{
     AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult, TaskKind,
 };
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::AttemptFailureCause;
+use syncsim_runner::failure::FailureGroupKey;
 
 use crate::farm::{TestFarm, create_pass};
 

@@ -6,10 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::id::Digest;
 use syncsim_farm::limits::BUILD_CHUNK_BYTES;
 use syncsim_farm::message::BuildManifest;
+use syncsim_runner::BuildDigest;
 
 /// Beyond this size, the least recently used files are deleted.
 const MAX_CACHE_BYTES: u64 = 2 << 30;

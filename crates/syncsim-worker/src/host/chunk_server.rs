@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use syncsim_core::runner::BuildDigest;
 use syncsim_farm::message::{BuildChunk, FarmError};
+use syncsim_runner::BuildDigest;
 use tokio::sync::watch;
 
 use super::cache::BuildCache;

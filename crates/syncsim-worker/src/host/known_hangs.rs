@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use syncsim_core::runner::hang::Hang;
-use syncsim_core::runner::watchdog::WALL_TIME_FACTOR;
-use syncsim_core::runner::{Attempt, ExecutionLimits};
 use syncsim_executor::{Executor, ExecutorError, PlanSource};
 use syncsim_farm::id::Digest;
+use syncsim_runner::hang::Hang;
+use syncsim_runner::watchdog::WALL_TIME_FACTOR;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::backend::Job;
 
@@ -137,9 +137,9 @@ mod tests {
     use std::convert::Infallible;
 
     use syncsim_core::result::{ExecutionResult, Outcome};
-    use syncsim_core::runner::termination::SourceFrame;
-    use syncsim_core::runner::watchdog::HandlerLimit;
-    use syncsim_core::runner::{AttemptFailureCause, ExecutionReport, FailedAttempt};
+    use syncsim_runner::termination::SourceFrame;
+    use syncsim_runner::watchdog::HandlerLimit;
+    use syncsim_runner::{AttemptFailureCause, ExecutionReport, FailedAttempt};
 
     use super::*;
 

@@ -5,9 +5,9 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use syncsim_core::runner::Attempt;
 use syncsim_farm::http::TlsContext;
 use syncsim_farm::record::RecordBatch;
+use syncsim_runner::Attempt;
 
 use crate::backend::{ExchangeEvent, JobOutput, TaskOutcome};
 

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome};
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_executor::{AbortHandle, Build, Executor, ExecutorError, PlanSource};
 use syncsim_farm::document::Document;
 use syncsim_farm::message::{BuildKey, Environment, Task};
 use syncsim_farm::record::{ShrinkResult, TaskKind};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use syncsim_core::runner::ContainmentLevel;
 use syncsim_farm::client::{BoxFuture, Transport, TransportError};
 use syncsim_farm::config::{FarmDirectory, FarmOptions};
 use syncsim_farm::id::StoreId;
 use syncsim_farm::limits::BUILD_CHUNK_BYTES;
 use syncsim_farm::message::{BuildChunk, BuildManifest, BuildOffer, Environment};
+use syncsim_runner::ContainmentLevel;
 use tempfile::TempDir;
 
 use super::cache::CacheLookup;

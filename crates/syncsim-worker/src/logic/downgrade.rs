@@ -1,10 +1,10 @@
 //! Runs a campaign of an older version with the limits and verdicts that its submitter knows.
 
 use syncsim_core::result::{HarnessError, HarnessErrorReason, Outcome};
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::encoding::core_value::is_known_in;
 use syncsim_farm::message::CampaignSpec;
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
 use crate::backend::TaskOutcome;
 
@@ -47,7 +47,7 @@ pub(super) fn downgrade_outcome(outcome: &mut TaskOutcome, version: ProtocolVers
 #[cfg(test)]
 mod tests {
     use syncsim_core::result::{ExecutionResult, Oracle, Violation};
-    use syncsim_core::runner::ExecutionReport;
+    use syncsim_runner::ExecutionReport;
 
     use super::*;
 

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::message::{Lease, Task};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 
 use crate::backend::TaskOutcome;
 

@@ -9,13 +9,11 @@ use std::hint::black_box;
 use syncsim_core::model::Model;
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
-use syncsim_core::runner::protocol::{
-    EngineConfiguration, TaskMessage, TaskSettings, decode_value,
-};
-pub use syncsim_core::runner::protocol::{RunnerError, TaskOutput};
-pub use syncsim_core::runner::termination::SourceFrame;
-use syncsim_core::runner::termination::TerminationCause;
 use syncsim_core::simulator::execute_plan_without_cleanup;
+use syncsim_runner::protocol::{EngineConfiguration, TaskMessage, TaskSettings, decode_value};
+pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
+pub use syncsim_runner::termination::SourceFrame;
+use syncsim_runner::termination::TerminationCause;
 #[doc(hidden)]
 pub use syncsim_sandbox::{RunnerDefinition, define_runner};
 use syncsim_sandbox::{TaskBytes, get_progress, terminate_task, write_message};

@@ -3,11 +3,11 @@
 use std::fmt;
 
 use syncsim_core::id::NodeId;
-use syncsim_core::runner::Checkpoints;
-use syncsim_core::runner::progress::Progress;
-use syncsim_core::runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::Checkpoints;
+use syncsim_core::trace::progress::Progress;
 use syncsim_core::trace::{FiredFault, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
+use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_sandbox::{
     enter_handler, get_progress, run_on_observer_heap, stop_in_debugger, write_message,
 };

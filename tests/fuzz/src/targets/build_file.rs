@@ -1,6 +1,6 @@
 //! Build files and bare runners.
 
-use syncsim_core::runner::protocol::{MARKER_SECTION_NAME, PROTOCOL_VERSION};
+use syncsim_runner::protocol::{MARKER_SECTION_NAME, PROTOCOL_VERSION};
 
 use crate::build::{Build, BuildContent};
 

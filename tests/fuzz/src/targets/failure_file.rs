@@ -1,6 +1,6 @@
 //! A failure file that is accepted must round-trip.
 
-use syncsim_core::failure::Failure;
+use syncsim_runner::failure::Failure;
 
 use crate::samples;
 

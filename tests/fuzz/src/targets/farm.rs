@@ -1,17 +1,17 @@
 //! Farm requests and replies, with the validation that their receiver runs.
 
-use syncsim_core::failure::ShrunkFailure;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::protocol::encode_value;
-use syncsim_core::runner::{ContainmentLevel, EngineDescription};
-use syncsim_core::scenario::Scenario;
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::Identity;
 use syncsim_farm::message::*;
 use syncsim_farm::record::{RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::failure::ShrunkFailure;
+use syncsim_runner::protocol::encode_value;
+use syncsim_runner::{ContainmentLevel, EngineDescription};
 
 use crate::samples;
 

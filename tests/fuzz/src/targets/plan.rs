@@ -1,10 +1,10 @@
 //! A valid plan must round-trip, and the reference engine must execute it without a panic.
 
 use syncsim_core::plan::Plan;
-use syncsim_core::runner::protocol::{decode_value, encode_value};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_reference::ReferenceEngine;
+use syncsim_runner::protocol::{decode_value, encode_value};
 
 use crate::samples;
 

@@ -3,13 +3,13 @@
 use std::borrow::Cow;
 
 use syncsim_core::id::Seed;
-use syncsim_core::runner::protocol::{
-    EngineConfiguration, MessageBuffer, PlanRequest, Request, Response, TaskInput, TaskMessage,
-    TaskOutput, TaskRequest, TaskSettings, append_message, decode_value, encode_value,
-};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_reference::ReferenceEngine;
+use syncsim_runner::protocol::{
+    EngineConfiguration, MessageBuffer, PlanRequest, Request, Response, TaskInput, TaskMessage,
+    TaskOutput, TaskRequest, TaskSettings, append_message, decode_value, encode_value,
+};
 
 use crate::samples;
 

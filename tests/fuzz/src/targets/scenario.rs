@@ -4,10 +4,10 @@ use serde_json::Value;
 use syncsim_core::contract::Contract;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::{generate_plan, list_disabled_features};
-use syncsim_core::runner::protocol::{decode_value, encode_value};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::time::VirtualDuration;
+use syncsim_generator::scenario::Scenario;
+use syncsim_generator::{generate_plan, list_disabled_features};
+use syncsim_runner::protocol::{decode_value, encode_value};
 
 use crate::samples;
 

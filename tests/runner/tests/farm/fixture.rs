@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::scenario::Scenario;
 use syncsim_executor::{Build, Executor};
 use syncsim_farm::client::{CampaignExport, FarmClient};
 use syncsim_farm::config::*;
@@ -12,6 +11,7 @@ use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, SeedRange, generate_random_u64};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignSpec, CampaignStatus, SchedulingStatus};
+use syncsim_generator::scenario::Scenario;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 

@@ -3,12 +3,12 @@
 mod fixture;
 
 use syncsim_core::result::{HarnessErrorReason, Oracle};
-use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm::client::CampaignExport;
 use syncsim_farm::document::Document;
 use syncsim_farm::message::{CampaignState, ShrinkState};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_farm::verdict::Verdict;
+use syncsim_runner::AttemptFailureCause;
 
 use crate::fixture::TestFarm;
 

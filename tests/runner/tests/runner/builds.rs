@@ -1,8 +1,8 @@
 //! The build file, and the refusal of files that are not builds.
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::protocol::PROTOCOL_VERSION;
 use syncsim_executor::{Build, BuildContent, BuildTarget, Executor, ExecutorError, build_project};
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::protocol::PROTOCOL_VERSION;
 
 use crate::fixture::*;
 

@@ -1,7 +1,7 @@
 //! A linked engine is confined from before its constructors, even without containment.
 
-use syncsim_core::runner::ContainmentLevel::Off;
 use syncsim_executor::{Build, BuildContent, Executor};
+use syncsim_runner::ContainmentLevel::Off;
 
 use crate::fixture::*;
 

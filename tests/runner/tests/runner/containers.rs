@@ -1,8 +1,8 @@
 //! A runner gives the results of a plain host under the restrictions of containers.
 
 use rustix::process::{Resource, Rlimit, setrlimit};
-use syncsim_core::runner::ContainmentLevel::Full;
 use syncsim_executor::{Executor, ExecutorError};
+use syncsim_runner::ContainmentLevel::Full;
 
 use crate::container_filter::Container;
 use crate::fixture::*;

@@ -1,8 +1,8 @@
 //! Each source of nondeterminism is answered from the simulation or trapped.
 
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_core::runner::ContainmentLevel::{Full, Off, Reduced, Sdk, Wasm};
 use syncsim_executor::{Executor, ExecutorError};
+use syncsim_runner::ContainmentLevel::{Full, Off, Reduced, Sdk, Wasm};
 
 use crate::container_filter::deny_calls;
 use crate::fixture::*;

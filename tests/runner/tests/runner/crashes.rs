@@ -1,15 +1,16 @@
 //! Whatever an engine does to its process, the executor returns an attempt and stays usable.
 
 use syncsim::{Engine, Seed};
-use syncsim_core::plan::generate_plan;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
-use syncsim_core::runner::ContainmentLevel::{self, Full, Off, Reduced};
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::{HandlerFrame, Observer};
 use syncsim_executor::{Executor, ExecutorError};
+use syncsim_generator::generate_plan;
 use syncsim_reference::ReferenceEngine;
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::fixture::*;
 

@@ -4,11 +4,11 @@ use std::process::Command;
 
 use syncsim_core::id::{ClientId, NodeId, Seed};
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::ContainmentLevel::{Full, Off};
-use syncsim_core::runner::{Attempt, ExecutionLimits};
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::Handler;
 use syncsim_executor::locate_divergence;
+use syncsim_runner::ContainmentLevel::{Full, Off};
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::fixture::*;
 

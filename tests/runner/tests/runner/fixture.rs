@@ -6,14 +6,14 @@ use std::sync::LazyLock;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation};
-use syncsim_core::runner::hang::Hang;
-use syncsim_core::runner::{
-    Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits, FailedAttempt,
-};
-use syncsim_core::scenario::Scenario;
-use syncsim_core::shrink::ShrinkOutcome;
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{Build, Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::hang::Hang;
+use syncsim_runner::{
+    Attempt, AttemptFailureCause, ContainmentLevel, ExecutionLimits, FailedAttempt,
+};
+use syncsim_shrink::ShrinkOutcome;
 
 const SUBPROCESS_VARIABLE: &str = "RUNNER_TEST_SUBPROCESS";
 pub const RUNNER_PATH: &str = env!("CARGO_BIN_EXE_misbehaving-runner");

@@ -1,11 +1,11 @@
 //! A handler that does not return is a failed attempt with its source line, and can be shrunk.
 
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::ContainmentLevel::{Full, Off, Reduced};
-use syncsim_core::runner::ExecutionLimits;
-use syncsim_core::runner::hang::retry_after_hang;
-use syncsim_core::runner::watchdog::HandlerLimit;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::hang::retry_after_hang;
+use syncsim_runner::watchdog::HandlerLimit;
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::fixture::*;
 

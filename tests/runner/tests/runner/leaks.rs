@@ -6,10 +6,10 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use syncsim::Engine;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
-use syncsim_core::runner::ContainmentLevel::{Full, Off, Reduced};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
 use syncsim_reference::ReferenceEngine;
+use syncsim_runner::ContainmentLevel::{Full, Off, Reduced};
 
 use crate::fixture::*;
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rustix::process::{Pid, getpid};
-use syncsim_core::runner::ContainmentLevel::Full;
 use syncsim_executor::Executor;
+use syncsim_runner::ContainmentLevel::Full;
 
 use crate::fixture::*;
 

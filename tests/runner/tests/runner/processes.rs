@@ -6,9 +6,9 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use syncsim_core::result::Outcome;
-use syncsim_core::runner::ContainmentLevel::Full;
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_executor::{Executor, ExecutorError};
+use syncsim_runner::ContainmentLevel::Full;
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
 use crate::fixture::*;
 use crate::process_tree::*;

@@ -2,9 +2,9 @@
 
 use rustix::process::{Signal, kill_process};
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome};
-use syncsim_core::runner::ContainmentLevel::{Full, Reduced};
-use syncsim_core::runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 use syncsim_executor::Executor;
+use syncsim_runner::ContainmentLevel::{Full, Reduced};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
 use crate::fixture::*;
 use crate::process_tree::*;

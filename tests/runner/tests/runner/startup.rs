@@ -1,7 +1,7 @@
 //! What code before `main` reads from the host is neutralized, or detected by the second execution.
 
 use syncsim::testing::TestRunner;
-use syncsim_core::runner::ContainmentLevel::Full;
+use syncsim_runner::ContainmentLevel::Full;
 
 use crate::fixture::*;
 

@@ -4,10 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use syncsim::Seed;
 use syncsim::testing::TestRunner;
-use syncsim_core::failure::Failure;
-use syncsim_core::runner::ContainmentLevel::Full;
-use syncsim_core::runner::ExecutionLimits;
-use syncsim_core::shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_runner::ContainmentLevel::Full;
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::failure::Failure;
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::fixture::*;
 

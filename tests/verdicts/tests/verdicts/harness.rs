@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
-use syncsim_core::runner::Attempt;
-use syncsim_core::runner::protocol::{EngineConfiguration, TaskSettings};
-use syncsim_core::runner::session::{PlanSource, Session};
-use syncsim_core::scenario::Scenario;
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::Attempt;
+use syncsim_runner::protocol::{EngineConfiguration, TaskSettings};
+use syncsim_runner::session::{PlanSource, Session};
 use syncsim_sandbox::RunnerProcess;
 
 pub const RUNNER_PATH: &str = env!("CARGO_BIN_EXE_defective-engine");

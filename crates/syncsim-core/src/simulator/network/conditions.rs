@@ -10,7 +10,7 @@ use crate::random::{Probability, RandomKey};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The latency of every message that no step delays, and of opening and closing connections.
-pub(crate) const PROMPT_LATENCY: VirtualDuration = VirtualDuration::from_millis(10);
+pub const PROMPT_LATENCY: VirtualDuration = VirtualDuration::from_millis(10);
 const MIN_RETRANSMISSION_DELAY: VirtualDuration = VirtualDuration::from_millis(200);
 const MAX_RETRANSMISSION_JITTER: VirtualDuration = VirtualDuration::from_secs(3);
 /// In ordered mode, at least this share of losses resets the connection. The others stall it.

@@ -6,6 +6,6 @@ mod message;
 mod payloads;
 
 pub(super) use self::conditions::Conditions;
-pub(crate) use self::conditions::PROMPT_LATENCY;
+pub use self::conditions::PROMPT_LATENCY;
 pub(super) use self::connection::{Connection, EndState};
 pub(super) use self::payloads::{PayloadId, Payloads};

@@ -19,8 +19,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::termination::TerminationCause;
 
 pub use self::affinity::CorePin;
 pub use self::filter::install_system_call_filter;

@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_int, c_long};
 use std::ptr::with_exposed_provenance_mut;
 
-use syncsim_core::runner::termination::TerminationCause;
+use syncsim_runner::termination::TerminationCause;
 
 use super::registers::{Arguments, call_kernel};
 use crate::native::crash::describe_signal;

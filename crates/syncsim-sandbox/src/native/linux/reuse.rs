@@ -20,9 +20,9 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{ptr, slice};
 
-use syncsim_core::runner::ContainmentLevel;
-use syncsim_core::runner::protocol::{TaskSettings, decode_value, encode_value};
-use syncsim_core::runner::termination::{Termination, TerminationCause};
+use syncsim_runner::ContainmentLevel;
+use syncsim_runner::protocol::{TaskSettings, decode_value, encode_value};
+use syncsim_runner::termination::{Termination, TerminationCause};
 
 use super::snapshot::StaticMemory;
 use super::{filter, read_cpu_micros, registers};

@@ -1,8 +1,8 @@
 //! Which campaigns a worker without confinement gets.
 
-use syncsim_core::runner::ContainmentLevel;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::message::{FarmError, WorkerState};
+use syncsim_runner::ContainmentLevel;
 
 use super::fixture::{Fixture, create_worker};
 

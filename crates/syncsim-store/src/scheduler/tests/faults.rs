@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use syncsim_core::id::Seed;
-use syncsim_core::runner::AttemptFailureCause;
 use syncsim_farm::id::{ExecutionId, SeedRange};
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm::message::{HeldLease, WorkerState};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, TaskKind};
+use syncsim_runner::AttemptFailureCause;
 
 use super::fixture::{Fixture, create_worker};
 

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
-use syncsim_core::runner::{ContainmentLevel, ExecutionLimits};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange, WorkerId};
 use syncsim_farm::message::*;
 use syncsim_farm::record::AttemptRecord;
+use syncsim_runner::{ContainmentLevel, ExecutionLimits};
 use tokio::time::Instant;
 
 use crate::scheduler::state::Scheduler;

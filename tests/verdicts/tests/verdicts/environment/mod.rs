@@ -3,11 +3,12 @@
 mod set_engine;
 
 use syncsim::{Engine, Seed};
-use syncsim_core::plan::{Action, Plan, generate_plan};
+use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome};
-use syncsim_core::scenario::Scenario;
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
 
 use self::set_engine::SetEngine;
 use crate::harness::{QUICK, RELEASE, Seeds, assert_defect_is_reported, execute_seeds};

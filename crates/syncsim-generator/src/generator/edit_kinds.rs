@@ -1,0 +1,122 @@
+//! The weights of the contract's edit kinds, whichever model the scenario was written for.
+
+use syncsim_core::contract::{EditKind, ItemEffect, OptionalEditKind, get_item_effect};
+use syncsim_core::distribution::WeightedIndex;
+use syncsim_core::plan::PlanError;
+use syncsim_core::random::{Probability, RandomKey};
+
+use super::features::FeatureSelection;
+use crate::scenario::{MAX_WEIGHT, Workload};
+
+pub(super) struct EditKinds<'a> {
+    kinds: Vec<&'a EditKind>,
+    weights: WeightedIndex,
+    /// The contract's kind that creates an item.
+    pub creation: Option<&'a EditKind>,
+}
+
+impl<'a> EditKinds<'a> {
+    pub fn new(
+        workload: &Workload,
+        features: &FeatureSelection<'a>,
+        key: RandomKey,
+    ) -> Result<Self, PlanError> {
+        let key = key.derive_named("edit_weights");
+        let kinds: Vec<_> = features.contract.edit_kinds.iter().collect();
+        let stated: Vec<_> = (0..)
+            .zip(&workload.edit_weights)
+            .map(|(index, (kind, weight))| {
+                (
+                    kind,
+                    u64::from(weight.sample(key.derive(index)).min(MAX_WEIGHT)),
+                )
+            })
+            .collect();
+        let mut weights: Vec<_> = kinds
+            .iter()
+            .map(|kind| match kind {
+                EditKind::Custom(name) => match workload.custom_edit_weights.get(name) {
+                    Some(weight) => weight.sample(key.derive_named(name)).min(MAX_WEIGHT).into(),
+                    None => compute_default_weight(&stated, kind, &kinds),
+                },
+                _ => translate_weight(&stated, kind),
+            })
+            .collect();
+        if weights.iter().all(|&weight| weight == 0) {
+            let names: Vec<_> = kinds.iter().map(ToString::to_string).collect();
+            return Err(PlanError(format!(
+                "workload.edit_weights gives the weight 0 to every edit kind of the engine's \
+                 contract ({}); give one of them a weight",
+                names.join(", ")
+            )));
+        }
+        features.vary_weights("edit_kinds", Probability::from_percent(60), &mut weights);
+        let creation = kinds
+            .iter()
+            .copied()
+            .find(|kind| get_item_effect(kind) == ItemEffect::Create);
+        Ok(Self {
+            kinds,
+            weights: WeightedIndex::new(weights),
+            creation,
+        })
+    }
+
+    pub fn draw_kind(&self, key: RandomKey) -> &'a EditKind {
+        self.kinds[self.weights.draw_index(key)]
+    }
+}
+
+/// Returns the weight of a named `kind` for which the scenario states none. An optional kind of a
+/// built-in model gets a share of the weights of the related kinds among `contract_kinds`.
+fn compute_default_weight(
+    stated: &[(&EditKind, u64)],
+    kind: &EditKind,
+    contract_kinds: &[&EditKind],
+) -> u64 {
+    let has_built_in_kinds =
+        (contract_kinds.iter()).any(|kind| !matches!(kind, EditKind::Custom(_)));
+    let Some(kind) = OptionalEditKind::from_edit_kind(kind).filter(|_| has_built_in_kinds) else {
+        return compute_mean_weight(stated);
+    };
+    let (related_kinds, divisor) = kind.get_relative_frequency();
+    let related_kinds = related_kinds
+        .iter()
+        .filter(|kind| contract_kinds.contains(kind));
+    let total: u64 = related_kinds
+        .map(|kind| translate_weight(stated, kind))
+        .sum();
+    total.div_ceil(divisor)
+}
+
+fn compute_mean_weight(stated: &[(&EditKind, u64)]) -> u64 {
+    let total: u64 = stated.iter().map(|(_, weight)| weight).sum();
+    (total / stated.len().max(1) as u64).max(1)
+}
+
+/// Returns the stated weight of `kind`. If the scenario states only the other built-in model's
+/// kinds, the weights of creations, updates and deletions carry over.
+fn translate_weight(stated: &[(&EditKind, u64)], kind: &EditKind) -> u64 {
+    let is_row_kind = EditKind::ROW_KINDS.contains(kind);
+    let model_kinds: &[EditKind] = if is_row_kind {
+        &EditKind::ROW_KINDS
+    } else {
+        &EditKind::NOTEBOOK_KINDS
+    };
+    let sum_weights = |is_included: &dyn Fn(&EditKind) -> bool| -> u64 {
+        stated
+            .iter()
+            .filter(|(kind, _)| is_included(kind))
+            .map(|(_, weight)| weight)
+            .sum()
+    };
+    if stated.iter().any(|(kind, _)| model_kinds.contains(kind)) {
+        return sum_weights(&|other| other == kind);
+    }
+    let has_same_effect = |other: &EditKind| get_item_effect(other) == get_item_effect(kind);
+    let kind_count = model_kinds
+        .iter()
+        .filter(|other| has_same_effect(other))
+        .count();
+    sum_weights(&has_same_effect).div_ceil(kind_count as u64)
+}

@@ -1,0 +1,208 @@
+//! The plan generator: a function of a scenario, a contract and a seed.
+//!
+//! Edits come first, then the faults that take a device away, then the faults that are aimed at
+//! those edits and returns. All of this is laid out in session time, and the pauses between
+//! sessions are inserted afterwards, so the number of steps does not grow with idle time.
+
+mod absences;
+mod clocks;
+mod connectivity;
+mod crashes;
+mod devices;
+mod edit_kinds;
+mod fault_pairs;
+mod features;
+mod items;
+mod moments;
+mod network;
+mod notebooks;
+mod phases;
+mod reads;
+mod sessions;
+mod workload;
+
+use syncsim_core::contract::{Contract, FaultKind};
+use syncsim_core::distribution::Distribution;
+use syncsim_core::id::{ClientId, Seed, StepId};
+use syncsim_core::plan::{
+    Action, MAX_CLIENT_COUNT, MAX_DURATION, MAX_GENERATED_STEP_COUNT, PLAN_VERSION, Plan,
+    PlanError, SettlementPlan, Step,
+};
+use syncsim_core::random::RandomKey;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
+
+use self::features::FeatureSelection;
+pub use self::features::{DisabledFeatures, is_fault_stated, list_disabled_features};
+use self::moments::Moments;
+use self::notebooks::Notebooks;
+pub(crate) use self::sessions::compute_latest_barrier;
+use crate::scenario::{MAX_FAULT_COUNT, Scenario};
+
+/// Returns the plan of `seed`, with only the edits and faults that `contract` allows.
+pub fn generate_plan(
+    scenario: &Scenario,
+    contract: &Contract,
+    seed: Seed,
+) -> Result<Plan, PlanError> {
+    scenario
+        .validate()
+        .map_err(|error| PlanError(error.message))?;
+    let key = RandomKey::from_seed(seed).derive_named("plan");
+    let features = FeatureSelection::new(scenario, contract, key);
+    let client_count = scenario
+        .client_count
+        .sample(key.derive_named("client_count"));
+    let client_count = client_count.clamp(1, MAX_CLIENT_COUNT);
+    let draw_duration = |name, distribution: &Distribution<VirtualDuration>| {
+        distribution
+            .sample(key.derive_named(name))
+            .min(MAX_DURATION)
+    };
+    let duration = draw_duration("duration", &scenario.duration);
+    let session_time = sessions::draw_session_time(scenario, duration, client_count, key);
+    let notebooks = Notebooks::assign(scenario, &features, client_count, key);
+    let edits = workload::generate_edits(scenario, &features, &notebooks, session_time, key)?;
+    let mut generator = Generator {
+        scenario,
+        moments: Moments::new(
+            scenario,
+            &edits,
+            &notebooks,
+            client_count,
+            session_time.into(),
+            key,
+        ),
+        features,
+        key,
+        client_count,
+        end: session_time.into(),
+        edit_count: edits.len(),
+        steps: edits,
+    };
+    generator.add_faults(duration);
+    generator.add_reads();
+    let settlement = SettlementPlan {
+        timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout),
+        quiescence_period: draw_duration(
+            "quiescence_period",
+            &scenario.settlement.quiescence_period,
+        ),
+    };
+    Ok(Plan {
+        version: PLAN_VERSION,
+        seed,
+        clients: notebooks.list_client_plans(client_count),
+        barrier: generator.end,
+        steps: generator.sort_steps()?,
+        settlement,
+        event_limit: scenario.event_limit,
+    })
+}
+
+struct Generator<'a> {
+    scenario: &'a Scenario,
+    features: FeatureSelection<'a>,
+    moments: Moments<'a>,
+    key: RandomKey,
+    client_count: u32,
+    /// The barrier, in session time until the pauses are inserted.
+    end: VirtualTime,
+    /// The edits, ascending by time, and then the faults.
+    steps: Vec<Step>,
+    edit_count: usize,
+}
+
+impl Generator<'_> {
+    fn add_faults(&mut self, duration: VirtualDuration) {
+        self.add_network_conditions();
+        self.add_storage_conditions();
+        self.add_clock_errors();
+        self.add_late_joins();
+        self.add_offline_cycles();
+        self.add_reconnect_storms();
+        let unpaired = self.add_fault_pairs();
+        self.add_outages(&unpaired);
+        self.add_suspensions();
+        self.add_disk_replacements(&unpaired);
+        self.add_connection_faults();
+        self.add_crashes(&unpaired);
+        self.add_loss_bursts();
+        self.add_message_faults();
+        self.add_clock_jumps();
+        let longest_pause = self.insert_session_pauses(duration);
+        self.add_absences(longest_pause);
+        self.add_phases();
+    }
+
+    fn is_full(&self) -> bool {
+        self.steps.len() > MAX_GENERATED_STEP_COUNT as usize
+    }
+
+    /// Adds a step, unless `at` is after the barrier.
+    fn add_step(&mut self, at: VirtualTime, mut action: Action) {
+        if at > self.end || self.is_full() {
+            return;
+        }
+        for duration in action.list_durations_mut() {
+            *duration = (*duration).min(self.end - at);
+        }
+        let id = StepId(self.steps.len() as u32 + 1);
+        self.steps.push(Step { id, at, action });
+    }
+
+    /// Returns one key for each fault of the feature `name`, and none if the feature is off.
+    fn draw_fault_keys(
+        &self,
+        name: &str,
+        kind: FaultKind,
+        count: &Distribution<u32>,
+    ) -> impl Iterator<Item = RandomKey> + use<> {
+        let key = self.key.derive_named(name);
+        let is_enabled = self.features.is_fault_enabled(name, kind);
+        let count = if is_enabled {
+            count.sample(key).min(MAX_FAULT_COUNT)
+        } else {
+            0
+        };
+        (0..count).map(move |index| key.derive(index.into()))
+    }
+
+    fn list_clients(&self) -> impl Iterator<Item = ClientId> + use<> {
+        (0..self.client_count).map(ClientId)
+    }
+
+    fn draw_time(&self, key: RandomKey) -> VirtualTime {
+        VirtualTime(key.derive_named("time").draw_below(self.end.0))
+    }
+
+    /// At equal times faults precede edits, so that a fault aimed at an edit is armed before it.
+    fn sort_steps(mut self) -> Result<Vec<Step>, PlanError> {
+        if self.is_full() {
+            return Err(PlanError(format!(
+                "the scenario yields more than {MAX_GENERATED_STEP_COUNT} steps; lower \
+                 client_count, duration or the fault counts"
+            )));
+        }
+        let edit_count = self.edit_count;
+        self.steps
+            .sort_by_cached_key(|step| (step.at, step.id.0 as usize <= edit_count));
+        Ok(self.steps)
+    }
+}
+
+/// Returns a uniformly chosen element of `values`, which must not be empty.
+fn choose_value<T: Copy>(key: RandomKey, values: &[T]) -> T {
+    values[key.draw_below(values.len() as u64) as usize]
+}
+
+/// Returns the clients in a random order.
+fn shuffle_clients(key: RandomKey, client_count: u32) -> Vec<ClientId> {
+    let mut clients: Vec<_> = (0..client_count).map(ClientId).collect();
+    for index in (1..clients.len()).rev() {
+        clients.swap(
+            index,
+            key.derive(index as u64).draw_below(index as u64 + 1) as usize,
+        );
+    }
+    clients
+}

@@ -1,0 +1,184 @@
+//! The choice of a time and a client for a fault.
+//!
+//! A fault at a uniformly random time almost always finds an idle client. An aimed fault falls on
+//! an edit, on a peer that receives it, or on a client's return from an earlier fault.
+
+use syncsim_core::distribution::{Distribution, Sampler};
+use syncsim_core::id::{ClientId, NotebookId};
+use syncsim_core::plan::Step;
+use syncsim_core::random::{Probability, RandomKey};
+use syncsim_core::time::{VirtualDuration, VirtualTime};
+
+use super::choose_value;
+use super::notebooks::Notebooks;
+use crate::scenario::Scenario;
+
+/// From within a sync to a few round trips.
+const REACTION_DELAY: Distribution<VirtualDuration> =
+    Distribution::LogUniform(VirtualDuration(500), VirtualDuration::from_secs(2));
+
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    /// When the client's activity begins. A fault that waits for an effect is armed at this time.
+    pub start: VirtualTime,
+    /// When a fault that does not wait begins.
+    pub time: VirtualTime,
+    pub client: ClientId,
+    pub is_aimed: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct EditMoment {
+    pub time: VirtualTime,
+    pub client: ClientId,
+    pub notebook: NotebookId,
+}
+
+pub(super) struct Moments<'a> {
+    notebooks: &'a Notebooks,
+    edits: Vec<EditMoment>,
+    /// The last edit of each notebook and of each client. No later traffic repairs what a fault
+    /// does to these.
+    last_edits: Vec<EditMoment>,
+    /// When a client returns from a fault, and reconnects or recovers.
+    returns: Vec<(VirtualTime, ClientId)>,
+    /// The moments that already have a fault. A second one there tests the handling of the first.
+    faults: Vec<(VirtualTime, ClientId)>,
+    aimed_probability: Probability,
+    reaction_delays: Sampler<VirtualDuration>,
+    client_count: u32,
+    end: VirtualTime,
+}
+
+impl<'a> Moments<'a> {
+    pub fn new(
+        scenario: &Scenario,
+        steps: &[Step],
+        notebooks: &'a Notebooks,
+        client_count: u32,
+        end: VirtualTime,
+        key: RandomKey,
+    ) -> Self {
+        let edits: Vec<_> = steps
+            .iter()
+            .filter_map(|step| {
+                let edit = step.action.get_edit()?;
+                Some(EditMoment {
+                    time: step.at,
+                    client: edit.client,
+                    notebook: edit.notebook,
+                })
+            })
+            .collect();
+        let mut last_edits = vec![None; notebooks.get_notebook_count() + client_count as usize];
+        for edit in &edits {
+            last_edits[edit.client.0 as usize] = Some(*edit);
+            last_edits[(client_count + edit.notebook.0) as usize] = Some(*edit);
+        }
+        Self {
+            notebooks,
+            edits,
+            last_edits: last_edits.into_iter().flatten().collect(),
+            returns: Vec::new(),
+            faults: Vec::new(),
+            aimed_probability: scenario
+                .aimed_fault_probability
+                .sample(key.derive_named("aimed")),
+            reaction_delays: Sampler::new(&REACTION_DELAY),
+            client_count,
+            end,
+        }
+    }
+
+    pub fn record_return(&mut self, time: VirtualTime, client: ClientId) {
+        if time < self.end {
+            self.returns.push((time, client));
+        }
+    }
+
+    pub fn draw_is_aimed(&self, key: RandomKey) -> bool {
+        key.draw_bool(self.aimed_probability)
+    }
+
+    /// Returns an edit at which to aim a fault. Half of them are last edits.
+    pub fn draw_edit(&mut self, key: RandomKey) -> EditMoment {
+        let key = key.derive_named("edit");
+        let edits = choose_value(key.derive(0), &[&self.edits, &self.last_edits]);
+        let edit = choose_value(key, edits);
+        self.faults.push((edit.time, edit.client));
+        edit
+    }
+
+    pub fn draw_moment(&mut self, key: RandomKey) -> Moment {
+        let key = key.derive_named("moment");
+        if !self.draw_is_aimed(key) {
+            let time = VirtualTime(key.derive_named("time").draw_below(self.end.0));
+            let client = ClientId(
+                key.derive_named("client")
+                    .draw_below(self.client_count.into()) as u32,
+            );
+            return Moment {
+                start: time,
+                time,
+                client,
+                is_aimed: false,
+            };
+        }
+        let index_key = key.derive_named("index");
+        let (start, client) = match key.derive_named("target").draw_below(20) {
+            0..5 if !self.returns.is_empty() => choose_value(index_key, &self.returns),
+            5..9 if !self.faults.is_empty() => choose_value(index_key, &self.faults),
+            9..12 => self.draw_participant(choose_value(index_key, &self.last_edits), key),
+            _ => self.draw_participant(choose_value(index_key, &self.edits), key),
+        };
+        self.faults.push((start, client));
+        let time = start + self.reaction_delays.sample(key.derive_named("delay"));
+        Moment {
+            start,
+            time: time.min(self.end),
+            client,
+            is_aimed: true,
+        }
+    }
+
+    /// Like [`Moments::draw_moment`] for a fault that lasts `duration`. Half of the aimed ones begin
+    /// within the activity, a quarter cover its start, and a quarter end just before it, so that it
+    /// meets a client that is still reconnecting or catching up.
+    pub fn draw_period(&mut self, duration: VirtualDuration, key: RandomKey) -> Moment {
+        let moment = self.draw_moment(key);
+        let key = key.derive_named("period");
+        let lead_time = match key.draw_below(4) {
+            0 if moment.is_aimed => key.derive(0).draw_below(duration.0) + 1,
+            1 if moment.is_aimed => (duration + (moment.time - moment.start)).0,
+            _ => return moment,
+        };
+        let time = moment
+            .start
+            .0
+            .checked_sub(lead_time)
+            .map_or(moment.time, VirtualTime);
+        Moment { time, ..moment }
+    }
+
+    /// Returns a member of `notebook` other than `author`, if there is one.
+    pub fn draw_peer(&self, author: ClientId, notebook: NotebookId, key: RandomKey) -> ClientId {
+        let members = self.notebooks.get_members(notebook);
+        let index = key
+            .derive_named("peer")
+            .draw_below(members.len() as u64 - 1);
+        let mut peers = members.iter().filter(|&&member| member != author);
+        *peers.nth(index as usize).unwrap_or(&author)
+    }
+
+    /// Returns the author of `edit`, or a peer that receives it.
+    fn draw_participant(&self, edit: EditMoment, key: RandomKey) -> (VirtualTime, ClientId) {
+        let key = key.derive_named("participant");
+        match key.draw_below(3) {
+            0 => (
+                edit.time,
+                choose_value(key.derive(0), self.notebooks.get_members(edit.notebook)),
+            ),
+            _ => (edit.time, edit.client),
+        }
+    }
+}

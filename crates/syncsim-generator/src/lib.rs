@@ -1,0 +1,10 @@
+//! Scenario files, and the generator that turns a scenario and a seed into a plan.
+//!
+//! Like `syncsim-core`, this crate does no I/O, and every function in it is deterministic.
+
+mod generator;
+pub mod scenario;
+
+pub use self::generator::{
+    DisabledFeatures, generate_plan, is_fault_stated, list_disabled_features,
+};

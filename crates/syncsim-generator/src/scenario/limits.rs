@@ -1,0 +1,264 @@
+//! The limits of a scenario's values.
+
+use syncsim_core::contract::EditKind;
+use syncsim_core::distribution::{Distribution, Quantity};
+use syncsim_core::plan::{
+    MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION, MAX_DURATION, MAX_EDIT_BYTES,
+    MAX_EVENT_LIMIT, MAX_GENERATED_STEP_COUNT, MAX_MEMBERSHIP_COUNT, MAX_MESSAGE_DELAY,
+};
+use syncsim_core::time::{ClockOffset, VirtualDuration};
+
+use super::sections::{Count, Period};
+use super::{Phase, SCENARIO_VERSION, Scenario};
+
+pub const MAX_EDIT_COUNT: u32 = 1_000_000;
+/// The limit of each count of faults.
+pub const MAX_FAULT_COUNT: u32 = 100_000;
+/// The limit of the notebooks of one tier.
+pub const MAX_NOTEBOOK_COUNT: u32 = 10_000;
+/// The limit of `[[notebooks]]` entries, of `[[phases]]` entries and of sessions.
+pub const MAX_ENTRY_COUNT: u32 = 1_000;
+pub const MAX_WEIGHT: u32 = 1_000_000;
+
+/// A value beyond its limit.
+pub(super) struct InvalidValue {
+    /// The dotted key, such as `phases.0.start`.
+    pub path: String,
+    pub problem: String,
+}
+
+type Validation = Result<(), InvalidValue>;
+
+fn require(condition: bool, path: &str, describe_problem: impl Fn() -> String) -> Validation {
+    if condition {
+        return Ok(());
+    }
+    Err(InvalidValue {
+        path: path.to_owned(),
+        problem: describe_problem(),
+    })
+}
+
+fn check_range<T: Quantity>(path: &str, value: &Distribution<T>, min: T, max: T) -> Validation {
+    value
+        .validate_range(min, max)
+        .map_err(|problem| InvalidValue {
+            path: path.to_owned(),
+            problem,
+        })
+}
+
+/// Checks the listed keys of `$table`, which are distributions or optional distributions.
+macro_rules! check_keys {
+    ($table:expr, $min:expr, $max:expr, $($($key:ident).+),+) => {$(
+        if let Some(value) = Option::<&Distribution<_>>::from(&$table$(.$key)+) {
+            check_range(stringify!($($key).+), value, $min, $max)?;
+        }
+    )+};
+}
+
+fn prefix_path(prefix: &str, index: usize) -> impl Fn(InvalidValue) -> InvalidValue {
+    move |error| InvalidValue {
+        path: format!("{prefix}.{index}.{}", error.path),
+        ..error
+    }
+}
+
+fn get_highest<T: Quantity>(distribution: &Distribution<T>) -> u64 {
+    distribution.get_parameter_range().1.to_units() as u64
+}
+
+pub(super) fn check_scenario(scenario: &Scenario) -> Validation {
+    require(scenario.version == SCENARIO_VERSION, "version", || {
+        let version = scenario.version;
+        format!("{version} is not supported; this syncsim reads version {SCENARIO_VERSION}")
+    })?;
+    require(
+        (1..=MAX_EVENT_LIMIT).contains(&scenario.event_limit),
+        "event_limit",
+        || {
+            format!(
+                "{} is not between 1 and {MAX_EVENT_LIMIT}",
+                scenario.event_limit
+            )
+        },
+    )?;
+    check_counts(scenario)?;
+    check_durations(scenario)?;
+    check_notebooks(scenario)?;
+    check_edit_weights(scenario)?;
+    check_connectivity_cycles(scenario)?;
+    let phase_count = Count::Constant(scenario.phases.len() as u32);
+    check_range("phases", &phase_count, 0, MAX_ENTRY_COUNT)?;
+    for (index, phase) in scenario.phases.iter().enumerate() {
+        check_phase(scenario, phase).map_err(prefix_path("phases", index))?;
+    }
+    Ok(())
+}
+
+#[rustfmt::skip]
+fn check_counts(scenario: &Scenario) -> Validation {
+    check_keys!(scenario, 1, MAX_CLIENT_COUNT, client_count);
+    check_keys!(scenario, 1, MAX_EDIT_COUNT, edit_count, workload.burst_length);
+    check_keys!(scenario, 1, MAX_EDIT_BYTES, workload.insert_bytes, workload.delete_bytes);
+    check_keys!(scenario, 1, MAX_EDIT_BYTES, workload.large_insert_bytes);
+    check_keys!(scenario, 0, MAX_ENTRY_COUNT, workload.large_insert_count);
+    check_keys!(scenario, 1, MAX_ENTRY_COUNT, sessions.session_count);
+    check_keys!(scenario, 0, MAX_ENTRY_COUNT, connectivity.reconnect_storm_count);
+    check_keys!(
+        scenario, 0, MAX_FAULT_COUNT,
+        connectivity.outage_count, connectivity.absence_count, connectivity.reset_count,
+        connectivity.half_open_count, network.loss_burst_count, network.one_way_loss_count,
+        network.dropped_message_count, network.duplicated_message_count,
+        network.delayed_message_count, crashes.client_crash_count, crashes.backend_crash_count,
+        devices.suspension_count, devices.late_join_count, devices.wipe_count,
+        devices.restore_count, clocks.jump_count, clocks.backend_jump_count
+    );
+    let max_drift = MAX_DRIFT_PARTS_PER_MILLION;
+    check_keys!(scenario, -max_drift, max_drift, clocks.drift_parts_per_million);
+    Ok(())
+}
+
+#[rustfmt::skip]
+fn check_durations(scenario: &Scenario) -> Validation {
+    check_keys!(
+        scenario, VirtualDuration::from_millis(1), MAX_DURATION,
+        duration, sessions.max_device_time, connectivity.online_duration,
+        connectivity.offline_duration
+    );
+    check_keys!(
+        scenario, VirtualDuration::ZERO, MAX_DURATION,
+        workload.burst_gap, connectivity.outage_duration, connectivity.absence_duration,
+        network.loss_burst_duration, crashes.downtime, devices.suspension_duration,
+        devices.backup_age, clocks.jump_size, settlement.timeout, settlement.quiescence_period
+    );
+    check_keys!(
+        scenario, VirtualDuration::ZERO, MAX_MESSAGE_DELAY,
+        network.latency, network.reorder_delay, network.message_delay, storage.sync_latency
+    );
+    check_keys!(scenario, ClockOffset(-MAX_CLOCK_OFFSET.0), MAX_CLOCK_OFFSET, clocks.offset);
+    Ok(())
+}
+
+fn check_notebooks(scenario: &Scenario) -> Validation {
+    let tier_count = scenario.notebooks.len();
+    require(
+        (1..=MAX_ENTRY_COUNT as usize).contains(&tier_count),
+        "notebooks",
+        || format!("there are {tier_count} tiers; 1 to {MAX_ENTRY_COUNT} are needed"),
+    )?;
+    let client_count = get_highest(&scenario.client_count);
+    let mut membership_count = 0;
+    for (index, tier) in scenario.notebooks.iter().enumerate() {
+        let mut check_tier = || {
+            check_keys!(tier, 1, MAX_NOTEBOOK_COUNT, notebook_count);
+            check_keys!(tier, 1, MAX_CLIENT_COUNT, member_count);
+            check_keys!(tier, 0, MAX_WEIGHT, edit_weight);
+            let member_count = get_highest(&tier.member_count).min(client_count);
+            membership_count += match &tier.notebook_count {
+                Some(notebook_count) => get_highest(notebook_count) * member_count,
+                None => client_count + member_count,
+            };
+            require(
+                membership_count <= MAX_MEMBERSHIP_COUNT,
+                "notebook_count",
+                || {
+                    format!(
+                        "the tiers have {membership_count} memberships (notebook_count times \
+                     member_count); the limit is {MAX_MEMBERSHIP_COUNT}"
+                    )
+                },
+            )
+        };
+        check_tier().map_err(prefix_path("notebooks", index))?;
+    }
+    let has_weight = scenario
+        .notebooks
+        .iter()
+        .any(|tier| !tier.edit_weight.is_zero());
+    require(has_weight, "notebooks.0.edit_weight", || {
+        "every tier has the weight 0; at least one must be above 0".to_owned()
+    })
+}
+
+fn check_edit_weights(scenario: &Scenario) -> Validation {
+    let workload = &scenario.workload;
+    let built_in = workload.edit_weights.iter();
+    let built_in = built_in.map(|(kind, weight)| ("edit_weights", kind.to_string(), weight));
+    let custom = workload.custom_edit_weights.iter();
+    let custom = custom.map(|(name, weight)| ("custom_edit_weights", name.clone(), weight));
+    let mut has_weight = false;
+    for (table, name, weight) in built_in.chain(custom) {
+        has_weight |= !weight.is_zero();
+        check_range(&format!("workload.{table}.{name}"), weight, 0, MAX_WEIGHT)?;
+    }
+    let has_custom = workload
+        .edit_weights
+        .keys()
+        .any(|kind| matches!(kind, EditKind::Custom(_)));
+    require(has_weight && !has_custom, "workload.edit_weights", || {
+        "only built-in edit kinds are allowed, and at least one weight must be above 0".to_owned()
+    })
+}
+
+fn check_connectivity_cycles(scenario: &Scenario) -> Validation {
+    let connectivity = &scenario.connectivity;
+    let (online, offline) = match (
+        &connectivity.online_duration,
+        &connectivity.offline_duration,
+    ) {
+        (Some(online), Some(offline)) => (online, offline),
+        (None, None) => return Ok(()),
+        (online, _) => {
+            let key = if online.is_some() {
+                "online_duration"
+            } else {
+                "offline_duration"
+            };
+            return Err(InvalidValue {
+                path: format!("connectivity.{key}"),
+                problem: "online_duration and offline_duration must both be set".to_owned(),
+            });
+        }
+    };
+    let get_typical = |period: &Period| match period {
+        Distribution::LogNormal { median, .. } => median.0,
+        _ => get_highest(period).div_ceil(2),
+    };
+    let device_time = (get_highest(&scenario.client_count) * get_highest(&scenario.duration)).min(
+        scenario
+            .sessions
+            .max_device_time
+            .as_ref()
+            .map_or(u64::MAX, get_highest),
+    );
+    let cycle_count = device_time / (get_typical(online) + get_typical(offline));
+    require(
+        cycle_count <= MAX_GENERATED_STEP_COUNT as u64,
+        "connectivity.online_duration",
+        || {
+            format!(
+                "{online} gives about {cycle_count} offline periods, and a plan has at most \
+             {MAX_GENERATED_STEP_COUNT} steps; raise it, or lower duration or client_count"
+            )
+        },
+    )
+}
+
+fn check_phase(scenario: &Scenario, phase: &Phase) -> Validation {
+    let (zero, duration) = (
+        VirtualDuration::ZERO,
+        scenario.duration.get_parameter_range().1,
+    );
+    check_keys!(phase, zero, duration, start);
+    check_keys!(phase, zero, MAX_DURATION, duration, reconnect_window);
+    check_keys!(phase, 0, MAX_CLIENT_COUNT, offline_client_count);
+    check_keys!(
+        phase,
+        zero,
+        MAX_MESSAGE_DELAY,
+        network.latency,
+        network.reorder_delay
+    );
+    Ok(())
+}

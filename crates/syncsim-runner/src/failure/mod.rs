@@ -1,0 +1,99 @@
+//! The failure file, `failures/SEED.json`, and the grouping of failures.
+
+mod file;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::engine::EngineOptions;
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::plan::{Plan, Step};
+use syncsim_core::result::{Oracle, Violation};
+use syncsim_generator::scenario::Scenario;
+
+pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
+use crate::BuildDigest;
+use crate::hang::HANG_KIND;
+
+/// A failing seed. The serde form is for messages; files use `to_json` and `from_json`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub seed: Seed,
+    pub build: BuildDigest,
+    /// The options of the build. `None` for a file that does not record them.
+    pub engine_options: Option<EngineOptions>,
+    pub scenario: Scenario,
+    pub violation: Violation,
+    pub trace_hash: TraceHash,
+    /// `None` if the failure was not shrunk.
+    pub shrunk_failure: Option<ShrunkFailure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShrunkFailure {
+    pub status: ShrinkStatus,
+    pub plan: Plan,
+    pub violation: Violation,
+    pub trace_hash: TraceHash,
+    /// The number of executions that shrinking took.
+    pub execution_count: u32,
+    /// The sum of their event counts.
+    pub event_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShrinkStatus {
+    Complete,
+    /// The budget ended before the fixed point.
+    Partial,
+}
+
+/// Failures with equal keys are probably one bug.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FailureGroupKey {
+    pub oracle: Oracle,
+    pub kind: String,
+    /// The fault kinds and edit kinds left after shrinking; empty for a failure that was not shrunk.
+    pub step_kinds: BTreeSet<String>,
+}
+
+impl ShrunkFailure {
+    pub fn get_group_key(&self) -> FailureGroupKey {
+        let name_kind = |step: &Step| match step.action.get_edit() {
+            Some(edit) => edit.kind.to_string(),
+            None => step.action.get_kind_name().to_owned(),
+        };
+        FailureGroupKey {
+            oracle: self.violation.oracle,
+            kind: self.violation.kind.clone(),
+            step_kinds: self.plan.steps.iter().map(name_kind).collect(),
+        }
+    }
+}
+
+impl Failure {
+    /// Returns true for a shrunk hang, whose original plan has no trace hash.
+    pub fn is_hang(&self) -> bool {
+        self.violation.kind == HANG_KIND && self.trace_hash == TraceHash::default()
+    }
+
+    /// Returns the options for executing the plan on another build: the saved ones, unless
+    /// `overrides` has their key.
+    pub fn merge_engine_options(&self, overrides: &EngineOptions) -> EngineOptions {
+        let mut options = self.engine_options.clone().unwrap_or_default();
+        options.extend(overrides.clone());
+        options
+    }
+
+    pub fn get_group_key(&self) -> FailureGroupKey {
+        match &self.shrunk_failure {
+            Some(shrunk_failure) => shrunk_failure.get_group_key(),
+            None => FailureGroupKey {
+                oracle: self.violation.oracle,
+                kind: self.violation.kind.clone(),
+                step_kinds: BTreeSet::new(),
+            },
+        }
+    }
+}

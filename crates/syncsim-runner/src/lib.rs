@@ -1,0 +1,172 @@
+//! What an executor and a runner share: their messages, the session that exchanges them, the
+//! classification of a termination, and the failure file. This crate does no I/O.
+
+mod digest;
+mod divergence;
+pub mod failure;
+pub mod hang;
+pub mod layout;
+pub mod protocol;
+mod scenario_digest;
+pub mod server_pair;
+pub mod session;
+mod source_path;
+pub mod termination;
+pub mod watchdog;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::contract::Contract;
+use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason};
+use syncsim_core::trace::Checkpoints;
+
+pub use self::digest::BuildDigest;
+pub use self::divergence::{Divergence, HashSeedSensitivity};
+use self::hang::Hang;
+use self::layout::UnknownMembers;
+pub use self::scenario_digest::compute_scenario_digest;
+
+/// What a runner says about itself and its host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EngineDescription {
+    pub engine_name: String,
+    pub model_name: String,
+    /// True if the model checks nothing beyond convergence. Every output must say so.
+    pub checks_convergence_only: bool,
+    pub contract: Contract,
+    /// Such as `x86_64-linux` or `wasm32`.
+    pub platform: String,
+    pub containment_level: ContainmentLevel,
+    /// What the build's version of syncsim lacks. Every output lists it as untested.
+    #[serde(default, skip_serializing_if = "UnknownMembers::is_empty")]
+    pub unknown_members: UnknownMembers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ContainmentLevel {
+    /// Only for showing that a leak diverges without containment.
+    Off,
+    /// The engine is a child process that only its language's SDK contains.
+    Sdk,
+    /// Clock and entropy overrides without system call filtering.
+    Reduced,
+    Full,
+    Wasm,
+}
+
+impl fmt::Display for ContainmentLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// What the runner's start-up self-test proved about one containment mechanism.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MechanismStatus {
+    /// Such as `system call filter`.
+    pub name: String,
+    pub is_working: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionLimits {
+    /// Exceeding it is a failed attempt.
+    pub cpu_timeout_millis: u64,
+    /// Exceeding it is the result `memory_limit`.
+    pub memory_limit_bytes: u64,
+    /// The CPU time of one handler. Exceeding it, or six times as much wall time, is a failed attempt.
+    #[serde(default = "get_default_handler_timeout")]
+    pub handler_timeout_millis: u64,
+}
+
+fn get_default_handler_timeout() -> u64 {
+    10_000
+}
+
+impl ExecutionLimits {
+    /// Returns the limits of a later attempt.
+    pub fn multiply_timeouts(self, factor: u64) -> Self {
+        Self {
+            cpu_timeout_millis: self.cpu_timeout_millis.saturating_mul(factor),
+            handler_timeout_millis: self.handler_timeout_millis.saturating_mul(factor),
+            ..self
+        }
+    }
+}
+
+impl Default for ExecutionLimits {
+    fn default() -> Self {
+        Self {
+            cpu_timeout_millis: 300_000,
+            memory_limit_bytes: 3 << 30,
+            handler_timeout_millis: get_default_handler_timeout(),
+        }
+    }
+}
+
+/// A result with what the host measured. Only `result` and `checkpoints` are deterministic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExecutionReport {
+    pub result: ExecutionResult,
+    pub checkpoints: Checkpoints,
+    pub cpu_micros: u64,
+    pub peak_memory_bytes: u64,
+}
+
+/// How one execution ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// This includes engine crashes, containment traps and deterministic limits.
+    Completed(Box<ExecutionReport>),
+    Failed(FailedAttempt),
+}
+
+impl Attempt {
+    pub fn get_hang(&self) -> Option<&Hang> {
+        match self {
+            Self::Completed(_) => None,
+            Self::Failed(attempt) => attempt.hang.as_deref(),
+        }
+    }
+}
+
+/// An execution that ended without a result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedAttempt {
+    pub cause: AttemptFailureCause,
+    /// Names the node and handler that were running.
+    pub message: String,
+    pub cpu_micros: u64,
+    /// Set if `cause` is `HandlerTimeout`.
+    pub hang: Option<Box<Hang>>,
+}
+
+/// The error of a command that makes no further attempt.
+impl From<FailedAttempt> for HarnessError {
+    fn from(attempt: FailedAttempt) -> Self {
+        let reason = match attempt.cause {
+            AttemptFailureCause::HandlerTimeout => HarnessErrorReason::HandlerTimeout,
+            _ => HarnessErrorReason::AttemptsExhausted,
+        };
+        let message = attempt.message;
+        Self { reason, message }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttemptFailureCause {
+    CpuTimeout,
+    Killed,
+    WorkerLost,
+    HandlerTimeout,
+}
+
+impl AttemptFailureCause {
+    /// Returns true if the next attempt gets doubled timeouts.
+    pub fn is_timeout(self) -> bool {
+        matches!(self, Self::CpuTimeout | Self::HandlerTimeout)
+    }
+}

@@ -1,0 +1,244 @@
+//! The wire format between an executor and a runner.
+//!
+//! Every message is a 4-byte little-endian length followed by its postcard encoding. The executor
+//! sends [`Request`]s and receives [`Response`]s. Each forked child or wasm instance writes a
+//! stream of [`TaskMessage`]s, which the runner forwards without decoding it. All of them are
+//! in the runner's [layout](super::layout), which the executor requests first.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::contract::Contract;
+use syncsim_core::engine::{EngineError, EngineOptions};
+use syncsim_core::id::Seed;
+use syncsim_core::result::ExecutionResult;
+use syncsim_core::trace::{FiredFault, HandlerFrame, TraceRecord};
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
+
+use super::termination::Termination;
+use super::{ContainmentLevel, ExecutionLimits, MechanismStatus};
+
+/// Incremented when the framing, the encoding of a layout or the progress image changes. New fields
+/// and variants need no new version. An executor starts the runners of every earlier version.
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The message to which a runner of version 2 or later replies with its encoded
+/// [`Layout`](super::layout::Layout). No [`Request`] is empty.
+pub const LAYOUT_REQUEST: &[u8] = &[];
+/// The section that marks a file as a runner. It holds [`PROTOCOL_VERSION`], little-endian.
+pub const MARKER_SECTION_NAME: &str = ".syncsim";
+pub const LENGTH_PREFIX_BYTES: usize = 4;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// The first request. `None` selects the best level that the self-test proves.
+    Start(Option<ContainmentLevel>),
+    GeneratePlan(PlanRequest<'a>),
+    /// Runs a task in a new process. `Output` responses and one `Terminated` follow.
+    RunTask(#[serde(borrow)] TaskRequest<'a>),
+    /// Ends the running task. It is ignored if the task has already ended.
+    Cancel,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PlanRequest<'a> {
+    pub scenario: Cow<'a, Scenario>,
+    pub contract: Cow<'a, Contract>,
+    pub seed: Seed,
+}
+
+impl PlanRequest<'_> {
+    /// Returns the postcard encoding of the seed's plan.
+    pub fn generate_plan_bytes(&self) -> Result<Vec<u8>, RunnerError> {
+        let plan = generate_plan(&self.scenario, &self.contract, self.seed).map_err(|error| {
+            RunnerError::InvalidInput(format!("no plan for seed {}: {error}", self.seed))
+        })?;
+        Ok(encode_value(&plan))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TaskRequest<'a> {
+    /// An encoded [`EngineConfiguration`], which the task decodes on the engine's heap.
+    pub configuration: &'a [u8],
+    pub input: TaskInput<'a>,
+    pub settings: TaskSettings,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "one value exists at a time")]
+pub enum TaskInput<'a> {
+    /// Asks for a [`TaskMessage::Description`] instead of an execution.
+    Describe,
+    Seed(PlanRequest<'a>),
+    /// An encoded plan.
+    Plan(Cow<'a, [u8]>),
+}
+
+impl TaskInput<'_> {
+    /// Returns the encoded plan, which is the same for a seed and for that seed's plan.
+    pub fn get_plan_bytes(&self) -> Result<Option<Cow<'_, [u8]>>, RunnerError> {
+        Ok(match self {
+            Self::Describe => None,
+            Self::Seed(request) => Some(request.generate_plan_bytes()?.into()),
+            Self::Plan(bytes) => Some(Cow::Borrowed(bytes)),
+        })
+    }
+}
+
+/// The parts of a build that its engine can read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EngineConfiguration {
+    pub options: EngineOptions,
+    pub metadata: BTreeMap<String, String>,
+}
+
+/// How to run a task. Observing a task does not change its trace.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TaskSettings {
+    pub limits: ExecutionLimits,
+    /// Values other than 0 change the keys of hash maps and the addresses of heap and stack.
+    pub hash_seed: u32,
+    /// Where a runner of version 1 expects `limits.handler_timeout_millis`. The session sets it.
+    pub handler_timeout_millis: Option<u64>,
+    /// Whether the engine's stdout and stderr go to the runner's stderr instead of being discarded.
+    pub shows_output: bool,
+    pub streams_trace: bool,
+    pub streams_frames: bool,
+    pub streams_fired_faults: bool,
+    /// The event at whose entry a task stops in the attached debugger.
+    pub breakpoint_event_index: Option<u64>,
+    /// Whether a child process is to be ready for a request for its stack, which may cost it time.
+    pub locates_hang: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response<'a> {
+    Started(ContainmentReport),
+    /// An encoded plan.
+    Plan(&'a [u8]),
+    /// The next bytes of the task's message stream.
+    Output(&'a [u8]),
+    Terminated(Termination),
+    Error(RunnerError),
+}
+
+/// The outcome of a runner's start-up self-test.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContainmentReport {
+    pub level: ContainmentLevel,
+    pub mechanisms: Vec<MechanismStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TaskMessage<'a> {
+    Frame(HandlerFrame),
+    Trace(TraceRecord<'a>),
+    FiredFault(FiredFault),
+    /// The last message of a task that ran to its end.
+    Finished(Result<TaskOutput, RunnerError>),
+}
+
+/// What a task yields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskOutput {
+    Description {
+        engine_name: String,
+        model_name: String,
+        checks_convergence_only: bool,
+        contract: Contract,
+    },
+    Result(ExecutionResult),
+}
+
+/// Why a runner could not do what was asked. It says nothing about the seed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RunnerError {
+    /// Not a build or runner, an invalid engine option, or a scenario that the engine cannot run.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The host cannot run this platform or containment level.
+    #[error("{0}")]
+    IncompatibleHost(String),
+    /// A fault of the host, such as a killed runner.
+    #[error("{0}")]
+    Host(String),
+}
+
+impl From<EngineError> for RunnerError {
+    fn from(error: EngineError) -> Self {
+        Self::InvalidInput(format!("the engine rejected its configuration: {error}"))
+    }
+}
+
+/// Returns the postcard encoding of `value`.
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("protocol types have a postcard encoding")
+}
+
+pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, RunnerError> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        RunnerError::IncompatibleHost(format!(
+            "cannot decode a {} ({error}); rebuild the engine with this version of syncsim",
+            std::any::type_name::<T>()
+        ))
+    })
+}
+
+/// Appends `message` and its length prefix to `buffer`.
+pub fn append_message(buffer: &mut Vec<u8>, message: &impl Serialize) {
+    let start = buffer.len();
+    buffer.extend([0; LENGTH_PREFIX_BYTES]);
+    postcard::to_io(message, &mut *buffer).expect("protocol types have a postcard encoding");
+    let length = u32::try_from(buffer.len() - start - LENGTH_PREFIX_BYTES)
+        .expect("a message is shorter than 4 GiB");
+    buffer[start..start + LENGTH_PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Splits a byte stream that arrives in arbitrary chunks into messages.
+#[derive(Debug, Default)]
+pub struct MessageBuffer {
+    bytes: Vec<u8>,
+    consumed_bytes: usize,
+}
+
+impl MessageBuffer {
+    pub fn push_chunk(&mut self, chunk: &[u8]) {
+        self.bytes.drain(..std::mem::take(&mut self.consumed_bytes));
+        self.bytes.extend_from_slice(chunk);
+    }
+
+    /// Returns the encoding of the next message, if it has arrived in full.
+    pub fn pop_message(&mut self) -> Option<&[u8]> {
+        let (prefix, rest) = self.bytes[self.consumed_bytes..].split_first_chunk()?;
+        let message = rest.get(..u32::from_le_bytes(*prefix) as usize)?;
+        self.consumed_bytes += LENGTH_PREFIX_BYTES + message.len();
+        Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn messages_survive_any_chunk_size(messages: Vec<String>, chunk_bytes in 1_usize..64) {
+            let mut stream = Vec::new();
+            for message in &messages {
+                append_message(&mut stream, message);
+            }
+            let (mut buffer, mut decoded) = (MessageBuffer::default(), Vec::<String>::new());
+            for chunk in stream.chunks(chunk_bytes) {
+                buffer.push_chunk(chunk);
+                while let Some(bytes) = buffer.pop_message() {
+                    decoded.push(decode_value(bytes).unwrap());
+                }
+            }
+            prop_assert_eq!(decoded, messages);
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! The executor's side of the protocol, whatever carries it.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use syncsim_core::id::Seed;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::Outcome;
+use syncsim_generator::scenario::Scenario;
+
+use super::layout::{Codec, ConversionError, Converted, UnknownMembers};
+use super::protocol::{
+    EngineConfiguration, MessageBuffer, PlanRequest, RunnerError, TaskInput, TaskMessage,
+    TaskOutput, TaskRequest, TaskSettings,
+};
+use super::termination::{SourceFrame, Termination, TerminationCause};
+use super::{Attempt, ContainmentLevel, EngineDescription};
+
+/// What to execute.
+#[derive(Clone, Copy, Debug)]
+pub enum PlanSource<'a> {
+    /// The build's own generator makes the plan.
+    Seed(&'a Scenario, Seed),
+    Plan(&'a Plan),
+}
+
+/// A started native or wasm runner.
+pub trait TaskRunner: Send {
+    /// Returns the codec for the runner's layout.
+    fn get_codec(&self) -> &Codec;
+
+    /// Returns an encoded plan.
+    fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, RunnerError>;
+
+    /// Runs one task, passes its output to `stream`, and cancels it when `stream` breaks.
+    fn run_task(
+        &mut self,
+        request: TaskRequest<'_>,
+        stream: &mut TaskStream<'_>,
+    ) -> Result<Termination, RunnerError>;
+
+    fn resolve_backtrace(&mut self, _termination: &Termination) -> Vec<SourceFrame> {
+        Vec::new()
+    }
+}
+
+/// Receives every message of a task but the last.
+pub type MessageVisitor<'a> = &'a mut dyn FnMut(TaskMessage<'_>) -> ControlFlow<()>;
+
+/// Decodes the output of one task.
+pub struct TaskStream<'a> {
+    codec: Codec,
+    buffer: MessageBuffer,
+    visit_message: MessageVisitor<'a>,
+    output: Option<Result<TaskOutput, RunnerError>>,
+    is_canceled: bool,
+}
+
+impl TaskStream<'_> {
+    pub fn push_chunk(&mut self, chunk: &[u8]) -> ControlFlow<()> {
+        self.buffer.push_chunk(chunk);
+        while let Some(bytes) = self.buffer.pop_message() {
+            match decode_task_message(&self.codec, bytes, &mut Vec::new()) {
+                Ok(None) => {}
+                Ok(Some(TaskMessage::Finished(output))) => self.output = Some(output),
+                Ok(Some(message)) => {
+                    self.is_canceled = (self.visit_message)(message).is_break();
+                    if self.is_canceled {
+                        return ControlFlow::Break(());
+                    }
+                }
+                Err(error) => {
+                    self.output = Some(Err(error.into()));
+                    return ControlFlow::Break(());
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Returns `None` for an observation of a kind that only a newer release knows.
+fn decode_task_message<'a>(
+    codec: &Codec,
+    bytes: &'a [u8],
+    buffer: &'a mut Vec<u8>,
+) -> Result<Option<TaskMessage<'a>>, ConversionError> {
+    match codec.decode_message(bytes, buffer) {
+        // Plans are generated from the contract, so a part of it must not be skipped.
+        Ok(
+            description @ Converted {
+                value: TaskMessage::Finished(Ok(TaskOutput::Description { .. })),
+                ..
+            },
+        ) if (description.omissions.iter())
+            .any(|omission| omission.path.contains(".contract.")) =>
+        {
+            description.require_complete().map(Some)
+        }
+        Ok(message) => Ok(Some(message.value)),
+        Err(ConversionError::UnknownMember(path)) if !path.starts_with("Finished.") => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// A runner whose engine has accepted its configuration.
+pub struct Session {
+    runner: Box<dyn TaskRunner>,
+    configuration: Vec<u8>,
+    description: EngineDescription,
+    total_cpu_micros: u64,
+}
+
+impl Session {
+    /// Asks the engine to describe itself.
+    pub fn start(
+        mut runner: Box<dyn TaskRunner>,
+        configuration: &EngineConfiguration,
+        platform: String,
+        containment_level: ContainmentLevel,
+    ) -> Result<Self, RunnerError> {
+        let configuration = runner.get_codec().encode_message(configuration)?.value;
+        let request = TaskRequest {
+            configuration: &configuration,
+            input: TaskInput::Describe,
+            settings: TaskSettings::default(),
+        };
+        let ended_task = run_task(&mut *runner, request, &mut |_| ControlFlow::Continue(()))?;
+        let Some(TaskOutput::Description {
+            engine_name,
+            model_name,
+            checks_convergence_only,
+            contract,
+        }) = ended_task.output
+        else {
+            return Err(describe_start_failure(
+                ended_task.into_attempt(&mut *runner),
+            ));
+        };
+        let description = EngineDescription {
+            engine_name,
+            model_name,
+            checks_convergence_only,
+            contract,
+            platform,
+            containment_level,
+            unknown_members: UnknownMembers::from_layout(runner.get_codec().get_runner_layout()),
+        };
+        Ok(Self {
+            runner,
+            configuration,
+            description,
+            total_cpu_micros: 0,
+        })
+    }
+
+    pub fn get_description(&self) -> &EngineDescription {
+        &self.description
+    }
+
+    /// Returns the CPU time of all executions so far.
+    pub fn get_total_cpu_micros(&self) -> u64 {
+        self.total_cpu_micros
+    }
+
+    pub fn generate_plan(&mut self, scenario: &Scenario, seed: Seed) -> Result<Plan, RunnerError> {
+        let request = build_plan_request(&self.description, scenario, seed);
+        let bytes = self.runner.generate_plan(request)?;
+        let mut buffer = Vec::new();
+        let plan = self
+            .runner
+            .get_codec()
+            .decode_message(&bytes, &mut buffer)?;
+        Ok(plan.require_complete()?)
+    }
+
+    /// Returns true if the runner knows every step kind and field that `plan` uses.
+    pub fn is_plan_supported(&self, plan: &Plan) -> bool {
+        self.runner.get_codec().is_identity() || self.encode_plan(plan).is_ok()
+    }
+
+    fn encode_plan(&self, plan: &Plan) -> Result<Vec<u8>, RunnerError> {
+        let bytes = self.runner.get_codec().encode_message(plan);
+        bytes
+            .and_then(Converted::require_complete)
+            .map_err(|error| {
+                RunnerError::InvalidInput(format!(
+                    "the build's version of syncsim cannot execute this plan: {error}; rebuild the \
+                 engine with this version of syncsim"
+                ))
+            })
+    }
+
+    fn build_input<'a>(
+        &self,
+        description: &'a EngineDescription,
+        source: PlanSource<'a>,
+    ) -> Result<TaskInput<'a>, RunnerError> {
+        Ok(match source {
+            PlanSource::Seed(scenario, seed) => {
+                TaskInput::Seed(build_plan_request(description, scenario, seed))
+            }
+            PlanSource::Plan(plan) => TaskInput::Plan(self.encode_plan(plan)?.into()),
+        })
+    }
+
+    /// Returns `None` if `visit_message` ended the execution early.
+    pub fn execute(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+        visit_message: MessageVisitor<'_>,
+    ) -> Result<Option<Attempt>, RunnerError> {
+        let request = TaskRequest {
+            configuration: &self.configuration,
+            input: self.build_input(&self.description, source)?,
+            settings: TaskSettings {
+                handler_timeout_millis: Some(settings.limits.handler_timeout_millis),
+                ..settings
+            },
+        };
+        let ended_task = run_task(&mut *self.runner, request, visit_message)?;
+        self.total_cpu_micros =
+            (self.total_cpu_micros).saturating_add(ended_task.termination.cpu_micros);
+        Ok((!ended_task.is_canceled).then(|| ended_task.into_attempt(&mut *self.runner)))
+    }
+
+    /// Executes with a visitor that cannot end the execution.
+    pub fn execute_to_end(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+        mut visit_message: impl FnMut(TaskMessage<'_>),
+    ) -> Result<Attempt, RunnerError> {
+        let attempt = self.execute(source, settings, &mut |message| {
+            visit_message(message);
+            ControlFlow::Continue(())
+        })?;
+        Ok(attempt.expect("the visitor never breaks"))
+    }
+
+    /// Returns the encoded `TaskRequest` that `execute` would send.
+    pub fn encode_request(
+        &self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+    ) -> Result<Vec<u8>, RunnerError> {
+        let request = TaskRequest {
+            configuration: &self.configuration,
+            input: self.build_input(&self.description, source)?,
+            settings,
+        };
+        Ok(self.runner.get_codec().encode_message(&request)?.value)
+    }
+}
+
+fn build_plan_request<'a>(
+    description: &'a EngineDescription,
+    scenario: &'a Scenario,
+    seed: Seed,
+) -> PlanRequest<'a> {
+    PlanRequest {
+        scenario: Cow::Borrowed(scenario),
+        contract: Cow::Borrowed(&description.contract),
+        seed,
+    }
+}
+
+struct EndedTask {
+    termination: Termination,
+    output: Option<TaskOutput>,
+    is_canceled: bool,
+}
+
+fn run_task(
+    runner: &mut dyn TaskRunner,
+    request: TaskRequest<'_>,
+    visit_message: MessageVisitor<'_>,
+) -> Result<EndedTask, RunnerError> {
+    let mut stream = TaskStream {
+        codec: runner.get_codec().clone(),
+        buffer: MessageBuffer::default(),
+        visit_message,
+        output: None,
+        is_canceled: false,
+    };
+    let timeout_millis = request.settings.limits.handler_timeout_millis;
+    let mut termination = runner.run_task(request, &mut stream)?;
+    termination.convert_version_1_hang(timeout_millis);
+    Ok(EndedTask {
+        termination,
+        output: stream.output.transpose()?,
+        is_canceled: stream.is_canceled,
+    })
+}
+
+impl EndedTask {
+    fn into_attempt(self, runner: &mut dyn TaskRunner) -> Attempt {
+        // Sampling the stack of a hung task interrupts it, so what it writes afterwards is void.
+        if let Some(TaskOutput::Result(result)) = self.output
+            && !matches!(self.termination.cause, TerminationCause::HandlerTimeout(_))
+        {
+            return self.termination.into_attempt(Some(result), &[]);
+        }
+        let frames = runner.resolve_backtrace(&self.termination);
+        self.termination.into_attempt(None, &frames)
+    }
+}
+
+fn describe_start_failure(attempt: Attempt) -> RunnerError {
+    let cause = match attempt {
+        Attempt::Failed(attempt) => return RunnerError::Host(attempt.message),
+        Attempt::Completed(report) => match report.result.outcome {
+            Outcome::Fail(violation) => violation.message,
+            Outcome::HarnessError(error) => error.message,
+            Outcome::Pass => "it sent no description".into(),
+        },
+    };
+    RunnerError::InvalidInput(format!("the engine cannot be configured: {cause}"))
+}

@@ -1,0 +1,100 @@
+//! Changes that keep a plan valid. The passes build their candidates from these.
+
+use std::collections::BTreeSet;
+
+use syncsim_core::id::{ClientId, NotebookId, StepId};
+use syncsim_core::plan::{Action, ClientPlan, MessageFaultPlan, MessageSelector, Plan, Step};
+use syncsim_core::time::{VirtualDuration, VirtualTime};
+
+pub(super) fn is_edit(step: &Step) -> bool {
+    matches!(step.action, Action::Edit(_))
+}
+
+pub(super) fn is_keyed_fault(step: &Step) -> bool {
+    matches!(
+        step.action,
+        Action::MessageFault(MessageFaultPlan {
+            message: MessageSelector::Key(_),
+            ..
+        })
+    )
+}
+
+pub(super) fn remove_steps(plan: &mut Plan, ids: &BTreeSet<StepId>) {
+    plan.steps.retain(|step| !ids.contains(&step.id));
+}
+
+/// Removes the other clients and every step that names one.
+pub(super) fn retain_clients(plan: &mut Plan, is_retained: impl Fn(&ClientPlan) -> bool) {
+    plan.clients.retain(is_retained);
+    let clients: BTreeSet<ClientId> = plan.clients.iter().map(|client| client.id).collect();
+    plan.steps.retain(|step| {
+        step.action
+            .list_clients()
+            .all(|client| clients.contains(&client))
+    });
+}
+
+/// Removes the other notebooks, their edits, and the clients that have no notebook left.
+pub(super) fn retain_notebooks(plan: &mut Plan, is_retained: impl Fn(NotebookId) -> bool) {
+    plan.steps.retain(|step| {
+        step.action
+            .get_edit()
+            .is_none_or(|edit| is_retained(edit.notebook))
+    });
+    for client in &mut plan.clients {
+        client.notebooks.retain(|&notebook| is_retained(notebook));
+    }
+    retain_clients(plan, |client| !client.notebooks.is_empty());
+}
+
+/// Moves the barrier to `barrier`, if that is earlier, and removes what would follow it.
+pub(super) fn truncate_plan(plan: &mut Plan, barrier: VirtualTime) {
+    plan.barrier = plan.barrier.min(barrier);
+    plan.steps.retain(|step| step.at <= barrier);
+    map_times(plan, |time| time);
+}
+
+/// Returns 0, the barrier and each time between them at which a step begins or ends, ascending.
+pub(super) fn list_times(plan: &Plan) -> Vec<VirtualTime> {
+    let mut times = vec![VirtualTime::default(), plan.barrier];
+    for step in &plan.steps {
+        let mut time = step.at;
+        times.push(time);
+        for duration in step.action.list_durations() {
+            time = time + duration;
+            times.push(time.min(plan.barrier));
+        }
+    }
+    times.sort_unstable();
+    times.dedup();
+    times
+}
+
+/// Replaces each of the times of [`list_times`]. `map_time` must be monotonic.
+pub(super) fn map_times(plan: &mut Plan, map_time: impl Fn(VirtualTime) -> VirtualTime) {
+    for step in &mut plan.steps {
+        let mut start = step.at;
+        step.at = map_time(start);
+        for duration in step.action.list_durations_mut() {
+            let end = (start + *duration).min(plan.barrier);
+            (*duration, start) = (map_time(end) - map_time(start), end);
+        }
+    }
+    plan.barrier = map_time(plan.barrier);
+}
+
+/// Replaces each gap between two consecutive times of [`list_times`], given its index and length.
+pub(super) fn map_gaps(
+    plan: &mut Plan,
+    map_gap: impl Fn(usize, VirtualDuration) -> VirtualDuration,
+) {
+    let times = list_times(plan);
+    let mut new_times = vec![VirtualTime::default()];
+    for (index, pair) in times.windows(2).enumerate() {
+        new_times.push(new_times[index] + map_gap(index, pair[1] - pair[0]));
+    }
+    map_times(plan, |time| {
+        new_times[times.partition_point(|&other| other < time)]
+    });
+}

@@ -1,0 +1,18 @@
+//! Removes all steps of a fault kind at once.
+
+use std::collections::BTreeSet;
+
+use crate::candidate::is_edit;
+use crate::search::{Search, SearchResult};
+
+pub(super) fn remove_fault_kinds(
+    search: &mut Search<'_, '_>,
+    max_chunk_count: usize,
+) -> SearchResult {
+    let faults = search.get_plan().steps.iter().filter(|step| !is_edit(step));
+    let kinds: BTreeSet<_> = faults.map(|step| step.action.get_kind_name()).collect();
+    search.remove_elements(Vec::from_iter(kinds), max_chunk_count, |plan, removed| {
+        plan.steps
+            .retain(|step| !removed.contains(step.action.get_kind_name()));
+    })
+}

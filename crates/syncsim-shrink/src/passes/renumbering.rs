@@ -1,0 +1,65 @@
+//! Numbers the clients and notebooks from 0 and the steps from 1, for the reader.
+//!
+//! IDs key the random choices, so each renumbering is a candidate like any other.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::id::{ClientId, ItemId, NotebookId, StepId};
+use syncsim_core::plan::Plan;
+
+use super::edit_values::change_edit;
+use crate::search::{Search, SearchResult};
+
+pub(super) fn renumber_ids(search: &mut Search<'_, '_>) -> SearchResult {
+    for renumber in [renumber_clients, renumber_notebooks, renumber_steps] {
+        let mut plan = search.get_plan().clone();
+        renumber(&mut plan);
+        search.try_plan(plan)?;
+    }
+    Ok(())
+}
+
+fn renumber_clients(plan: &mut Plan) {
+    let ids: Vec<_> = plan.clients.iter().map(|client| client.id).collect();
+    let step_clients = plan
+        .steps
+        .iter_mut()
+        .flat_map(|step| step.action.list_clients_mut());
+    for client in step_clients.chain(plan.clients.iter_mut().map(|client| &mut client.id)) {
+        *client = ClientId(ids.partition_point(|other| other < client) as u32);
+    }
+}
+
+fn renumber_notebooks(plan: &mut Plan) {
+    let mut ids: Vec<_> = plan
+        .clients
+        .iter()
+        .flat_map(|client| client.notebooks.clone())
+        .collect();
+    ids.sort_unstable();
+    ids.dedup();
+    let renumber = |notebook: &mut NotebookId| {
+        *notebook = NotebookId(ids.partition_point(|other| other < notebook) as u32);
+    };
+    plan.clients
+        .iter_mut()
+        .flat_map(|client| &mut client.notebooks)
+        .for_each(renumber);
+    for step in &mut plan.steps {
+        change_edit(step, |edit| renumber(&mut edit.notebook));
+    }
+}
+
+fn renumber_steps(plan: &mut Plan) {
+    let numbers: BTreeMap<_, _> = plan.steps.iter().map(|step| step.id.0).zip(1..).collect();
+    for step in &mut plan.steps {
+        step.id = StepId(numbers[&step.id.0]);
+        change_edit(step, |edit| {
+            edit.target = edit
+                .target
+                .and_then(|item| numbers.get(&item.0))
+                .copied()
+                .map(ItemId)
+        });
+    }
+}

@@ -1,0 +1,58 @@
+//! Tries random samples of a large plan, each with random stress.
+//!
+//! A failure that rests on a coincidence, such as a race or a count of edits that fills a page, is
+//! lost by almost every removal, and by almost every amplification too. But a sample is cheap, so
+//! thousands can be tried until the coincidence recurs in one.
+
+mod choices;
+mod selection;
+mod stress;
+
+use self::choices::Choices;
+use crate::search::{Search, SearchResult};
+
+/// The samples have up to this many sizes, each half of the previous one. Smaller samples fail too
+/// rarely for the fixed cost of an execution (journal/shrinker.md).
+const MAX_SIZE_COUNT: usize = 5;
+const MIN_SAMPLE_STEP_COUNT: usize = 12;
+/// Of the remaining budget. The rest is for reducing the sample.
+const BUDGET_PERCENT: u64 = 75;
+/// Ends the search if this many samples in a row were not executed: all have been tried.
+const MAX_SKIPPED_SAMPLE_COUNT: u32 = 100;
+
+/// Returns true if a sample with fewer steps is the new best plan.
+pub(super) fn find_smaller_sample(search: &mut Search<'_, '_>) -> bool {
+    let step_count = search.get_plan().steps.len();
+    search.run_with_budget(BUDGET_PERCENT, try_samples);
+    search.get_plan().steps.len() < step_count
+}
+
+fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
+    let step_count = search.get_plan().steps.len();
+    let sizes = std::iter::successors(Some(step_count * 3 / 4), |size| Some(size / 2));
+    // Every size gets the same work, because it is unknown which one fails most often for its cost.
+    let mut work_by_size: Vec<(u64, usize)> = (sizes.take(MAX_SIZE_COUNT))
+        .filter(|&size| size >= MIN_SAMPLE_STEP_COUNT)
+        .map(|size| (0, size))
+        .collect();
+    let mut skipped_count = 0;
+    while skipped_count < MAX_SKIPPED_SAMPLE_COUNT
+        && let Some((work, size)) = work_by_size.iter_mut().min()
+    {
+        let mut choices = Choices::new(search.generate_random_key());
+        let mut plan = selection::select_steps(search, *size, &mut choices);
+        stress::add_stress(search, &mut plan, &mut choices);
+        let previous_work = search.get_remaining_work();
+        if plan.steps.len() < step_count && search.try_plan(plan)? {
+            break;
+        }
+        let sample_work = previous_work - search.get_remaining_work();
+        *work += sample_work;
+        skipped_count = if sample_work == 0 {
+            skipped_count + 1
+        } else {
+            0
+        };
+    }
+    Ok(())
+}
