@@ -15,8 +15,7 @@ fn lock_file_has_exactly_the_packages_of_the_project() {
         .unwrap();
     assert!(
         output.status.success(),
-        "{}\nRun `cargo update --workspace` in a new project named PROJECT_NAME, and copy its \
-         Cargo.lock to templates/rust/Cargo.lock.template.",
+        "{}\nRun scripts/update-lock-files.",
         String::from_utf8_lossy(&output.stderr)
     );
 }
