@@ -11,14 +11,13 @@ use syncsim::{
     ItemId, Node, NodeId, NotebookId,
 };
 
+use crate::connections::{StatusConnections, get_reconnect_delay};
 use crate::defect::Defect;
 use crate::merge::Notes;
 use crate::protocol::{Operation, Request, Response, send_message};
 use crate::receipts::{RECEIPT_TIMER, Receipts};
 use crate::static_journal::StaticJournal;
 use crate::view::list_shown_operations;
-
-const RECONNECT_DELAY: Duration = Duration::from_secs(15);
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -52,6 +51,7 @@ pub struct NotesClient {
     replicas: BTreeMap<NotebookId, Replica>,
     connection: ConnectionState,
     receipts: Receipts,
+    status_connections: StatusConnections,
 }
 
 impl NotesClient {
@@ -73,6 +73,7 @@ impl NotesClient {
             replicas,
             connection: ConnectionState::Disconnected,
             receipts: Receipts::default(),
+            status_connections: StatusConnections::start(context, defect),
         };
         for record in records {
             client.apply_record(record);
@@ -132,7 +133,11 @@ impl NotesClient {
 
     fn connect_to_backend(&mut self, context: &mut Context<'_>) {
         if self.connection == ConnectionState::Disconnected
-            && context.is_online()
+            && (context.is_online()
+                || matches!(
+                    self.defect,
+                    Defect::ReconnectWithoutBackoff | Defect::ShortReconnectDelay
+                ))
             && self.defect != Defect::EveryEditRejected
         {
             context.connect(NodeId::Backend);
@@ -191,13 +196,19 @@ fn is_title_write(operation: &Operation) -> bool {
 
 impl Node for NotesClient {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        if self
+            .status_connections
+            .handle_event(context, &event, self.defect)
+        {
+            return Ok(());
+        }
         match event {
             Event::ConnectionOpened { connection, .. } => {
                 self.start_session(context, connection)?
             }
             Event::ConnectionClosed { .. } => {
                 self.connection = ConnectionState::Disconnected;
-                context.set_timer("reconnect", 0, RECONNECT_DELAY);
+                context.set_timer("reconnect", 0, get_reconnect_delay(self.defect));
             }
             Event::Timer {
                 name: RECEIPT_TIMER,

@@ -80,6 +80,16 @@ pub enum Defect {
     /// A client answers every operation with another one after 20 ms.
     EchoOfEveryOperation,
     //
+    // Connections.
+    /// A client reconnects after 10 ms, also while it is offline.
+    ReconnectWithoutBackoff,
+    /// No defect: the same after 100 ms.
+    ShortReconnectDelay,
+    /// A client opens another connection every minute, and closes none.
+    ConnectionLeak,
+    /// No defect: it closes each of these connections after 40 minutes.
+    ExpiringConnections,
+    //
     // Hangs.
 }
 

@@ -1,6 +1,8 @@
 //! The `settlement` oracle: after the timeout the state is constant, messages come to an end, and
 //! timers stay within the idle budget.
 
+use std::ops::Range;
+
 use super::difference::attach_difference;
 use super::digest::Observation;
 use crate::contract::Check;
@@ -65,11 +67,7 @@ pub(crate) fn report_endless_chain(
     let message = format!(
         "{node} is in a loop at {time}: {length} events each caused the next without a timer delay; {activity}"
     );
-    let mut violation = Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message);
-    if let NodeId::Client(client) = node {
-        violation.witness.clients = vec![client];
-    }
-    violation
+    create_node_violation(node, ENDLESS_MESSAGES, message)
 }
 
 /// A timer that sent or wrote more often in one window than the idle budget admits.
@@ -109,12 +107,39 @@ pub(crate) fn report_endless_activity(
          `{timer_name}` sent or wrote {firing_count} times in {window}, and the contract's \
          `idle_budget` admits {admitted_count}"
     );
-    let mut violation = Violation::new(
-        Oracle::Settlement,
-        Check::EndlessActivity.to_string(),
-        message,
+    create_node_violation(*node, &Check::EndlessActivity.to_string(), message)
+}
+
+pub(crate) fn report_reconnect_loop(
+    node: NodeId,
+    period: Range<VirtualTime>,
+    attempt_count: u64,
+    min_pause: VirtualDuration,
+) -> Box<Violation> {
+    let message = format!(
+        "{node} made {attempt_count} failed connection attempts from {} to {} without a backoff; \
+         the contract's `idle_budget` requires a pause of {min_pause}",
+        period.start, period.end
     );
-    if let NodeId::Client(client) = *node {
+    create_node_violation(node, "reconnect_loop", message)
+}
+
+pub(crate) fn report_connection_leak(
+    node: NodeId,
+    period: Range<VirtualTime>,
+    connection_counts: Range<usize>,
+) -> Box<Violation> {
+    let message = format!(
+        "{node} keeps opening connections without closing them: it had {} at {} and has {} at {}, \
+         without an edit or fault",
+        connection_counts.start, period.start, connection_counts.end, period.end
+    );
+    create_node_violation(node, "connection_leak", message)
+}
+
+fn create_node_violation(node: NodeId, kind: &str, message: String) -> Box<Violation> {
+    let mut violation = Violation::new(Oracle::Settlement, kind, message);
+    if let NodeId::Client(client) = node {
         violation.witness.clients = vec![client];
     }
     violation

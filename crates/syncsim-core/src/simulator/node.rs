@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::clock::WallClock;
 use super::effect::Effect;
+use super::idle::ReconnectMeter;
 use super::pending::{Cause, Input};
 use super::storage::{Disk, SyncScope};
 use crate::engine::ConnectionId;
@@ -43,6 +44,7 @@ pub(super) struct NodeState {
     /// The latest handler that sent to this node, and how many messages it sent.
     pub(super) latest_sender: (u64, u32),
     pub(super) clock: WallClock,
+    pub(super) reconnect_meter: ReconnectMeter,
     /// The node has crashed inside its current handler, whose further effects are discarded.
     pub(super) triggered_crash: Option<Crash>,
     /// Each trigger's count is the number of effects that remain.
@@ -77,6 +79,7 @@ impl NodeState {
             handled_event_count: 0,
             latest_sender: (0, 0),
             clock: WallClock::default(),
+            reconnect_meter: ReconnectMeter::default(),
             disk: Disk::new(),
             connections: BTreeSet::new(),
             inbox: VecDeque::new(),

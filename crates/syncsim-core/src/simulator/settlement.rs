@@ -51,6 +51,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.begin_phase("quiescence");
         self.begin_idle_period(timeout);
         let baseline = self.measure_activity();
+        let connection_counts = self.count_outgoing_connections();
         let (start, period) = (self.world.now, self.plan.settlement.quiescence_period);
         let sampled_clients = self.sample_clients();
         let interval = period.0 / PROBE_COUNT;
@@ -62,6 +63,7 @@ impl<E: Engine> Simulation<'_, E> {
         }
         self.run_until(start + period)?;
         self.wait_until_idle(timeout)?;
+        self.check_connection_growth(&connection_counts)?;
         self.drain_events()?;
         let after_drain = self.observe_clients(&all_clients)?;
         self.check_unchanged(&at_timeout, &after_drain, start, &baseline)?;

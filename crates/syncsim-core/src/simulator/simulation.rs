@@ -12,7 +12,8 @@ use super::world::World;
 use crate::contract::Contract;
 use crate::contract::EditKind;
 use crate::engine::{
-    BackendConfig, ClientConfig, ConnectionId, Engine, EngineResult, Event, Node, SyncId, TimerId,
+    BackendConfig, ClientConfig, CloseReason, ConnectionId, Engine, EngineResult, Event, Node,
+    SyncId, TimerId,
 };
 use crate::id::{ClientId, MessageKey, NodeId, NotebookId};
 use crate::model::view::ViewLog;
@@ -272,6 +273,10 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 let Some(peer) = world.close_end(node, connection) else {
                     return Ok(());
                 };
+                if reason == CloseReason::Unreachable {
+                    self.check_reconnect_rate(node, cause)?;
+                }
+                let world = &mut self.world;
                 world.enter_handler(
                     node,
                     Handler::ConnectionClosed,

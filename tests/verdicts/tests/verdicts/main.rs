@@ -7,6 +7,8 @@ mod acknowledgements;
 
 mod conflicts;
 
+mod connections;
+
 mod correct_engine;
 
 mod environment;

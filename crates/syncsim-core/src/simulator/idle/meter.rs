@@ -99,6 +99,15 @@ impl TimerMeter {
         }
     }
 
+    /// Returns the shortest period of a poll that the budget admits for one notebook.
+    pub(super) fn get_min_polling_interval(&self) -> VirtualDuration {
+        VirtualDuration(MINUTE.0 / (POLLING_FACTOR * self.firings_per_minute).max(1))
+    }
+
+    pub(super) fn get_notebook_count(&self, node: u32) -> u64 {
+        self.nodes[node as usize].notebook_count.max(1)
+    }
+
     /// The backend's budget is for each membership, so its firing counts once for each peer.
     #[inline]
     pub(super) fn record_timer(&mut self, timer: &Timer, handler: &RunningHandler) {

@@ -4,11 +4,14 @@
 //! failure by itself, because edits and faults cause work. It is one if it lasts although no edit or
 //! fault follows. Before the barrier that is tested by a probe, which interrupts the plan.
 
+mod connection_leak;
 mod meter;
 mod probe;
+mod reconnect_loop;
 
 use self::meter::MIN_WINDOW;
 pub(super) use self::meter::{HandlerOutput, TimerMeter};
+pub(super) use self::reconnect_loop::ReconnectMeter;
 use super::pending::{Cause, Pending, PendingKind};
 use super::simulation::{Abort, Simulation};
 use super::timers::Timer;
@@ -55,6 +58,9 @@ impl World {
     /// Call it after the handler of `timer`.
     #[inline(always)]
     pub(super) fn meter_timer(&mut self, timer: &Timer) {
+        self.nodes[timer.node as usize]
+            .reconnect_meter
+            .record_timer(timer);
         let is_exempt =
             timer.delay_magnitude >= MIN_EXEMPT_MAGNITUDE && !self.handler.cause.is_from_edit();
         if !is_exempt && self.handler.output.is_active() {
