@@ -20,8 +20,9 @@ def probe_build_repair(evidence: Evidence) -> Iterator[Probe]:
     try:
         for name in farm.stores:
             farm.start_node(name)
-        run_syncsim("campaign", "submit", "--farm", config_file, "--retry-timeout", "5m")
-        _, campaign = client.call_leader("get_campaign", {"campaign": 1, "wait_millis": 0})
+        result = run_syncsim("campaign", "submit", "--farm", config_file, "--retry-timeout", "5m")
+        arguments = {"campaign": int(result.stdout), "wait_millis": 0}
+        _, campaign = client.call_leader("get_campaign", arguments)
         build = campaign["spec"]["build"]
         _, manifest = client.call_leader("get_build", {"build": build})
         farm.wait_for_recovery(client)

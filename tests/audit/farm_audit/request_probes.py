@@ -10,6 +10,7 @@ from .history import EventLog, Json, Probe
 from .program import run_syncsim
 
 ROUND_SECONDS = 5
+MAX_DOCUMENT_BYTES = 4 << 20
 UNKNOWN_DIGEST = "ab" * 32
 DENIED = ["permission_denied"]
 HIDDEN = ["permission_denied", "not_found"]
@@ -102,12 +103,14 @@ class RequestProber:
             {"seeds": {"first": str(2**64 - 1), "count": 2}},
             {"execution_count": 0},
             {"execution_count": 3},
-            {"scenario": f'"{"x" * (256 << 10)}"'},
+            {"scenario": f'"{"x" * (MAX_DOCUMENT_BYTES - 1)}"'},
         ]
         for changes in invalid_changes:
             submission = self._create_submission(**changes)
             yield "limits", self._owner, "submit_campaign", submission, ["invalid_request"]
-        submission = self._create_submission(build=UNKNOWN_DIGEST)
+        # The largest document is valid, so that only the build is at fault.
+        largest_document = f'"{"x" * (MAX_DOCUMENT_BYTES - 2)}"'
+        submission = self._create_submission(build=UNKNOWN_DIGEST, scenario=largest_document)
         yield "limits", self._owner, "submit_campaign", submission, ["not_found"]
         yield "limits", self._owner, "commit_build", manifest, ["upload_incomplete"]
         manifest |= {"size_bytes": (256 << 20) + 1, "chunk_digests": [UNKNOWN_DIGEST] * 513}

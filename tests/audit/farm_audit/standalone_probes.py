@@ -80,9 +80,8 @@ def probe_single_store(directory: Path) -> Iterator[Probe]:
         farm.start_node(name)
         for _ in range(5):
             yield _probe_status("a submission without workers", [0], *submission)
-        yield _probe_status(
-            "status of a queued campaign", [4], "campaign", "status", 1, *client, "5m"
-        )
+        status_command = ("campaign", "status", int(run_syncsim(*submission).stdout), *client, "5m")
+        yield _probe_status("status of a queued campaign", [4], *status_command)
         farm.kill_node(name)
         farm.update_config(name, {"min_free_disk_bytes": 2**62})
         farm.start_node(name)

@@ -63,6 +63,9 @@ def create_workloads(seed: int, duration_seconds: float, build_file: Path) -> di
     contained = reference("bug=retry_loop,snapshot_omits_gap", f"leak={CONTAINED_LEAKS}")
     memory_limit = (*select_scenario("memory_limit"), "--memory-limit=16")
     looping = (*audit("correct,correct,loop"), "--cpu-timeout=500ms")
+    hanging = (*audit("loop"), "--handler-timeout=300ms")
+    leaking = (*audit("correct"), "--engine-option=enabled_check=leaked_state")
+    unsaved = (*audit("correct"), "--engine-option=enabled_check=impossible_acknowledgement")
     workloads = [
         Workload("correct", reference(), seeds, 6),
         Workload("buggy", reference(f"bug={BUGS}"), seeds, 6),
@@ -76,6 +79,9 @@ def create_workloads(seed: int, duration_seconds: float, build_file: Path) -> di
         Workload("mutated", audit(MIXED_BEHAVIORS), few_seeds, 2, 10, uses_audit_engine=True),
         Workload("flaky", audit("flaky"), few_seeds, 2, 5, uses_audit_engine=True),
         Workload("looping", looping, seeds[: seed_count // 100], 1, 2, uses_audit_engine=True),
+        Workload("hanging", hanging, seeds[:2], 1, 1, uses_audit_engine=True),
+        Workload("leaking", leaking, seeds[:10], 1, 3, uses_audit_engine=True),
+        Workload("unsaved", unsaved, seeds[:10], 1, 3, uses_audit_engine=True),
     ]
     return {workload.name: workload for workload in workloads}
 

@@ -16,6 +16,7 @@ ORACLES = (
     "model",
     "acknowledgement",
     "recovery",
+    "view",
 )
 FAILURES = {f"fail:{oracle}" for oracle in ORACLES}
 DOCUMENTED_VERDICTS = {
@@ -29,6 +30,10 @@ DOCUMENTED_VERDICTS = {
     "event_limit": {"harness_error:event_limit"},
     "memory_limit": {"harness_error:memory_limit"},
     "looping": {"pass", "harness_error:attempts_exhausted"},
+    "hanging": {"harness_error:handler_timeout"},
+    # A plan in which one client makes all edits need not read a leaked edit.
+    "leaking": {"pass", "fail:view"},
+    "unsaved": {"fail:acknowledgement"},
 }
 
 

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from ..history import History
 from ..workloads import NONDETERMINISM, NONDETERMINISTIC_WORKLOADS
 
-ATTEMPTS_EXHAUSTED = "harness_error:attempts_exhausted"
+# These verdicts rest on failed attempts, and on no result.
+ATTEMPT_VERDICTS = ("harness_error:attempts_exhausted", "harness_error:handler_timeout")
 
 
 def check_baseline(history: History) -> Iterator[str]:
@@ -22,7 +23,9 @@ def check_baseline(history: History) -> Iterator[str]:
 
 def get_required_result_count(outcome: str, execution_count: int) -> int:
     """Returns how many results with `outcome` decide a seed of a campaign's `execution_count`."""
-    return {"pass": execution_count, NONDETERMINISM: 1, ATTEMPTS_EXHAUSTED: 0}.get(outcome, 2)
+    if outcome in ATTEMPT_VERDICTS:
+        return 0
+    return {"pass": execution_count, NONDETERMINISM: 1}.get(outcome, 2)
 
 
 def check_execution_counts(history: History) -> Iterator[str]:

@@ -17,8 +17,9 @@ from .notebook import Json, Notebook, apply_edit, create_note
 FINAL_STATE_MICROS = 300_000_000
 WRONG_BEHAVIORS = (*MUTATIONS, "diverge", "keep_changing", "omit_acknowledgement", "forget")
 CRASHING_BEHAVIORS = ("exit", "abort", "segfault")
-# The shared copy passes through no disk and no connection, which these checks rightly report.
-DISABLED_CHECKS = ("impossible_acknowledgement", "leaked_state")
+# The shared copy passes through no disk and no connection, which these checks rightly report. They
+# are disabled, except for the one that the option `enabled_check` names.
+DATA_FLOW_CHECKS = ("impossible_acknowledgement", "leaked_state")
 
 effects: list[Json] = []
 
@@ -108,11 +109,13 @@ def main() -> None:
         request = json.loads(line)
         if request["type"] == "configure":
             behaviors = request["options"]["behaviors"].split(",")
+            enabled_check = request["options"].get("enabled_check")
+            disabled_checks = [name for name in DATA_FLOW_CHECKS if name != enabled_check]
             result = {
                 "protocol_version": 1,
                 "name": "audit",
                 "model": "notebook",
-                "contract": {"disabled_checks": DISABLED_CHECKS},
+                "contract": {"disabled_checks": disabled_checks},
             }
         else:
             engine = engine or Engine(behaviors[request["random"] % len(behaviors)])
