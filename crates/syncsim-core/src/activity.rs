@@ -40,6 +40,13 @@ pub(crate) struct Process {
     has_read_storage: Cell<bool>,
 }
 
+impl Process {
+    /// Returns true if the process started on a disk that was written after some edit.
+    pub fn has_stored_data(&self) -> bool {
+        self.stored_edit_count > 0
+    }
+}
+
 #[derive(Default)]
 struct Device {
     /// Process `start_count` has the index `start_count - 1`.
@@ -244,7 +251,7 @@ impl ActivityLog {
     pub fn has_backend_ignored_storage(&self) -> bool {
         let processes = self.devices[BACKEND].processes.iter();
         let mut restarts = processes
-            .filter(|process| process.stored_edit_count > 0)
+            .filter(|process| process.has_stored_data())
             .peekable();
         !self.has_peer_message
             && restarts.peek().is_some()

@@ -85,6 +85,9 @@ pub struct Ledger {
     records: Vec<EditRecord>,
     /// For each edit ID, its index in `records` plus 1, or 0.
     positions: Vec<u32>,
+    /// For each record, the number of records that its author had had the time to show, if they
+    /// were its own. Without an entry, a client shows its edits at once.
+    due_edit_counts: Vec<u32>,
 }
 
 impl Ledger {
@@ -111,6 +114,19 @@ impl Ledger {
 
     pub(crate) fn get_records_mut(&mut self) -> &mut [EditRecord] {
         &mut self.records
+    }
+
+    pub(crate) fn set_due_edit_counts(&mut self, due_edit_counts: Vec<u32>) {
+        self.due_edit_counts = due_edit_counts;
+    }
+
+    /// Returns true if the read before `reader` had to reflect `edit`, which precedes it in program
+    /// order.
+    pub(crate) fn is_due_before(&self, edit: EditId, reader: EditId) -> bool {
+        let count = self
+            .find_index(reader)
+            .and_then(|index| self.due_edit_counts.get(index));
+        count.is_none_or(|&count| self.find_index(edit) < Some(count as usize))
     }
 
     /// Returns the index of `edit` in [`Ledger::get_records`].

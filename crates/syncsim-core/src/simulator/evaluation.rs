@@ -26,6 +26,8 @@ impl<E: Engine> Simulation<'_, E> {
         self.run_until(self.plan.barrier + VirtualDuration(1))?;
         let settled = self.settle()?;
         self.world.classify_edits();
+        let due_edit_counts = self.get_evidence().count_due_edits();
+        self.world.ledger.set_due_edit_counts(due_edit_counts);
 
         let (ledger, coverage) = (&self.world.ledger, &mut self.world.counters.coverage);
         convergence::check_groups(&self.model, ledger, &settled)?;

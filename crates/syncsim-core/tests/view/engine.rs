@@ -325,7 +325,10 @@ impl<M: EditModel> Client<M> for PollingClient<M> {
             &postcard::to_stdvec(&operation)?,
         );
         context.sync_blocking(SyncScope::All);
-        context.acknowledge_edit(id, AcknowledgementLevel::Local);
+        let levels = &self.design.contract.acknowledgement_levels;
+        if levels.contains(&AcknowledgementLevel::Local) {
+            context.acknowledge_edit(id, AcknowledgementLevel::Local);
+        }
         self.outbox.push(operation);
         self.send_request(context)
     }

@@ -8,7 +8,7 @@ mod shrinking;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use syncsim_core::contract::{Check, ConflictScope, RegisterPolicy};
+use syncsim_core::contract::{AcknowledgementLevel, Check, ConflictScope, RegisterPolicy};
 use syncsim_core::id::Seed;
 use syncsim_core::model::notebook::{NoteEdit, NotebookModel};
 use syncsim_core::model::rows::{RowEdit, RowModel};
@@ -209,6 +209,38 @@ fn hidden_row_updates_fail_under_every_conflict_scope() {
             "instead of",
         );
     }
+}
+
+#[test]
+fn engine_without_local_acknowledgements_shows_all_pending_edits_or_none() {
+    let create_design = |hides_pending_edit| {
+        create_row_design(|design| {
+            design.contract.acknowledgement_levels = [AcknowledgementLevel::Backend].into();
+            design.hides_pending_edit = hides_pending_edit;
+        })
+    };
+    assert_seeds_pass(create_design(|_| true), load_quick_scenario());
+    let design = create_design(|edit| matches!(edit, RowEdit::UpdateRow { .. }));
+    assert_view_fails(
+        design,
+        load_quick_scenario(),
+        "own_edit_missing",
+        "instead of",
+    );
+}
+
+#[test]
+fn engine_without_local_acknowledgements_must_save_in_time_if_it_has_storage() {
+    let design = create_row_design(|design| {
+        design.contract.acknowledgement_levels = [AcknowledgementLevel::Backend].into();
+        design.checkpoint_seconds = 1_800;
+    });
+    assert_view_fails(
+        design,
+        load_quick_scenario(),
+        "read_regressed",
+        "`persistence_delay` of 2m",
+    );
 }
 
 #[test]

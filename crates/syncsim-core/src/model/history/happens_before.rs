@@ -5,12 +5,12 @@
 //! - It made the first write itself ([`Report::precedes_in_program_order`]).
 //! - It read a value that only that write explains. If several writes explain a value, the process
 //!   knows what all of their authors knew. A write explains no read that was made before it, or by
-//!   a process that knew its replacement.
+//!   a process that knew its replacement. Its own replacement counts only once it must be shown.
 //! - It knew a write that the first happens before.
 //!
 //! The relation is derived at the end, when the ledger says which edits are required.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::Report;
 use super::write_set::{WINDOW_WRITE_COUNT, WriteSet};
@@ -105,10 +105,12 @@ struct ClientHistory {
     writes: Vec<(EditId, usize)>,
     /// Each edit that changed what its process knows, with the result.
     changes: Vec<(EditId, Knowledge)>,
+    /// Its decisive writes that its current process has, but need not show yet.
+    pending_writes: VecDeque<(EditId, usize)>,
 }
 
 pub struct HappensBefore {
-    /// For each write, what its process knew just after making it.
+    /// For each write, what a process that shows it knows.
     writes: Vec<Knowledge>,
     clients: BTreeMap<ClientId, ClientHistory>,
 }
@@ -139,6 +141,10 @@ impl HappensBefore {
                 Some(change) => change.1.clone(),
                 None => recover_knowledge(client, edit, &writes, report, &is_decisive),
             };
+            let is_due = |write: &mut (EditId, usize)| report.is_due_before(write.0, edit);
+            while let Some((_, index)) = client.pending_writes.pop_front_if(is_due) {
+                has_changed |= knowledge.replaced.insert_all(&writes[index].replaced);
+            }
             match *kind {
                 AccessKind::Read {
                     value_index,
@@ -150,11 +156,15 @@ impl HappensBefore {
                 }
                 AccessKind::Write => {
                     let index = writes.len();
-                    if is_decisive(index) {
-                        knowledge.replaced = knowledge.known.clone();
-                    }
+                    let replaced = if is_decisive(index) {
+                        client.pending_writes.push_back((edit, index));
+                        knowledge.known.clone()
+                    } else {
+                        knowledge.replaced.clone()
+                    };
                     knowledge.known.insert(index);
-                    writes.push(knowledge.clone());
+                    let known = knowledge.known.clone();
+                    writes.push(Knowledge { known, replaced });
                     client.writes.push((edit, index));
                     has_changed = true;
                 }
@@ -184,21 +194,24 @@ impl HappensBefore {
     }
 }
 
-/// Returns what the process of `edit` knows from the writes of earlier processes of its `client`.
+/// Returns what the process of `edit` knows from the writes of earlier processes of its `client`,
+/// and makes those writes pending.
 fn recover_knowledge(
-    client: &ClientHistory,
+    client: &mut ClientHistory,
     edit: EditId,
     writes: &[Knowledge],
     report: &Report<'_>,
     is_decisive: impl Fn(usize) -> bool,
 ) -> Knowledge {
     let mut knowledge = writes[0].clone();
+    client.pending_writes.clear();
     for &(earlier_edit, index) in &client.writes {
         if report.precedes_in_program_order(earlier_edit, edit) {
             knowledge.known.insert(index);
             // A write that the engine skipped left nothing of what its author knew on the disk.
             if is_decisive(index) {
-                knowledge.merge(&writes[index]);
+                knowledge.known.insert_all(&writes[index].known);
+                client.pending_writes.push_back((earlier_edit, index));
             }
         }
     }

@@ -141,6 +141,27 @@ impl<'a> Report<'a> {
             && (earlier.start_count == later.start_count || is_on_disk)
     }
 
+    /// Returns true if the read before `reader` had to reflect `edit`, which precedes it in program
+    /// order.
+    pub fn is_due_before(&self, edit: EditId, reader: EditId) -> bool {
+        self.ledger.is_due_before(edit, reader)
+    }
+
+    /// Returns true if the outbox that `later` was appended to may still have held `earlier`. After a
+    /// restart it may, because the removal of `earlier` need not have been durable.
+    pub fn may_be_in_outbox(&self, earlier: EditId, later: EditId) -> bool {
+        let (Some(first), Some(second)) = (
+            self.ledger.get_record(earlier),
+            self.ledger.get_record(later),
+        ) else {
+            return false;
+        };
+        let decided_at = first.acknowledged_backend_at.or(first.rejected_at);
+        first.client == second.client
+            && (first.start_count != second.start_count
+                || decided_at.is_none_or(|time| time >= second.time))
+    }
+
     /// Returns true if one client made both edits without a restart in between.
     pub fn has_same_process(&self, edit: EditId, other: EditId) -> bool {
         let get_process = |edit| {

@@ -95,11 +95,29 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
             // The backend drops a write to any version but its own, whatever the clocks say.
             writes[winner_index].base_index == Some(index)
                 && self.precedes(index, winner_index, report)
+                && !self.may_follow_dropped_write(winner_index, index, report)
         } else if report.uses_wall_clock() {
             report.has_later_wall_clock(writes[winner_index].edit, writes[index].edit)
         } else {
             self.precedes(index, winner_index, report)
         }
+    }
+
+    /// Returns true if the write at `index` may have been made on top of a pending write of its own
+    /// client that the version at `base_index` lacks. The backend then drops both, even if the read
+    /// between them equals that version.
+    fn may_follow_dropped_write(
+        &self,
+        index: usize,
+        base_index: usize,
+        report: &Report<'_>,
+    ) -> bool {
+        let writes = &self.register.writes;
+        (1..index).any(|earlier_index| {
+            earlier_index != base_index
+                && report.may_be_in_outbox(writes[earlier_index].edit, writes[index].edit)
+                && !self.precedes(earlier_index, base_index, report)
+        })
     }
 
     /// Returns the indexes of the required writes that must win over the write at `index`, unless

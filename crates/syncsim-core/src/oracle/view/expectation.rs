@@ -1,13 +1,10 @@
 //! The writes that a read must reflect: the reader's own, and those that it has shown before.
 
-use super::{DISPLAY_TIMEOUT, ReadContext};
+use super::ReadContext;
+use crate::contract::AcknowledgementLevel;
 use crate::id::ItemId;
 use crate::model::view::{Cell, CellKind, Value, Write};
-use crate::time::{VirtualDuration, VirtualTime};
-
-/// The time that a client may take to show an edit after it has acknowledged it, as with a view that
-/// is refreshed once a frame.
-const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
+use crate::time::VirtualTime;
 
 /// A write that a read has shown.
 #[derive(Clone, Copy)]
@@ -53,21 +50,16 @@ impl ReadContext<'_> {
 
     fn is_own_write_due(&self, write: &Write) -> bool {
         let record = self.get_record(write);
-        let is_refreshed = |time: Option<VirtualTime>| {
-            time.is_some_and(|time| self.has_run_since(time, REFRESH_TIMEOUT))
-        };
-        if record.rejected_at.is_some() {
+        let time = self.reader.time;
+        if !self.is_loaded || record.rejected_at.is_some() {
             false
         } else if self.has_made(write) {
-            (self.is_loaded
-                && (is_refreshed(record.acknowledged_local_at)
-                    || is_refreshed(record.acknowledged_backend_at)))
-                || (self.has_run_since(record.time, DISPLAY_TIMEOUT)
-                    && !self.evidence.activity.queued_edits.contains(&record.id))
+            self.evidence.is_edit_due(record, time, self.is_optimistic)
         } else {
-            self.is_loaded
-                && record.disk_replacement_count == self.reader.disk_replacement_count
-                && is_refreshed(record.acknowledged_local_at)
+            record.disk_replacement_count == self.reader.disk_replacement_count
+                && self
+                    .evidence
+                    .is_refreshed(record, AcknowledgementLevel::Local, time)
         }
     }
 
@@ -91,12 +83,23 @@ impl ReadContext<'_> {
         let processes =
             &processes[shown.start_count as usize - 1..self.reader.start_count as usize - 1];
         let delay = self.evidence.contract.persistence_delay;
-        processes.iter().all(|process| !process.has_lost_writes)
+        !self.is_memory_only()
+            && processes.iter().all(|process| !process.has_lost_writes)
             && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
                 |stopped_at| {
                     activity.has_run_for(self.reader.client, shown.time, stopped_at, delay)
                 },
             )
+    }
+
+    /// Returns true if the client has stored nothing, under a contract that promises no storage.
+    fn is_memory_only(&self) -> bool {
+        let levels = &self.evidence.contract.acknowledgement_levels;
+        let process = self
+            .evidence
+            .activity
+            .get_process(self.reader.client, self.reader.start_count);
+        !levels.contains(&AcknowledgementLevel::Local) && !process.has_stored_data()
     }
 
     /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.

@@ -6,6 +6,7 @@
 
 mod excuse;
 mod expectation;
+mod own_edits;
 mod report;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,8 @@ struct ReadContext<'a> {
     shown_cells: &'a [Option<ShownWrite>],
     /// Whether the process has had the time to load what earlier processes stored.
     is_loaded: bool,
+    /// Whether the engine promises to show unacknowledged edits, or an earlier read showed one.
+    is_optimistic: bool,
 }
 
 /// How often each check had something to compare, in the order of [`Check::ALL`].
@@ -79,13 +82,10 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
     }
     let mut shown_writes = ShownWrites::new();
     let mut updates = Vec::new();
+    let mut is_optimistic = evidence.promises_optimistic_reads();
     for read in &log.reads {
         let reader = read.reader;
         let key = (reader.client, read.item);
-        let started_at = evidence
-            .activity
-            .get_process(reader.client, reader.start_count)
-            .started_at;
         let context = ReadContext {
             evidence,
             shown_writes: &shown_writes,
@@ -93,12 +93,8 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
             id: read.item,
             item: &log.items[&read.item],
             shown_cells: shown_writes.get(&key).map_or(&[], Vec::as_slice),
-            is_loaded: evidence.activity.has_run_for(
-                reader.client,
-                started_at,
-                reader.time,
-                DISPLAY_TIMEOUT,
-            ),
+            is_loaded: evidence.is_loaded(reader.client, reader.start_count, reader.time),
+            is_optimistic,
         };
         let values = log.get_values(read);
         if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
@@ -107,6 +103,7 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
         for (index, &value) in values.iter().enumerate() {
             if value != Value::UNDETERMINED {
                 context.check_cell(index, value, counts)?;
+                is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
                 updates.extend(
                     context
                         .find_new_shown_write(index, value)
@@ -192,6 +189,17 @@ impl<'a> ReadContext<'a> {
             return Err(self.report_unreachable_write(cell, first));
         }
         Ok(())
+    }
+
+    /// Returns true if the process has received no message since the first write of `value`, so that
+    /// it cannot have waited for the backend.
+    fn is_shown_optimistically(&self, index: usize, value: Value) -> bool {
+        let cell = &self.item.cells[index];
+        let mut writes = self.list_writes(cell).iter();
+        value != Value::ABSENT
+            && cell.kind != CellKind::TextDeletion
+            && (writes.find(|write| write.value == value))
+                .is_some_and(|write| write.origin.index >= self.reader.reachable_edit_count)
     }
 
     /// Returns true if the reading process itself rejected `write` long enough ago.

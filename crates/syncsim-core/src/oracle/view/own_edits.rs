@@ -1,0 +1,88 @@
+//! When a process must show its own edits. The `view` oracle enforces it, and happens-before relies
+//! on it to explain a read.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{DISPLAY_TIMEOUT, Evidence};
+use crate::contract::{AcknowledgementLevel, Check};
+use crate::id::ClientId;
+use crate::ledger::EditRecord;
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// The time that a client may take to show an edit after it has acknowledged it, as with a view that
+/// is refreshed once a frame.
+const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
+
+impl Evidence<'_> {
+    /// Returns true if the contract obliges a client to show an edit that the backend lacks. One
+    /// that acknowledges only at the `backend` level may wait for that acknowledgement.
+    pub(super) fn promises_optimistic_reads(&self) -> bool {
+        let levels = &self.contract.acknowledgement_levels;
+        levels.contains(&AcknowledgementLevel::Local) || levels.is_empty()
+    }
+
+    /// Returns true if, at `time`, a process has had the time to load what earlier ones stored.
+    pub(super) fn is_loaded(&self, client: ClientId, start_count: u32, time: VirtualTime) -> bool {
+        let started_at = self.activity.get_process(client, start_count).started_at;
+        (self.activity).has_run_for(client, started_at, time, DISPLAY_TIMEOUT)
+    }
+
+    /// Returns true if the author of `record` acknowledged it at `level` long enough before `time`.
+    pub(super) fn is_refreshed(
+        &self,
+        record: &EditRecord,
+        level: AcknowledgementLevel,
+        time: VirtualTime,
+    ) -> bool {
+        record
+            .get_acknowledgement_time(level)
+            .is_some_and(|acknowledged_at| {
+                (self.activity).has_run_for(record.client, acknowledged_at, time, REFRESH_TIMEOUT)
+            })
+    }
+
+    /// Returns true if the process that made `record`, once loaded, must show it at `time`.
+    pub(super) fn is_edit_due(
+        &self,
+        record: &EditRecord,
+        time: VirtualTime,
+        is_optimistic: bool,
+    ) -> bool {
+        self.is_refreshed(record, AcknowledgementLevel::Local, time)
+            || self.is_refreshed(record, AcknowledgementLevel::Backend, time)
+            || (is_optimistic
+                && (self.activity).has_run_for(record.client, record.time, time, DISPLAY_TIMEOUT)
+                && !self.activity.queued_edits.contains(&record.id))
+    }
+
+    /// Returns, for each edit of the ledger, the length of a prefix of the ledger: the read before
+    /// that edit had to reflect all edits of its client in the prefix that its process still had.
+    pub(crate) fn count_due_edits(&self) -> Vec<u32> {
+        let records = self.ledger.get_records();
+        if !self.contract.is_check_enabled(Check::OwnEditMissing) {
+            return vec![0; records.len()];
+        }
+        let is_optimistic = self.promises_optimistic_reads();
+        let mut pending_indexes = BTreeMap::<ClientId, VecDeque<u32>>::new();
+        let mut counts = Vec::with_capacity(records.len());
+        for (index, reader) in (0..).zip(records) {
+            let pending = pending_indexes.entry(reader.client).or_default();
+            let mut count = 0;
+            if self.is_loaded(reader.client, reader.start_count, reader.time) {
+                let is_settled = |earlier: &EditRecord| {
+                    earlier.start_count != reader.start_count
+                        || earlier.rejected_at.is_some()
+                        || self.is_edit_due(earlier, reader.time, is_optimistic)
+                };
+                while pending
+                    .pop_front_if(|&mut earlier| is_settled(&records[earlier as usize]))
+                    .is_some()
+                {}
+                count = pending.front().copied().unwrap_or(index);
+            }
+            counts.push(count);
+            pending.push_back(index);
+        }
+        counts
+    }
+}
