@@ -1,0 +1,5 @@
+//! Runs the design that `--engine-option design=NAME` selects on the notebook model.
+
+syncsim::define_main!(
+    syncsim_correct_engines::CorrectEngine<syncsim::model::notebook::NotebookModel>
+);

@@ -1,0 +1,92 @@
+//! The designs: each is a contract and a configured protocol.
+
+mod coalescing;
+mod compaction;
+mod debounced;
+mod gossip;
+mod hybrid_clock;
+mod last_writer_wins_columns;
+mod last_writer_wins_rows;
+mod lazy_loading;
+mod live_query;
+mod long_backoff;
+mod memory_only;
+mod peer_to_peer;
+mod pessimistic;
+mod polling;
+mod rebase;
+mod server_wins;
+mod silent_server_wins;
+mod truncation;
+mod update_wins;
+mod validating;
+
+use std::collections::BTreeSet;
+
+use syncsim::model::Model;
+use syncsim::model::notebook::NotebookModel;
+use syncsim::model::rows::RowModel;
+use syncsim::{Contract, FaultKind};
+
+use crate::gossip::BackendRole;
+use crate::log_sync::LogOptions;
+
+const ALL_MODELS: &[&str] = &[NotebookModel::NAME, RowModel::NAME];
+const ROW_MODEL: &[&str] = &[RowModel::NAME];
+
+#[derive(Clone, Copy)]
+pub enum Protocol {
+    Log(LogOptions),
+    StoredRecords,
+    CachedRecords,
+    Gossip(BackendRole),
+}
+
+pub struct Design {
+    /// The engine replaces `edit_kinds` with all kinds of its model, the optional ones included.
+    pub contract: Contract,
+    pub protocol: Protocol,
+}
+
+pub struct DesignEntry {
+    /// The value of the engine option `design`.
+    pub name: &'static str,
+    /// The names of the models for which the design is correct.
+    pub models: &'static [&'static str],
+    pub(crate) build_design: fn() -> Design,
+}
+
+macro_rules! list_designs {
+    ($($name:ident: $models:expr,)*) => {
+        &[$(DesignEntry { name: stringify!($name), models: $models, build_design: $name::build_design }),*]
+    };
+}
+
+pub const DESIGNS: &[DesignEntry] = list_designs! {
+    coalescing: ALL_MODELS,
+    compaction: ALL_MODELS,
+    debounced: ALL_MODELS,
+    gossip: ALL_MODELS,
+    hybrid_clock: ALL_MODELS,
+    last_writer_wins_columns: ROW_MODEL,
+    last_writer_wins_rows: ROW_MODEL,
+    lazy_loading: ALL_MODELS,
+    live_query: ALL_MODELS,
+    long_backoff: ALL_MODELS,
+    memory_only: ALL_MODELS,
+    peer_to_peer: ALL_MODELS,
+    pessimistic: ALL_MODELS,
+    polling: ALL_MODELS,
+    rebase: ALL_MODELS,
+    server_wins: ALL_MODELS,
+    silent_server_wins: ALL_MODELS,
+    truncation: ALL_MODELS,
+    update_wins: ALL_MODELS,
+    validating: ALL_MODELS,
+};
+
+fn list_faults_except(excluded_faults: &[FaultKind]) -> BTreeSet<FaultKind> {
+    let mut faults = Contract::default().survived_faults;
+    faults.retain(|fault| !excluded_faults.contains(fault));
+    faults
+}

@@ -1,0 +1,24 @@
+//! The backend drops an edit that was not made on the current version of its item, and the client
+//! acknowledges it.
+
+use syncsim::{ConflictPolicy, ConflictScope, Contract, TransportMode};
+
+use super::{Design, Protocol};
+use crate::log_sync::{LogOptions, Validation};
+
+pub fn build_design() -> Design {
+    Design {
+        contract: Contract {
+            transport_mode: TransportMode::Ordered,
+            conflict_policy: ConflictPolicy {
+                scope: ConflictScope::ServerWins,
+                ..ConflictPolicy::default()
+            },
+            ..Contract::default()
+        },
+        protocol: Protocol::Log(LogOptions {
+            validation: Validation::CompareVersion,
+            ..LogOptions::default()
+        }),
+    }
+}

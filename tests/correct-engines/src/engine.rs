@@ -1,0 +1,169 @@
+//! Adapts every design to syncsim's traits, for either model.
+
+use std::marker::PhantomData;
+use std::rc::Rc;
+
+use syncsim::{
+    BackendConfig, Client, ClientConfig, Context, Contract, EditId, EditKind, Engine, EngineError,
+    EngineOptions, EngineResult, Event, ItemId, Node, NotebookId, SyncScope,
+};
+
+use crate::designs::{DESIGNS, Design, Protocol};
+use crate::gossip::GossipNode;
+use crate::log_sync::{LogBackend, LogClient};
+use crate::models::RecordModel;
+use crate::record::{Change, Record};
+use crate::record_sync::{CachingClient, RecordBackend, StoringClient};
+
+/// A client that is independent of the model.
+pub trait RecordClient: Node {
+    fn list_visible_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> Vec<ItemId>;
+    fn get_visible_record(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> Option<Rc<Record>>;
+    fn submit_change(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+        edit: EditId,
+        change: Change,
+    );
+}
+
+pub struct CorrectEngine<M> {
+    design: Design,
+    model: PhantomData<M>,
+}
+
+pub struct BoxedClient(Box<dyn RecordClient>);
+
+pub struct BoxedBackend(Box<dyn Node>);
+
+impl<M: RecordModel> Engine for CorrectEngine<M> {
+    type Model = M;
+    type Client = BoxedClient;
+    type Backend = BoxedBackend;
+
+    fn configure(options: &EngineOptions) -> EngineResult<Self> {
+        let name = options.get("design").map_or("rebase", String::as_str);
+        let entry = DESIGNS
+            .iter()
+            .find(|entry| entry.name == name && entry.models.contains(&M::NAME));
+        let entry = entry.ok_or_else(|| {
+            EngineError::new(format!("the {} model has no design {name}", M::NAME))
+        })?;
+        Ok(Self {
+            design: (entry.build_design)(),
+            model: PhantomData,
+        })
+    }
+
+    fn get_contract(&self) -> Contract {
+        Contract {
+            edit_kinds: EditKind::list_model_kinds(M::NAME),
+            ..self.design.contract.clone()
+        }
+    }
+
+    fn start_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<BoxedClient> {
+        let policy = self.design.contract.conflict_policy;
+        Ok(BoxedClient(match self.design.protocol {
+            Protocol::Log(options) => {
+                Box::new(LogClient::start(context, config, options, policy.deletion))
+            }
+            Protocol::StoredRecords => Box::new(StoringClient::start(context, config, policy)),
+            Protocol::CachedRecords => Box::new(CachingClient::start(context, config)),
+            Protocol::Gossip(role) => Box::new(GossipNode::start_client(
+                context,
+                config,
+                role,
+                policy.deletion,
+            )),
+        }))
+    }
+
+    fn start_backend(
+        &self,
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+    ) -> EngineResult<BoxedBackend> {
+        // After a process crash, unsynced writes are readable but not yet safe to serve.
+        context.sync_blocking(SyncScope::All);
+        let deletion = self.design.contract.conflict_policy.deletion;
+        Ok(BoxedBackend(match self.design.protocol {
+            Protocol::Log(options) => {
+                Box::new(LogBackend::start(context, config, options, deletion))
+            }
+            Protocol::StoredRecords | Protocol::CachedRecords => {
+                Box::new(RecordBackend { deletion })
+            }
+            Protocol::Gossip(role) => {
+                Box::new(GossipNode::start_backend(context, config, role, deletion))
+            }
+        }))
+    }
+}
+
+impl Node for BoxedBackend {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        self.0.handle_event(context, event)
+    }
+}
+
+impl Node for BoxedClient {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        self.0.handle_event(context, event)
+    }
+}
+
+impl<M: RecordModel> Client<M> for BoxedClient {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &M::Edit,
+    ) -> EngineResult<()> {
+        let item = M::get_target(edit);
+        let change = M::convert_edit(
+            edit,
+            &self
+                .0
+                .get_visible_record(context, notebook, item)
+                .unwrap_or_default(),
+        );
+        self.0.submit_change(context, notebook, item, id, change);
+        Ok(())
+    }
+
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        Ok(self.0.list_visible_items(context, notebook))
+    }
+
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<M::Item>> {
+        Ok(M::render_item(item, &mut |id| {
+            self.0.get_visible_record(context, notebook, id)
+        }))
+    }
+}

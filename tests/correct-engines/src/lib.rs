@@ -1,0 +1,20 @@
+//! Correct sync engines of different designs. Any failure that syncsim reports for one of them is a
+//! false alarm. None disables a check.
+//!
+//! Each file in `designs` states a contract and configures one of three protocols: `log_sync`,
+//! `record_sync` or `gossip`. All replicate the same [`record::Record`], which `models` converts to
+//! notes and rows.
+
+mod designs;
+mod encoding;
+mod engine;
+mod gossip;
+mod link;
+mod log_sync;
+mod models;
+mod record;
+mod record_sync;
+mod text;
+
+pub use designs::DESIGNS;
+pub use engine::CorrectEngine;

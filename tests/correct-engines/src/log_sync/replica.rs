@@ -1,0 +1,110 @@
+//! A client's state of one notebook, which is a function of its journal.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use syncsim::{DeletionPolicy, EditId};
+
+use super::{Operation, Page, Snapshot};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum JournalEntry {
+    /// Removes `removed_edits` from the outbox, and appends `operation`.
+    Edit {
+        removed_edits: BTreeSet<EditId>,
+        operation: Option<Operation>,
+    },
+    Page(Page),
+}
+
+#[derive(Default)]
+pub(super) struct Replica {
+    pub confirmed: Snapshot,
+    pub outbox: Vec<Operation>,
+    /// The edits of `outbox` that the view omits.
+    hidden_edits: BTreeSet<EditId>,
+    /// `confirmed` with `outbox` applied, or `None` if it must be rebased.
+    view: Option<Snapshot>,
+}
+
+impl Replica {
+    pub fn hide_edit(&mut self, edit: EditId) {
+        self.hidden_edits.insert(edit);
+    }
+
+    pub fn show_edit(&mut self, edit: EditId) {
+        if self.hidden_edits.remove(&edit) {
+            self.view = None;
+        }
+    }
+
+    pub fn get_view(&mut self, deletion: DeletionPolicy) -> &Snapshot {
+        self.view.get_or_insert_with(|| {
+            let mut view = self.confirmed.clone();
+            self.outbox
+                .iter()
+                .filter(|operation| !self.hidden_edits.contains(&operation.edit))
+                .for_each(|operation| view.apply_operation(operation, deletion));
+            view
+        })
+    }
+
+    /// Returns the operations that left the outbox.
+    pub fn apply_entry(
+        &mut self,
+        entry: &JournalEntry,
+        deletion: DeletionPolicy,
+    ) -> Vec<Operation> {
+        match entry {
+            JournalEntry::Edit {
+                removed_edits,
+                operation,
+            } => {
+                if !removed_edits.is_empty() {
+                    self.view = None;
+                }
+                if let (Some(view), Some(operation)) = (&mut self.view, operation)
+                    && !self.hidden_edits.contains(&operation.edit)
+                {
+                    view.apply_operation(operation, deletion);
+                }
+                self.outbox.extend(operation.clone());
+                self.outbox
+                    .extract_if(.., |pending| removed_edits.contains(&pending.edit))
+                    .collect()
+            }
+            JournalEntry::Page(page) => {
+                self.view = None;
+                if let Some(snapshot) = page
+                    .snapshot
+                    .as_ref()
+                    .filter(|snapshot| snapshot.length > self.confirmed.length)
+                {
+                    self.confirmed = snapshot.clone();
+                }
+                for operation in page
+                    .operations
+                    .iter()
+                    .skip((self.confirmed.length - page.start) as usize)
+                {
+                    self.confirmed.apply_operation(operation, deletion);
+                }
+                let is_decided = |edit| {
+                    page.accepted_edits.contains(&edit)
+                        || page.refused_edits.contains(&edit)
+                        || page
+                            .operations
+                            .iter()
+                            .any(|operation| operation.edit == edit)
+                };
+                // Only a prefix leaves: a rebased operation must not overwrite a later one of its author.
+                let decided_count = self
+                    .outbox
+                    .iter()
+                    .take_while(|pending| is_decided(pending.edit))
+                    .count();
+                self.outbox.drain(..decided_count).collect()
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Every design passes on each of its models. `CORRECT_SEED_COUNT` sets the number of `quick` seeds.
+
+use syncsim::model::Model;
+use syncsim::model::notebook::NotebookModel;
+use syncsim::model::rows::RowModel;
+use syncsim::testing::TestRunner;
+use syncsim_correct_engines::DESIGNS;
+
+const DEFAULT_SEED_COUNT: u64 = 200;
+
+fn assert_design_passes(name: &str) {
+    let seed_count = std::env::var("CORRECT_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |text| {
+        text.parse().expect("CORRECT_SEED_COUNT is an integer")
+    });
+    let entry = DESIGNS.iter().find(|entry| entry.name == name).unwrap();
+    for &model in entry.models {
+        let runner_path = match model {
+            NotebookModel::NAME => env!("CARGO_BIN_EXE_correct-notebook-engine"),
+            RowModel::NAME => env!("CARGO_BIN_EXE_correct-row-engine"),
+            _ => panic!("no runner has the model {model}"),
+        };
+        TestRunner::start(runner_path, &[("design", name)])
+            .assert_seeds_pass("quick", 0..seed_count);
+    }
+}
+
+macro_rules! test_designs {
+    ($($name:ident,)*) => {
+        mod quick_seeds_pass {
+            $(
+                #[test]
+                fn $name() {
+                    super::assert_design_passes(stringify!($name));
+                }
+            )*
+        }
+
+        #[test]
+        fn every_design_has_a_test() {
+            let names: Vec<_> = DESIGNS.iter().map(|entry| entry.name).collect();
+            assert_eq!(names, [$(stringify!($name)),*]);
+        }
+    };
+}
+
+test_designs! {
+    coalescing,
+    compaction,
+    debounced,
+    gossip,
+    hybrid_clock,
+    last_writer_wins_columns,
+    last_writer_wins_rows,
+    lazy_loading,
+    live_query,
+    long_backoff,
+    memory_only,
+    peer_to_peer,
+    pessimistic,
+    polling,
+    rebase,
+    server_wins,
+    silent_server_wins,
+    truncation,
+    update_wins,
+    validating,
+}
