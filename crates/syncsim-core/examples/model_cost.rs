@@ -48,6 +48,7 @@ impl StateReader<NotebookModel> for Notebook {
 
 fn create_record(step: &Step, intent: &EditIntent) -> EditRecord {
     EditRecord {
+        process: Default::default(),
         id: EditId(step.id.0),
         client: intent.client,
         notebook: intent.notebook,

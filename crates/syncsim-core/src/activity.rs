@@ -1,4 +1,4 @@
-//! The record of when each node ran and of where the data of an edit can have gone, for the `view`
+//! The record of when each process ran and of where the data of an edit can have gone, for the `view`
 //! and `acknowledgement` oracles.
 //!
 //! Data flow is tracked in edit counts: a write or a message can hold only the edits that were made
@@ -6,23 +6,31 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use crate::contract::AcknowledgementLevel;
 use crate::id::{ClientId, EditId, NodeId};
+use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::plan::UnsyncedWrites;
+use crate::process_table::ProcessTable;
 use crate::time::{VirtualDuration, VirtualTime};
 
-const BACKEND: usize = 0;
 /// Every timeout is extended by this many of the execution's longest sync.
 const TIMEOUT_SYNC_COUNT: u64 = 8;
 
-/// For each kind of event of one node, the number of edits made before its latest occurrence.
-#[derive(Clone, Copy, Default)]
-struct EditCounts {
-    /// The node's current process received a message.
+/// For each kind of message of one process, the number of edits made before the latest one.
+#[derive(Clone, Copy)]
+struct MessageCounts {
+    /// The process received a message since its latest start.
     received: u32,
-    /// Another node received a message of this one.
+    /// Another process received a message of this one.
     delivered: u32,
+    is_client: bool,
+}
+
+/// For each kind of write to one disk, the number of edits made before the latest one.
+#[derive(Clone, Copy, Default)]
+struct WriteCounts {
     written: u32,
     /// A write that may still be on the disk.
     stored: u32,
@@ -30,17 +38,18 @@ struct EditCounts {
     synced: u32,
 }
 
-/// One start of a node.
-pub(crate) struct Process {
+/// One start of a process.
+pub(crate) struct ProcessStart {
+    pub process: ProcessIndex,
     pub started_at: VirtualTime,
     pub stopped_at: Option<VirtualTime>,
-    /// Whether writes were discarded before the next start.
+    /// Whether writes were discarded before the next start on the device.
     pub has_lost_writes: bool,
     stored_edit_count: u32,
     has_read_storage: Cell<bool>,
 }
 
-impl Process {
+impl ProcessStart {
     /// Returns true if the process started on a disk that was written after some edit.
     pub fn has_stored_data(&self) -> bool {
         self.stored_edit_count > 0
@@ -48,9 +57,10 @@ impl Process {
 }
 
 #[derive(Default)]
-struct Device {
-    /// Process `start_count` has the index `start_count - 1`.
-    processes: Vec<Process>,
+struct DeviceLog {
+    writes: WriteCounts,
+    /// The starts of all its processes. The start `start_count` has the index `start_count - 1`.
+    starts: Vec<ProcessStart>,
     /// The times at which suspensions begin and end, alternately.
     suspension_times: Vec<VirtualTime>,
 }
@@ -76,13 +86,13 @@ pub(crate) struct SuspectAcknowledgement {
 
 pub(crate) struct ActivityLog {
     edit_count: u32,
-    /// By node number. It is apart from `devices` because every message changes it.
-    edit_counts: Vec<EditCounts>,
-    devices: Vec<Device>,
+    table: Rc<ProcessTable>,
+    message_counts: IndexedVec<ProcessIndex, MessageCounts>,
+    devices: IndexedVec<DeviceIndex, DeviceLog>,
     longest_sync: VirtualDuration,
     has_peer_message: bool,
-    /// The last two different nodes that wrote, the latest first, with their `EditCounts::written`.
-    latest_writes: [(u32, u32); 2],
+    /// The last two different devices that wrote, the latest first, with their `WriteCounts::written`.
+    latest_writes: [(DeviceIndex, u32); 2],
     pub suspect_acknowledgements: Vec<SuspectAcknowledgement>,
     /// For each edit that its own client rejected, the `start_count` of that process.
     pub author_rejections: BTreeMap<EditId, u32>,
@@ -93,14 +103,19 @@ pub(crate) struct ActivityLog {
 
 /// Recording.
 impl ActivityLog {
-    pub fn new(node_count: u32) -> Self {
+    pub fn new(table: Rc<ProcessTable>) -> Self {
         Self {
             edit_count: 0,
-            edit_counts: vec![EditCounts::default(); node_count as usize],
-            devices: (0..node_count).map(|_| Device::default()).collect(),
+            message_counts: table.rows.map(|row| MessageCounts {
+                received: 0,
+                delivered: 0,
+                is_client: row.node != NodeId::Backend,
+            }),
+            devices: table.device_processes.map(|_| DeviceLog::default()),
+            table,
             longest_sync: VirtualDuration::ZERO,
             has_peer_message: false,
-            latest_writes: [(0, 0); 2],
+            latest_writes: Default::default(),
             suspect_acknowledgements: Vec::new(),
             author_rejections: BTreeMap::new(),
             queued_edits: BTreeSet::new(),
@@ -113,85 +128,102 @@ impl ActivityLog {
         self.offline_edit_count += u32::from(is_offline);
     }
 
-    pub fn record_start(&mut self, node: u32, now: VirtualTime) {
-        let counts = &mut self.edit_counts[node as usize];
-        counts.received = 0;
-        self.devices[node as usize].processes.push(Process {
+    pub fn record_start(&mut self, process: ProcessIndex, now: VirtualTime) {
+        self.message_counts[process].received = 0;
+        let device = &mut self.devices[self.table.get_device(process)];
+        device.starts.push(ProcessStart {
+            process,
             started_at: now,
             stopped_at: None,
             has_lost_writes: false,
-            stored_edit_count: counts.stored,
+            stored_edit_count: device.writes.stored,
             has_read_storage: Cell::new(false),
         });
     }
 
-    pub fn record_stop(&mut self, node: u32, now: VirtualTime) {
-        if let Some(process) = self.devices[node as usize].processes.last_mut() {
-            process.stopped_at.get_or_insert(now);
+    pub fn record_stop(&mut self, process: ProcessIndex, now: VirtualTime) {
+        let starts = &mut self.devices[self.table.get_device(process)].starts;
+        if let Some(start) = starts.iter_mut().rfind(|start| start.process == process) {
+            start.stopped_at.get_or_insert(now);
         }
     }
 
-    /// Records what a crash did to the disk of a stopped node.
-    pub fn record_crash(&mut self, node: u32, mode: UnsyncedWrites, had_unsynced_writes: bool) {
-        let counts = &mut self.edit_counts[node as usize];
+    /// Records what a crash did to the disk of a stopped process.
+    pub fn record_crash(
+        &mut self,
+        process: ProcessIndex,
+        mode: UnsyncedWrites,
+        had_unsynced_writes: bool,
+    ) {
+        let counts = &mut self.devices[self.table.get_device(process)].writes;
         match mode {
             UnsyncedWrites::Keep => return,
             UnsyncedWrites::Lose => counts.stored = counts.synced,
             UnsyncedWrites::KeepPrefix | UnsyncedWrites::Tear => counts.synced = counts.stored,
         }
         if had_unsynced_writes {
-            self.record_lost_writes(node);
+            self.record_lost_writes(process);
         }
     }
 
     /// Records a wipe, or the restore of a backup.
-    pub fn record_disk_replacement(&mut self, node: u32, is_empty: bool) {
-        self.record_lost_writes(node);
-        let counts = &mut self.edit_counts[node as usize];
+    pub fn record_disk_replacement(&mut self, process: ProcessIndex, is_empty: bool) {
+        self.record_lost_writes(process);
+        let counts = &mut self.devices[self.table.get_device(process)].writes;
         counts.stored = if is_empty { 0 } else { counts.written };
         counts.synced = counts.stored;
     }
 
-    fn record_lost_writes(&mut self, node: u32) {
-        if let Some(process) = self.devices[node as usize].processes.last_mut() {
-            process.has_lost_writes = true;
+    fn record_lost_writes(&mut self, process: ProcessIndex) {
+        if let Some(start) = self.devices[self.table.get_device(process)]
+            .starts
+            .last_mut()
+        {
+            start.has_lost_writes = true;
         }
     }
 
-    /// Records the beginning or the end of the union of a node's suspensions.
-    pub fn record_suspension_change(&mut self, node: u32, now: VirtualTime) {
-        self.devices[node as usize].suspension_times.push(now);
+    /// Records the beginning or the end of the union of a device's suspensions.
+    pub fn record_suspension_change(&mut self, process: ProcessIndex, now: VirtualTime) {
+        self.devices[self.table.get_device(process)]
+            .suspension_times
+            .push(now);
     }
 
     #[inline]
-    pub fn record_delivery(&mut self, sender: u32, receiver: u32) {
-        self.edit_counts[sender as usize].delivered = self.edit_count;
-        self.edit_counts[receiver as usize].received = self.edit_count;
-        self.has_peer_message |= sender as usize != BACKEND && receiver as usize != BACKEND;
+    pub fn record_delivery(&mut self, sender: ProcessIndex, receiver: ProcessIndex) {
+        let sender = &mut self.message_counts[sender];
+        sender.delivered = self.edit_count;
+        let is_from_client = sender.is_client;
+        let receiver = &mut self.message_counts[receiver];
+        receiver.received = self.edit_count;
+        self.has_peer_message |= is_from_client & receiver.is_client;
     }
 
     #[inline]
-    pub fn record_write(&mut self, node: u32) {
-        let counts = &mut self.edit_counts[node as usize];
+    pub fn record_write(&mut self, process: ProcessIndex) {
+        let device = self.table.get_device(process);
+        let counts = &mut self.devices[device].writes;
         counts.written = self.edit_count;
         counts.stored = self.edit_count;
-        if self.latest_writes[0].0 != node {
+        if self.latest_writes[0].0 != device {
             self.latest_writes[1] = self.latest_writes[0];
         }
-        self.latest_writes[0] = (node, self.edit_count);
+        self.latest_writes[0] = (device, self.edit_count);
     }
 
     #[inline]
-    pub fn record_sync(&mut self, node: u32, duration: VirtualDuration) {
-        let counts = &mut self.edit_counts[node as usize];
+    pub fn record_sync(&mut self, process: ProcessIndex, duration: VirtualDuration) {
+        let counts = &mut self.devices[self.table.get_device(process)].writes;
         counts.synced = counts.stored;
         self.longest_sync = self.longest_sync.max(duration);
     }
 
     #[inline]
-    pub fn record_storage_read(&self, node: u32) {
-        if let Some(process) = self.devices[node as usize].processes.last() {
-            process.has_read_storage.set(true);
+    pub fn record_storage_read(&self, process: ProcessIndex) {
+        let starts = &self.devices[self.table.get_device(process)].starts;
+        if let Some(start) = starts.iter().rfind(|start| start.process == process) {
+            start.has_read_storage.set(true);
         }
     }
 
@@ -200,18 +232,20 @@ impl ActivityLog {
         &mut self,
         edit: EditId,
         index: u32,
-        author: ClientId,
+        author: ProcessIndex,
         level: AcknowledgementLevel,
     ) {
-        let author_node = NodeId::Client(author).to_number();
-        let author = self.edit_counts[author_node as usize];
-        let is_delivered = author.delivered > index;
+        let author_device = self.table.get_device(author);
+        let author_writes = self.devices[author_device].writes;
+        // Another process may have read the edit from the disk and sent it.
+        let is_delivered = (self.table.list_device_processes(author).iter())
+            .any(|&process| self.message_counts[process].delivered > index);
         let is_written_remotely = (self.latest_writes.iter())
-            .any(|&(node, edit_count)| node != author_node && edit_count > index);
+            .any(|&(device, edit_count)| device != author_device && edit_count > index);
         let missing_event = match level {
-            // An edit that another node stores also survives a crash of its author.
+            // An edit that another device stores also survives a crash of its author.
             AcknowledgementLevel::Local
-                if author.written <= index && !(is_delivered && is_written_remotely) =>
+                if author_writes.written <= index && !(is_delivered && is_written_remotely) =>
             {
                 MissingEvent::AuthorWrite
             }
@@ -235,35 +269,39 @@ impl ActivityLog {
         self.edit_count
     }
 
-    /// Returns the number of edits whose data the running process of `client` can have obtained
-    /// from its storage or from the network.
-    pub fn count_reachable_edits(&self, client: ClientId) -> u32 {
-        let received_count = self.edit_counts[NodeId::Client(client).to_number() as usize].received;
-        let process = self.list_processes(client).last();
-        let stored_count = process
-            .filter(|process| process.has_read_storage.get())
-            .map_or(0, |process| process.stored_edit_count);
-        received_count.max(stored_count)
+    /// Returns the number of edits whose data the running `process` can have obtained from its
+    /// storage or from the network.
+    pub fn count_reachable_edits(&self, process: ProcessIndex) -> u32 {
+        let device = &self.devices[self.table.get_device(process)];
+        let is_disk_shared = self.table.list_device_processes(process).len() > 1;
+        let stored_count = match device.starts.iter().rfind(|start| start.process == process) {
+            Some(start) if !start.has_read_storage.get() => 0,
+            Some(_) if is_disk_shared => device.writes.stored,
+            Some(start) => start.stored_edit_count,
+            None => 0,
+        };
+        self.message_counts[process].received.max(stored_count)
     }
 
     /// Returns true if the backend restarted on its own writes, but none of its processes has read
     /// its storage since.
     pub fn has_backend_ignored_storage(&self) -> bool {
-        let processes = self.devices[BACKEND].processes.iter();
-        let mut restarts = processes
-            .filter(|process| process.has_stored_data())
-            .peekable();
+        let services = self.table.list_node_processes(NodeId::Backend).iter();
+        let starts =
+            services.flat_map(|&service| &self.devices[self.table.get_device(service)].starts);
+        let mut restarts = starts.filter(|start| start.has_stored_data()).peekable();
         !self.has_peer_message
             && restarts.peek().is_some()
-            && restarts.all(|process| !process.has_read_storage.get())
+            && restarts.all(|start| !start.has_read_storage.get())
     }
 
-    pub fn list_processes(&self, client: ClientId) -> &[Process] {
-        &self.get_device(client).processes
+    /// Returns the starts of all processes of `client`, in their order.
+    pub fn list_starts(&self, client: ClientId) -> &[ProcessStart] {
+        &self.get_device(client).starts
     }
 
-    pub fn get_process(&self, client: ClientId, start_count: u32) -> &Process {
-        &self.list_processes(client)[start_count as usize - 1]
+    pub fn get_start(&self, client: ClientId, start_count: u32) -> &ProcessStart {
+        &self.list_starts(client)[start_count as usize - 1]
     }
 
     /// Returns true if `client` was not suspended for at least `timeout` between `start` and `end`,
@@ -294,14 +332,16 @@ impl ActivityLog {
         elapsed - suspended >= required
     }
 
-    fn get_device(&self, client: ClientId) -> &Device {
-        &self.devices[NodeId::Client(client).to_number() as usize]
+    fn get_device(&self, client: ClientId) -> &DeviceLog {
+        let process = self.table.get_main_process(client.into());
+        &self.devices[self.table.get_device(process)]
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::plan::Topology;
     use crate::random::RandomKey;
 
     #[test]
@@ -310,9 +350,11 @@ mod tests {
             let draw = |index, bound| RandomKey(seed).derive(index).draw_below(bound);
             let mut times: Vec<_> = (0..draw(0, 8)).map(|index| draw(10 + index, 40)).collect();
             times.sort_unstable();
-            let mut log = ActivityLog::new(2);
+            let table = ProcessTable::new(Topology::create_default([ClientId(0)]));
+            let process = table.get_main_process(ClientId(0).into());
+            let mut log = ActivityLog::new(Rc::new(table));
             for &time in &times {
-                log.record_suspension_change(1, VirtualTime(time));
+                log.record_suspension_change(process, VirtualTime(time));
             }
             let start = draw(1, 40);
             let end = start + draw(2, 20);

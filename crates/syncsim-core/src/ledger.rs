@@ -3,6 +3,7 @@
 
 use crate::contract::AcknowledgementLevel;
 use crate::id::{ClientId, EditId, NotebookId};
+use crate::index::ProcessIndex;
 use crate::time::VirtualTime;
 
 /// Whether an edit must be in the final state.
@@ -20,11 +21,14 @@ pub enum Requirement {
 pub struct EditRecord {
     pub id: EditId,
     pub client: ClientId,
+    /// The process of `client` that made the edit.
+    pub process: ProcessIndex,
     pub notebook: NotebookId,
     pub time: VirtualTime,
     /// The author's wall clock, in microseconds since the Unix epoch.
     pub wall_clock_micros: u64,
-    /// How often the author had started, this start included.
+    /// How often any process of `client` had started, up to the start that made the edit. So the two
+    /// identify that start.
     pub start_count: u32,
     /// How often the author's disk had been wiped or restored.
     pub disk_replacement_count: u32,
@@ -36,7 +40,7 @@ pub struct EditRecord {
 }
 
 impl EditRecord {
-    /// Sets `requirement`, given the author's final counts of starts and disk replacements.
+    /// Sets `requirement`, given the latest start of `process` and the final count of disk replacements.
     pub(crate) fn classify(&mut self, start_count: u32, disk_replacement_count: u32) {
         let is_on_disk = self.acknowledged_local_at.is_some()
             && self.disk_replacement_count == disk_replacement_count;

@@ -17,7 +17,7 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
     let is_unanswered = |record: &&EditRecord| {
         let process = evidence
             .activity
-            .get_process(record.client, record.start_count);
+            .get_start(record.client, record.start_count);
         process.stopped_at.is_none() && find_answer_time(record, level).is_none()
     };
     let Some(record) = evidence.ledger.get_records().iter().find(is_unanswered) else {
@@ -55,7 +55,7 @@ pub(crate) fn check_local_delays(
     let delay = contract.persistence_delay;
     let is_late = |record: &&EditRecord| {
         let stopped_at = activity
-            .get_process(record.client, record.start_count)
+            .get_start(record.client, record.start_count)
             .stopped_at;
         let answer_time = find_answer_time(record, AcknowledgementLevel::Local);
         let end = answer_time.unwrap_or(now).min(stopped_at.unwrap_or(now));

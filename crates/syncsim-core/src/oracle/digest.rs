@@ -5,14 +5,17 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::id::{ClientId, NotebookId, TraceHash};
+use crate::index::ProcessIndex;
 use crate::model::{Model, NotebookState};
 
-/// A state of one notebook and the clients that show it.
+/// A state of one notebook and the processes that show it.
 pub(crate) struct Variant<M: Model> {
     pub(crate) state: NotebookState<M>,
     pub(crate) digest: TraceHash,
-    /// Ascending.
+    /// The clients of `processes`, ascending and each once.
     pub(crate) clients: Vec<ClientId>,
+    /// Ascending.
+    pub(crate) processes: Vec<ProcessIndex>,
 }
 
 /// Equal states are stored and digested once.
@@ -27,11 +30,12 @@ impl<M: Model> Observation<M> {
         }
     }
 
-    /// Adds a client's state, in ascending order of clients, and returns its digest.
+    /// Adds a process's state, in ascending order of clients, and returns its digest.
     pub(crate) fn insert_state(
         &mut self,
         notebook: NotebookId,
         client: ClientId,
+        process: ProcessIndex,
         state: NotebookState<M>,
     ) -> TraceHash {
         let variants = self.variants.entry(notebook).or_default();
@@ -45,22 +49,28 @@ impl<M: Model> Observation<M> {
                     state,
                     digest: TraceHash(xxh3_128(&canonical_view)),
                     clients: Vec::new(),
+                    processes: Vec::new(),
                 });
                 variants.len() - 1
             });
-        variants[index].clients.push(client);
-        variants[index].digest
+        let variant = &mut variants[index];
+        if variant.clients.last() != Some(&client) {
+            variant.clients.push(client);
+        }
+        let process_index = variant.processes.partition_point(|&other| other < process);
+        variant.processes.insert(process_index, process);
+        variant.digest
     }
 
     pub(crate) fn find_variant(
         &self,
         notebook: NotebookId,
-        client: ClientId,
+        process: ProcessIndex,
     ) -> Option<&Variant<M>> {
         self.variants
             .get(&notebook)?
             .iter()
-            .find(|variant| variant.clients.binary_search(&client).is_ok())
+            .find(|variant| variant.processes.binary_search(&process).is_ok())
     }
 
     /// Lists every variant of every notebook.

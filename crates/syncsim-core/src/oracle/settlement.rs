@@ -6,7 +6,8 @@ use std::ops::Range;
 use super::difference::attach_difference;
 use super::digest::Observation;
 use crate::contract::Check;
-use crate::id::NodeId;
+use crate::id::{ClientId, NodeId};
+use crate::index::ProcessIndex;
 use crate::ledger::Ledger;
 use crate::model::Model;
 use crate::result::{Oracle, Violation};
@@ -15,23 +16,25 @@ use crate::time::{VirtualDuration, VirtualTime};
 /// One kind for both limits, because shrinking changes which of them a loop reaches first.
 const ENDLESS_MESSAGES: &str = "endless_messages";
 
-/// Checks that each client in `later` shows what it showed in `earlier`, at the timeout.
+/// Checks that each process in `later` shows what it showed in `earlier`, at the timeout.
 pub(crate) fn check_unchanged<M: Model>(
     model: &M,
     ledger: &Ledger,
     earlier: &Observation<M>,
     later: &Observation<M>,
     timeout_time: VirtualTime,
+    get_client: impl Fn(ProcessIndex) -> ClientId,
     describe_activity: impl Fn() -> String,
 ) -> Result<(), Box<Violation>> {
     for (notebook, variant) in later.list_variants() {
-        for &client in &variant.clients {
+        for &process in &variant.processes {
             let Some(previous) = earlier
-                .find_variant(notebook, client)
+                .find_variant(notebook, process)
                 .filter(|previous| previous.digest != variant.digest)
             else {
                 continue;
             };
+            let client = get_client(process);
             let message = format!(
                 "{notebook} still changed on {client} after the settlement timeout at {timeout_time}; {}",
                 describe_activity()

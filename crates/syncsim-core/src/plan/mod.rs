@@ -7,11 +7,13 @@
 mod action;
 mod description;
 mod step;
+mod topology;
 mod validation;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::step::*;
+pub use self::topology::{DevicePlan, ProcessPlan, Topology};
 pub use self::validation::*;
 use crate::id::{ClientId, NotebookId, Seed, StepId};
 use crate::time::{VirtualDuration, VirtualTime};

@@ -5,12 +5,13 @@
 
 use super::pending::{Cause, Internal};
 use super::world::World;
+use crate::id::NodeId;
+use crate::index::ProcessIndex;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::TraceEvent;
 
 /// Enough for a daily job to run on every day of a pause of two years.
 const MAX_UNOBSERVED_TIMER_COUNT: u64 = 1_000;
-const BACKEND: u32 = 0;
 
 #[derive(Default)]
 pub(super) struct BackendPause {
@@ -46,6 +47,10 @@ impl BackendPause {
 impl World {
     pub(super) fn record_client_suspension(&mut self) {
         let pause = &mut self.backend_pause;
+        assert!(
+            pause.unsuspended_client_count > 0,
+            "only a client that is not suspended begins a suspension"
+        );
         pause.unsuspended_client_count -= 1;
         pause.idle_start = self.now;
         pause.timer_count = 0;
@@ -60,7 +65,9 @@ impl World {
         let timer_period = (pause_start - pause.idle_start).0 / MAX_UNOBSERVED_TIMER_COUNT;
         pause.skipped_timer_count += 2 * (self.now - pause_start).0 / timer_period.max(1);
         let delay = VirtualDuration::ZERO;
-        self.schedule_internal(delay, BACKEND, Cause::default(), Internal::ResumeBackend);
+        for &service in self.table.clone().list_node_processes(NodeId::Backend) {
+            self.schedule_internal(delay, service, Cause::default(), Internal::ResumeBackend);
+        }
     }
 
     /// Call it after the backend has handled the timer `name`, which had a delay.
@@ -75,13 +82,15 @@ impl World {
         pause.timer_count += 1;
         if pause.timer_count == MAX_UNOBSERVED_TIMER_COUNT {
             pause.pause_start = Some(self.now);
-            self.nodes[BACKEND as usize].suspension_count += 1;
-            self.record_trace(BACKEND, || TraceEvent::Suspended);
+            for &service in self.table.clone().list_node_processes(NodeId::Backend) {
+                self.processes[service].begin_suspension();
+                self.record_trace(service, || TraceEvent::Suspended);
+            }
         }
     }
 
-    pub(super) fn resume_backend(&mut self) {
-        self.nodes[BACKEND as usize].suspension_count -= 1;
-        self.record_trace(BACKEND, || TraceEvent::Resumed);
+    pub(super) fn resume_backend(&mut self, service: ProcessIndex) {
+        self.processes[service].end_suspension();
+        self.record_trace(service, || TraceEvent::Resumed);
     }
 }

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::effect::{Effect, StorageEffect, StorageOperation};
+use super::device::Device;
 use super::network::EndState;
-use super::node::NodeState;
-use super::pending::Input;
+use super::pending::{Effect, Input, StorageEffect, StorageOperation};
 use super::storage::{Disk, FileId, KEY_VALUE_FILE, SyncScope};
 use super::timers::Timer;
 use super::world::{Choice, World};
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{ConnectionId, SyncId, TimerId};
 use crate::id::{EditId, NodeId};
+use crate::index::ProcessIndex;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
@@ -41,7 +41,7 @@ impl Context<'_> {
 
     #[inline]
     pub fn get_node_id(&self) -> NodeId {
-        NodeId::from_number(self.world.handler.node)
+        self.world.get_node_id(self.world.handler.process)
     }
 
     /// The monotonic clock. It does not advance inside a handler.
@@ -53,7 +53,7 @@ impl Context<'_> {
     /// The device's wall clock since the Unix epoch. It may be wrong and may jump.
     #[inline]
     pub fn get_wall_clock(&self) -> Duration {
-        Duration::from_micros(self.get_node().clock.get_micros(self.world.now))
+        Duration::from_micros(self.get_device().clock.get_micros(self.world.now))
     }
 
     #[inline]
@@ -61,34 +61,31 @@ impl Context<'_> {
         self.world.derive_choice(Choice::Random).key.0
     }
 
-    /// Returns 0, 1, 2 and so on for this node, across its crashes, wipes and restores.
+    /// Returns 0, 1, 2 and so on for this device, across its crashes, wipes and restores.
     ///
     /// No real device has such a counter. It stands in for a random ID that is too short to be
     /// unique in every execution of a campaign.
     pub fn allocate_serial_number(&mut self) -> u64 {
-        let node = &mut self.world.nodes[self.world.handler.node as usize];
-        node.serial_number_count += 1;
-        node.serial_number_count - 1
+        let device = self.world.get_device_mut(self.world.handler.process);
+        device.allocate_serial_number()
     }
 
     #[inline]
     pub fn is_online(&self) -> bool {
-        self.get_node().offline_count == 0
+        self.get_device().is_online()
     }
 
     /// `name` appears in traces and reports; `token` is for the engine.
     #[inline(always)]
     pub fn set_timer(&mut self, name: &'static str, token: u64, delay: Duration) -> TimerId {
-        let (node, start_count, delay) = (
-            self.world.handler.node,
-            self.get_node().start_count,
-            VirtualDuration::from(delay),
-        );
+        let process = self.world.handler.process;
+        let start_count = self.world.processes[process].get_start_count();
+        let delay = VirtualDuration::from(delay);
         let world = &mut *self.world;
         let timer = world.timers.insert(Timer {
             name,
             token,
-            node,
+            process,
             start_count,
             delay_magnitude: (u64::BITS - delay.0.leading_zeros()) as u8,
         });
@@ -96,30 +93,30 @@ impl Context<'_> {
         if delay != VirtualDuration::ZERO {
             cause.record_delay(world.timer_meter.count_fast_cycles(&world.handler, delay));
         }
-        world.hasher.update(Tag::Timer, 0, delay.0);
-        world.record_trace(node, || TraceEvent::TimerSet {
+        world.tracer.hasher.update(Tag::Timer, 0, delay.0);
+        world.record_trace(process, || TraceEvent::TimerSet {
             name: Cow::Borrowed(name),
             delay,
         });
-        world.schedule_timeout(delay, node, cause, Input::Timer(timer));
+        world.schedule_timeout(delay, process, cause, Input::Timer(timer));
         timer
     }
 
     /// Does nothing for a timer that has fired or was canceled.
     #[inline]
     pub fn cancel_timer(&mut self, timer: TimerId) {
-        self.world.timers.remove(timer, self.world.handler.node);
+        self.world.timers.remove(timer, self.world.handler.process);
     }
 
     #[inline]
-    fn get_node(&self) -> &NodeState {
-        &self.world.nodes[self.world.handler.node as usize]
+    fn get_device(&self) -> &Device {
+        self.world.get_device(self.world.handler.process)
     }
 
     #[cold]
     fn report_misuse(&mut self, kind: &str, message: fmt::Arguments<'_>) {
         self.world
-            .report_engine_error(self.world.handler.node, kind, &message.to_string());
+            .report_engine_error(self.world.handler.process, kind, &message.to_string());
     }
 }
 
@@ -127,16 +124,25 @@ impl Context<'_> {
 impl Context<'_> {
     /// Either `ConnectionOpened` or `ConnectionClosed` follows.
     pub fn connect(&mut self, peer: NodeId) -> ConnectionId {
-        let (node, node_count) = (self.world.handler.node, self.world.nodes.len());
-        if peer == self.get_node_id()
-            || matches!(peer, NodeId::Client(client) if client.0 as usize >= node_count - 1)
-        {
-            self.report_misuse("invalid_peer", format_args!("cannot connect to {peer}"));
+        let peer_process = self.world.table.list_node_processes(peer).first().copied();
+        self.connect_to_process(peer_process, format_args!("{peer}"))
+    }
+
+    fn connect_to_process(
+        &mut self,
+        peer: Option<ProcessIndex>,
+        peer_name: fmt::Arguments<'_>,
+    ) -> ConnectionId {
+        let process = self.world.handler.process;
+        let Some(peer) = peer.filter(|&peer| peer != process) else {
+            self.report_misuse(
+                "invalid_peer",
+                format_args!("cannot connect to {peer_name}"),
+            );
             return ConnectionId(u32::MAX);
-        }
-        let connection = self.world.create_connection(node, peer.to_number());
-        let is_link_working =
-            self.world.is_reachable(node) && self.world.is_reachable(peer.to_number());
+        };
+        let connection = self.world.create_connection(process, peer);
+        let is_link_working = self.world.is_reachable(process) && self.world.is_reachable(peer);
         self.world.handler.output.peer_count += u32::from(is_link_working);
         let cause = self.world.derive_choice(Choice::Connect);
         self.world.emit_effect(Effect::Connect(connection), cause);
@@ -146,23 +152,23 @@ impl Context<'_> {
     /// Sending before `ConnectionOpened` is an engine error; sending after a close does nothing.
     #[inline]
     pub fn send(&mut self, connection: ConnectionId, payload: &[u8]) {
-        let node = self.world.handler.node;
+        let process = self.world.handler.process;
         match self
             .world
             .connections
             .get_mut(connection.0 as usize)
-            .map(|state| (state.is_broken, state.get_ends(node)))
+            .map(|state| (state.is_broken, state.get_ends(process)))
         {
             Some((is_broken, (end, peer_end)))
-                if end.node == node && end.state == EndState::Open =>
+                if end.process == process && end.state == EndState::Open =>
             {
-                let peer = peer_end.node;
+                let peer = peer_end.process;
                 let cause = self.world.derive_message_cause(peer, !is_broken);
                 let payload = self.world.payloads.insert(payload);
                 self.world
                     .emit_effect(Effect::Send(connection, payload), cause);
             }
-            Some((_, (end, _))) if end.node == node && end.state == EndState::Closed => {}
+            Some((_, (end, _))) if end.process == process && end.state == EndState::Closed => {}
             _ => self.report_misuse(
                 "send_before_open",
                 format_args!("sent on {connection:?} before its `ConnectionOpened` event"),
@@ -172,8 +178,8 @@ impl Context<'_> {
 
     /// Does nothing for a connection that is closed.
     pub fn close(&mut self, connection: ConnectionId) {
-        if let Some(peer) = self.world.close_end(self.world.handler.node, connection) {
-            let cause = self.world.derive_message_cause(peer.to_number(), false);
+        if let Some(peer) = self.world.close_end(self.world.handler.process, connection) {
+            let cause = self.world.derive_message_cause(peer, false);
             self.world.emit_effect(Effect::Close(connection), cause);
         }
     }
@@ -191,7 +197,7 @@ impl Context<'_> {
     }
 
     pub fn find_file(&self, name: &str) -> Option<FileId> {
-        self.get_node().disk.find_file(name)
+        self.get_device().disk.find_file(name)
     }
 
     /// Ascending by name.
@@ -222,7 +228,7 @@ impl Context<'_> {
 
     #[inline]
     pub fn append_file(&mut self, file: FileId, data: &[u8]) {
-        let length = read_linked_file(&self.get_node().disk, file).len();
+        let length = read_linked_file(&self.get_device().disk, file).len();
         self.write_file(file, length as u64, data);
     }
 
@@ -276,10 +282,12 @@ impl Context<'_> {
     /// Atomically puts (`Some`) and deletes (`None`). A crash keeps a prefix of the batches.
     pub fn write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
         let world = &mut *self.world;
-        world.nodes[world.handler.node as usize]
+        let device = world.processes[world.handler.process].get_device();
+        world.devices[device]
             .disk
             .write_batch(batch, &mut world.scratch_buffer);
-        let (length, content_hash) = (world.scratch_buffer.len(), xxh3_64(&world.scratch_buffer));
+        let length = world.scratch_buffer.len();
+        let content_hash = xxh3_64(&world.scratch_buffer);
         let has_deletion = batch.iter().any(|(_, value)| value.is_none());
         let operation = if has_deletion {
             StorageOperation::WriteWithDeletion
@@ -291,14 +299,15 @@ impl Context<'_> {
 
     /// Starts a sync of the writes so far. `SyncCompleted` follows.
     pub fn start_sync(&mut self, scope: SyncScope) -> SyncId {
-        let node = &mut self.world.nodes[self.world.handler.node as usize];
-        node.sync_count += 1;
-        let sync_number = node.sync_count;
+        let process = &mut self.world.processes[self.world.handler.process];
+        process.sync_count += 1;
+        let sync_number = process.sync_count;
         self.emit_sync(scope, Some(sync_number));
         SyncId(sync_number.into())
     }
 
-    /// Syncs like `fsync`: the node's later effects and events wait until the sync completes.
+    /// Syncs like `fsync`: the process's later effects, and the events of every process of its
+    /// device, wait until the sync completes.
     pub fn sync_blocking(&mut self, scope: SyncScope) {
         self.emit_sync(scope, None);
     }
@@ -317,19 +326,19 @@ impl Context<'_> {
     fn read_disk(&self) -> &Disk {
         self.world
             .activity
-            .record_storage_read(self.world.handler.node);
-        &self.get_node().disk
+            .record_storage_read(self.world.handler.process);
+        &self.get_device().disk
     }
 
     #[inline]
     fn get_disk_mut(&mut self) -> &mut Disk {
-        &mut self.world.nodes[self.world.handler.node as usize].disk
+        &mut self.world.get_device_mut(self.world.handler.process).disk
     }
 
     /// Returns whether `file` exists and may be `length` bytes long.
     #[inline]
     fn check_file(&mut self, file: FileId, length: u64) -> bool {
-        if !self.get_node().disk.is_linked(file) {
+        if !self.get_device().disk.is_linked(file) {
             self.report_misuse(
                 "missing_file",
                 format_args!("used {file:?}, which is deleted or was never opened"),
@@ -423,7 +432,7 @@ impl Context<'_> {
     /// Returns true if the plan injects the contract's fault point `name` at this call.
     #[inline]
     pub fn should_inject_fault(&mut self, name: &str) -> bool {
-        let Some(&probability) = self.world.fault_points.get(name) else {
+        let Some(&probability) = self.world.faults.fault_points.get(name) else {
             return false;
         };
         let is_injected = self
@@ -434,7 +443,7 @@ impl Context<'_> {
         if is_injected {
             self.world.counters.count_fault_point(name);
             self.world
-                .record_trace(self.world.handler.node, || TraceEvent::FaultPoint {
+                .record_trace(self.world.handler.process, || TraceEvent::FaultPoint {
                     name: Cow::Borrowed(name),
                 });
         }
@@ -444,9 +453,9 @@ impl Context<'_> {
     /// Adds a line to the trace, but not to its hash. It is formatted only when tracing.
     #[inline]
     pub fn log(&mut self, message: fmt::Arguments<'_>) {
-        if self.world.interest.trace {
+        if self.world.tracer.get_interest().trace {
             let node = self.get_node_id();
-            self.world.observer.record_log(
+            self.world.tracer.observer.record_log(
                 self.world.event_count - 1,
                 self.world.now,
                 node,

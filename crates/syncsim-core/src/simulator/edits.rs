@@ -13,7 +13,8 @@ use super::world::World;
 use crate::contract::AcknowledgementLevel;
 use crate::contract::EditKind;
 use crate::engine::{Client, Engine, EngineResult, InvalidRead, validate_item_list};
-use crate::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
+use crate::id::{EditId, ItemId, NotebookId};
+use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::view::{Reader, ViewLog};
 use crate::model::{Model, NotebookState, StateReader};
@@ -24,39 +25,36 @@ use crate::trace::{Handler, TraceEvent};
 pub(super) struct ClientReader<'a, C> {
     world: &'a mut World,
     instance: &'a mut C,
-    client: ClientId,
+    process: ProcessIndex,
     notebook: NotebookId,
 }
 
 impl<'a, C> ClientReader<'a, C> {
     pub(super) fn new(
         world: &'a mut World,
-        clients: &'a mut [Option<C>],
-        client: ClientId,
+        instance: &'a mut C,
+        process: ProcessIndex,
         notebook: NotebookId,
     ) -> Self {
-        let instance = clients[client.0 as usize]
-            .as_mut()
-            .expect("only running clients are read");
         Self {
             world,
             instance,
-            client,
+            process,
             notebook,
         }
     }
 
     fn enter_read_handler(&mut self) {
-        let node = NodeId::Client(self.client).to_number();
+        let process = self.process;
         let key = self
             .world
             .seed_key
             .derive_named("read")
-            .derive(node.into())
+            .derive(self.world.processes[process].get_number())
             .derive(self.world.now.0);
-        let read_number = self.world.nodes[node as usize].handled_event_count;
+        let read_number = self.world.processes[process].handled_event_count;
         self.world.enter_handler(
-            node,
+            process,
             Handler::Read,
             Cause::from_key(key.derive(read_number)),
             self.notebook.0.into(),
@@ -69,7 +67,7 @@ impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
         self.enter_read_handler();
         let context = &mut Context { world: self.world };
         let items = self.instance.list_items(context, self.notebook);
-        self.world.observer.enter_model();
+        self.world.tracer.observer.enter_model();
         let items = items?;
         validate_item_list(&items)?;
         Ok(items)
@@ -79,7 +77,7 @@ impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
         self.enter_read_handler();
         let context = &mut Context { world: self.world };
         let item = self.instance.read_item(context, self.notebook, item);
-        self.world.observer.enter_model();
+        self.world.tracer.observer.enter_model();
         item
     }
 }
@@ -93,7 +91,7 @@ struct RecordingReader<'a, M: Model, C> {
 
 impl<M: Model, C> RecordingReader<'_, M, C> {
     fn describe_read(&self) -> Reader {
-        (self.reader.world).create_reader(self.reader.client, self.reader.notebook)
+        (self.reader.world).create_reader(self.reader.process, self.reader.notebook)
     }
 }
 
@@ -116,16 +114,27 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
 }
 
 impl<E: Engine> Simulation<'_, E> {
-    pub(super) fn apply_edit(&mut self, step_index: u32, cause: Cause) -> Result<(), Abort> {
+    pub(super) fn apply_edit(
+        &mut self,
+        process: ProcessIndex,
+        step_index: u32,
+        cause: Cause,
+    ) -> Result<(), Abort> {
         let step = &self.plan.steps[step_index as usize];
         let Action::Edit(intent) = &step.action else {
             unreachable!("an edit input refers to an edit step")
         };
-        let (id, client, notebook) = (EditId(step.id.0), intent.client, intent.notebook);
+        let id = EditId(step.id.0);
+        let notebook = intent.notebook;
         self.executed_edit_count += 1;
-        self.world.observer.enter_model();
+        self.world.tracer.observer.enter_model();
         let mut reader = RecordingReader {
-            reader: ClientReader::new(&mut self.world, &mut self.clients, client, notebook),
+            reader: ClientReader::new(
+                &mut self.world,
+                self.instances[process].get_client_mut(),
+                process,
+                notebook,
+            ),
             view_log: &mut self.view_log,
             seen_items: Vec::new(),
         };
@@ -137,16 +146,16 @@ impl<E: Engine> Simulation<'_, E> {
 
         let kind = (!E::Model::is_substitute(&edit, &intent.kind)).then_some(&intent.kind);
         self.edit_kinds.push(kind);
-        let (world, node) = (&mut self.world, NodeId::Client(client).to_number());
-        let index = world.insert_edit_record(id, client, notebook);
+        let world = &mut self.world;
+        let index = world.insert_edit_record(id, process, notebook);
         let record = &world.ledger.get_records()[index as usize];
         (self.view_log).record_edit::<E::Model>(record, index, &edit, &seen_items);
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();
         serde_json::to_writer(&mut json, &edit).expect("a model's edits serialize as JSON");
-        world.enter_handler(node, Handler::Edit, cause, xxh3_64(&json));
-        world.record_trace(node, || TraceEvent::Edit {
+        world.enter_handler(process, Handler::Edit, cause, xxh3_64(&json));
+        world.record_trace(process, || TraceEvent::Edit {
             id,
             notebook,
             kind: Cow::Borrowed(&intent.kind),
@@ -155,13 +164,11 @@ impl<E: Engine> Simulation<'_, E> {
         });
         world.scratch_buffer = json;
 
-        let instance = self.clients[client.0 as usize]
-            .as_mut()
-            .expect("a ready node has an instance");
+        let instance = self.instances[process].get_client_mut();
         let result = instance.apply_edit(&mut Context { world }, notebook, id, &edit);
         self.finish_handler(result)?;
         if !self.has_visible_edit {
-            self.record_notebook_read(client, notebook)?;
+            self.record_notebook_read(process, notebook)?;
         }
         Ok(())
     }
@@ -182,10 +189,15 @@ impl<E: Engine> Simulation<'_, E> {
 
     pub(super) fn read_notebook(
         &mut self,
-        client: ClientId,
+        process: ProcessIndex,
         notebook: NotebookId,
     ) -> Result<NotebookState<E::Model>, Abort> {
-        let mut reader = ClientReader::new(&mut self.world, &mut self.clients, client, notebook);
+        let mut reader = ClientReader::new(
+            &mut self.world,
+            self.instances[process].get_client_mut(),
+            process,
+            notebook,
+        );
         reader.enter_read_handler();
         let result = reader.instance.read_notebook(
             &mut Context {
@@ -201,7 +213,7 @@ impl<E: Engine> Simulation<'_, E> {
             _ => result,
         };
         let state = self.finish_handler(result)?;
-        self.world.observer.enter_model();
+        self.world.tracer.observer.enter_model();
         self.has_visible_edit |= self.model.shows_any_edit(notebook, &state);
         Ok(state)
     }
@@ -209,31 +221,39 @@ impl<E: Engine> Simulation<'_, E> {
 
 impl World {
     /// Returns the edit's index in the ledger.
-    fn insert_edit_record(&mut self, id: EditId, client: ClientId, notebook: NotebookId) -> u32 {
+    fn insert_edit_record(
+        &mut self,
+        id: EditId,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> u32 {
         let index = self.activity.get_edit_count();
-        let author = &self.nodes[NodeId::Client(client).to_number() as usize];
+        let client = self.get_client_id(process);
+        let author = &self.processes[process];
+        let device = &self.devices[author.get_device()];
         self.ledger.insert_record(EditRecord {
             id,
             client,
+            process,
             notebook,
             time: self.now,
-            wall_clock_micros: author.clock.get_micros(self.now),
-            start_count: author.start_count,
-            disk_replacement_count: author.disk_replacement_count,
+            wall_clock_micros: device.clock.get_micros(self.now),
+            start_count: author.get_start_count(),
+            disk_replacement_count: device.get_disk_replacement_count(),
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
             rejected_at: None,
             requirement: Requirement::Optional,
         });
-        self.activity.record_edit(author.offline_count > 0);
+        self.activity.record_edit(!device.is_online());
         index
     }
 
-    /// Records the circumstances of an acknowledgement by `node`, or for `None` of a rejection,
+    /// Records the circumstances of an acknowledgement by `process`, or for `None` of a rejection,
     /// unless it repeats an earlier one.
     pub(super) fn record_answer_evidence(
         &mut self,
-        node: u32,
+        process: ProcessIndex,
         edit: EditId,
         level: Option<AcknowledgementLevel>,
     ) {
@@ -243,12 +263,12 @@ impl World {
         let record = &self.ledger.get_records()[index];
         match level {
             Some(level) if record.get_acknowledgement_time(level).is_none() => {
-                (self.activity).record_acknowledgement(edit, index as u32, record.client, level);
+                (self.activity).record_acknowledgement(edit, index as u32, record.process, level);
             }
             None if record.rejected_at.is_none()
-                && NodeId::from_number(node) == record.client.into() =>
+                && self.get_node_id(process) == record.client.into() =>
             {
-                let start_count = self.nodes[node as usize].start_count;
+                let start_count = self.processes[process].get_start_count();
                 self.activity.author_rejections.insert(edit, start_count);
             }
             Some(_) | None => {}
@@ -258,8 +278,12 @@ impl World {
     /// Decides for each edit whether it must be in the final state.
     pub(super) fn classify_edits(&mut self) {
         for record in self.ledger.get_records_mut() {
-            let author = &self.nodes[NodeId::Client(record.client).to_number() as usize];
-            record.classify(author.start_count, author.disk_replacement_count);
+            let author = &self.processes[record.process];
+            let device = &self.devices[author.get_device()];
+            record.classify(
+                author.get_start_count(),
+                device.get_disk_replacement_count(),
+            );
             self.counters.coverage.required_edit_count +=
                 u64::from(record.requirement == Requirement::Required);
         }

@@ -1,18 +1,18 @@
 //! The ordered effects of handlers.
 //!
-//! An effect applies at once, waits behind a blocking sync, or is discarded because the node
+//! An effect applies at once, waits behind a blocking sync, or is discarded because the process
 //! crashed earlier in the handler. Discarded effects never happened.
 
 use std::borrow::Cow;
 
-use super::network::PayloadId;
-use super::node::RunningSync;
-use super::pending::{Cause, Input, Internal};
-use super::storage::{FileId, KEY_VALUE_FILE, SyncScope, describe_batch};
+use super::pending::{Cause, Effect, Input, Internal, StorageEffect, StorageOperation};
+use super::process::RunningSync;
+use super::storage::{KEY_VALUE_FILE, SyncScope, describe_batch};
 use super::world::World;
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{CloseReason, ConnectionId};
-use crate::id::{EditId, NodeId};
+use crate::engine::CloseReason;
+use crate::id::EditId;
+use crate::index::ProcessIndex;
 use crate::plan::{EffectKind, UnsyncedWrites};
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
@@ -23,106 +23,73 @@ const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
 /// The longest text that names the keys of a batch in a trace.
 const MAX_BATCH_DESCRIPTION_BYTES: usize = 512;
 
-#[derive(Clone, Copy)]
-pub(super) enum Effect {
-    Storage(StorageEffect),
-    /// `sync_number` is `None` for a blocking sync.
-    StartSync {
-        scope: SyncScope,
-        sync_number: Option<u32>,
-    },
-    Connect(ConnectionId),
-    Send(ConnectionId, PayloadId),
-    Close(ConnectionId),
-    Acknowledge(EditId, AcknowledgementLevel),
-    Reject(EditId),
-}
-
-/// One change of the disk, which reads already see.
-#[derive(Clone, Copy)]
-pub(super) struct StorageEffect {
-    pub(super) operation: StorageOperation,
-    pub(super) file: FileId,
-    pub(super) offset: u32,
-    pub(super) length: u32,
-    pub(super) content_hash: u64,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum StorageOperation {
-    Create,
-    Write,
-    /// A batch that deletes a key.
-    WriteWithDeletion,
-    Truncate,
-    Delete,
-    Rename,
-}
-
 impl World {
     /// Emits an effect of the running handler.
     #[inline(always)]
     pub(super) fn emit_effect(&mut self, effect: Effect, cause: Cause) {
-        let node = self.handler.node;
-        let state = &mut self.nodes[node as usize];
-        if state.is_blocked || state.triggered_crash.is_some() {
+        let process = self.handler.process;
+        let state = &mut self.processes[process];
+        if state.is_blocked() || state.triggered_crash.is_some() {
             state.deferred_effects.push_back((effect, cause));
         } else {
-            self.apply_effect(node, effect, cause);
+            self.apply_effect(process, effect, cause);
         }
     }
 
     #[inline(always)]
-    fn apply_effect(&mut self, node: u32, effect: Effect, cause: Cause) {
+    fn apply_effect(&mut self, process: ProcessIndex, effect: Effect, cause: Cause) {
         let kind = match effect {
-            Effect::Storage(effect) => self.issue_storage_change(node, effect),
+            Effect::Storage(effect) => self.issue_storage_change(process, effect),
             Effect::StartSync { scope, sync_number } => {
-                self.start_sync(node, scope, sync_number, cause);
+                self.start_sync(process, scope, sync_number, cause);
                 EffectKind::SyncStart
             }
             Effect::Connect(connection) => {
-                self.request_connection(node, connection, cause);
+                self.request_connection(process, connection, cause);
                 EffectKind::Connect
             }
             Effect::Send(connection, payload) => {
-                self.send_message(node, connection, payload, cause);
+                self.send_message(process, connection, payload, cause);
                 EffectKind::Send
             }
             Effect::Close(connection) => {
-                let peer = NodeId::from_number(self.get_ends(connection, node).1.node);
-                self.hasher.update(Tag::Close, connection.0.into(), 0);
-                self.record_trace(node, || TraceEvent::ConnectionClosed {
+                let peer = self.get_ends(connection, process).1.process;
+                let peer = self.get_node_id(peer);
+                self.tracer
+                    .hasher
+                    .update(Tag::Close, connection.0.into(), 0);
+                self.record_trace(process, || TraceEvent::ConnectionClosed {
                     connection,
                     peer,
                     reason: None,
                 });
-                self.send_close(node, connection, CloseReason::ClosedByPeer, cause);
+                self.send_close(process, connection, CloseReason::ClosedByPeer, cause);
                 EffectKind::Any
             }
             Effect::Acknowledge(edit, level) => {
-                self.record_answer(node, edit, Some(level));
+                self.record_answer(process, edit, Some(level));
                 EffectKind::Acknowledgement
             }
             Effect::Reject(edit) => {
-                self.record_answer(node, edit, None);
+                self.record_answer(process, edit, None);
                 EffectKind::Acknowledgement
             }
         };
-        if !self.nodes[node as usize].armed_crashes.is_empty() && !self.handler.is_read {
-            self.advance_crash_triggers(node, kind);
+        if !self.processes[process].armed_crashes.is_empty() && !self.handler.is_read {
+            self.advance_crash_triggers(process, kind);
         }
     }
 
-    /// Completes the oldest sync of `node`, and applies the effects that waited for it.
-    pub(super) fn complete_sync(&mut self, node: u32, cause: Cause) {
-        let state = &mut self.nodes[node as usize];
-        let Some(sync) = state.running_syncs.pop_front() else {
-            return;
-        };
-        state.disk.commit(sync.scope, sync.end_sequence);
+    /// Completes the oldest sync of `process`, and applies the effects that waited for it.
+    pub(super) fn complete_sync(&mut self, process: ProcessIndex, cause: Cause) {
+        let state = &mut self.processes[process];
+        let sync = state.running_syncs.pop_front();
+        let sync = sync.expect("each completion of a running process has its sync");
+        let disk = &mut self.devices[state.get_device()].disk;
+        disk.commit(sync.scope, sync.end_sequence);
         match sync.sync_number {
             Some(sync_number) => {
-                let start_count = state.start_count;
+                let start_count = state.get_start_count();
                 state.inbox.push_back((
                     Input::SyncCompleted {
                         start_count,
@@ -131,28 +98,28 @@ impl World {
                     cause,
                 ));
             }
-            None => state.is_blocked = false,
+            None => self.set_device_blocked(process, false),
         }
-        self.record_trace(node, || TraceEvent::SyncCompleted);
-        self.advance_crash_triggers(node, EffectKind::SyncCompletion);
+        self.record_trace(process, || TraceEvent::SyncCompleted);
+        self.advance_crash_triggers(process, EffectKind::SyncCompletion);
         self.handler.is_read = false;
-        while let state = &mut self.nodes[node as usize]
-            && !state.is_blocked
+        while let state = &mut self.processes[process]
+            && !state.is_blocked()
             && state.triggered_crash.is_none()
             && let Some((effect, cause)) = state.deferred_effects.pop_front()
         {
-            self.apply_effect(node, effect, cause);
+            self.apply_effect(process, effect, cause);
         }
     }
 
-    /// Forgets the effects of a stopped node that never happened.
-    pub(super) fn discard_deferred_effects(&mut self, node: u32) {
-        for (effect, cause) in std::mem::take(&mut self.nodes[node as usize].deferred_effects) {
+    /// Forgets the effects of a stopped process that never happened.
+    pub(super) fn discard_deferred_effects(&mut self, process: ProcessIndex) {
+        for (effect, cause) in std::mem::take(&mut self.processes[process].deferred_effects) {
             match effect {
                 Effect::Send(_, payload) => self.payloads.discard(payload),
                 // The engine has forgotten this connection, but its peer must still learn of the stop.
                 Effect::Close(connection) => {
-                    self.send_close(node, connection, CloseReason::Reset, cause)
+                    self.send_close(process, connection, CloseReason::Reset, cause)
                 }
                 _ => {}
             }
@@ -160,7 +127,7 @@ impl World {
     }
 
     #[inline]
-    fn issue_storage_change(&mut self, node: u32, effect: StorageEffect) -> EffectKind {
+    fn issue_storage_change(&mut self, process: ProcessIndex, effect: StorageEffect) -> EffectKind {
         let StorageEffect {
             operation,
             file,
@@ -168,10 +135,10 @@ impl World {
             content_hash,
             ..
         } = effect;
-        self.nodes[node as usize].disk.issued_count += 1;
-        self.activity.record_write(node);
+        self.get_device_mut(process).disk.issued_count += 1;
+        self.activity.record_write(process);
         let label = u64::from(offset) << 24 | u64::from(file.0 & 0x1f_ffff) << 3 | operation as u64;
-        self.hasher.update(Tag::Storage, label, content_hash);
+        self.tracer.hasher.update(Tag::Storage, label, content_hash);
         let (operation, kind) = match operation {
             StorageOperation::Create => ("create", EffectKind::Write),
             StorageOperation::Write => ("write", EffectKind::Write),
@@ -180,16 +147,22 @@ impl World {
             StorageOperation::Delete => ("delete", EffectKind::Delete),
             StorageOperation::Rename => ("rename", EffectKind::Delete),
         };
-        if self.interest.trace {
-            self.trace_storage_change(node, operation, effect);
+        if self.tracer.get_interest().trace {
+            self.trace_storage_change(process, operation, effect);
         }
         kind
     }
 
     #[cold]
     #[inline(never)]
-    fn trace_storage_change(&mut self, node: u32, operation: &str, effect: StorageEffect) {
-        let state = &self.nodes[node as usize];
+    fn trace_storage_change(
+        &mut self,
+        process: ProcessIndex,
+        operation: &str,
+        effect: StorageEffect,
+    ) {
+        let state = &self.processes[process];
+        let disk = &self.devices[state.get_device()].disk;
         let mut buffer = [0; MAX_BATCH_DESCRIPTION_BYTES];
         let file = if effect.file == KEY_VALUE_FILE {
             // The log already ends with the batches whose effects are still deferred.
@@ -200,11 +173,11 @@ impl World {
                     Effect::Storage(later) if later.file == KEY_VALUE_FILE => later.length as usize,
                     _ => 0,
                 });
-            let log = state.disk.read_file(KEY_VALUE_FILE);
+            let log = disk.read_file(KEY_VALUE_FILE);
             let end = log.len() - later_batches.sum::<usize>();
             describe_batch(&log[end - effect.length as usize..end], &mut buffer)
         } else {
-            state.disk.get_name(effect.file)
+            disk.get_name(effect.file)
         };
         let event = TraceEvent::Storage {
             operation: Cow::Borrowed(operation),
@@ -213,61 +186,76 @@ impl World {
             length: effect.length.into(),
             content_hash: effect.content_hash,
         };
-        let record = self.create_record(Some(node), event);
-        self.observer.record_trace(&record);
+        let record = self.create_record(Some(process), event);
+        self.tracer.observer.record_trace(&record);
     }
 
-    fn start_sync(&mut self, node: u32, scope: SyncScope, sync_number: Option<u32>, cause: Cause) {
+    fn start_sync(
+        &mut self,
+        process: ProcessIndex,
+        scope: SyncScope,
+        sync_number: Option<u32>,
+        cause: Cause,
+    ) {
         let latency = self
+            .faults
             .sync_latency
             .as_ref()
             .map_or(PROMPT_SYNC_LATENCY, |sampler| sampler.sample(cause.key));
-        let state = &mut self.nodes[node as usize];
+        let state = &mut self.processes[process];
         let previous_completion = state.running_syncs.back().map(|sync| sync.completion_time);
         let completion_time = previous_completion
             .unwrap_or_default()
             .max(self.now + latency);
-        let (end_sequence, start_count, is_blocking) = (
-            state.disk.issued_count,
-            state.start_count,
-            sync_number.is_none(),
-        );
+        let end_sequence = self.devices[state.get_device()].disk.issued_count;
+        let start_count = state.get_start_count();
+        let is_blocking = sync_number.is_none();
         state.running_syncs.push_back(RunningSync {
             scope,
             end_sequence,
             sync_number,
             completion_time,
         });
-        state.is_blocked = is_blocking;
-        self.activity.record_sync(node, completion_time - self.now);
-        self.hasher
+        if is_blocking {
+            self.set_device_blocked(process, true);
+        }
+        self.activity
+            .record_sync(process, completion_time - self.now);
+        self.tracer
+            .hasher
             .update(Tag::Sync, is_blocking.into(), end_sequence);
-        self.record_trace(node, || TraceEvent::SyncStarted { is_blocking });
+        self.record_trace(process, || TraceEvent::SyncStarted { is_blocking });
         self.schedule_internal(
             completion_time - self.now,
-            node,
+            process,
             cause,
             Internal::CompleteSync { start_count },
         );
     }
 
     /// Records an acknowledgement, or for `None` a rejection.
-    fn record_answer(&mut self, node: u32, edit: EditId, level: Option<AcknowledgementLevel>) {
+    fn record_answer(
+        &mut self,
+        process: ProcessIndex,
+        edit: EditId,
+        level: Option<AcknowledgementLevel>,
+    ) {
         match level {
             Some(level) => {
-                self.hasher
+                self.tracer
+                    .hasher
                     .update(Tag::Acknowledgement, edit.0.into(), level as u64);
-                self.record_trace(node, || TraceEvent::Acknowledged { edit, level });
+                self.record_trace(process, || TraceEvent::Acknowledged { edit, level });
             }
             None => {
-                self.hasher.update(Tag::Rejection, edit.0.into(), 0);
-                self.record_trace(node, || TraceEvent::Rejected { edit });
+                self.tracer.hasher.update(Tag::Rejection, edit.0.into(), 0);
+                self.record_trace(process, || TraceEvent::Rejected { edit });
             }
         }
-        self.record_answer_evidence(node, edit, level);
+        self.record_answer_evidence(process, edit, level);
         let Some(record) = self.ledger.get_record_mut(edit) else {
             return self.report_engine_error(
-                node,
+                process,
                 "unknown_edit",
                 &format!("answered {edit}, which no client made"),
             );
@@ -280,14 +268,14 @@ impl World {
         .get_or_insert(self.now);
         if record.rejected_at.is_some() && record.acknowledged_backend_at.is_some() {
             let message = format!("{edit} was both rejected and acknowledged `backend`");
-            self.report_engine_error(node, "rejected_acknowledged_edit", &message);
+            self.report_engine_error(process, "rejected_acknowledged_edit", &message);
         } else if level.is_none() && !self.allows_rejections {
             let message = format!("rejected {edit}, but the contract's `rejects_edits` is false");
-            self.report_engine_error(node, "undeclared_rejection", &message);
+            self.report_engine_error(process, "undeclared_rejection", &message);
         }
     }
 
-    fn advance_crash_triggers(&mut self, node: u32, kind: EffectKind) {
+    fn advance_crash_triggers(&mut self, process: ProcessIndex, kind: EffectKind) {
         let is_storage = matches!(
             kind,
             EffectKind::Write
@@ -295,7 +283,7 @@ impl World {
                 | EffectKind::SyncStart
                 | EffectKind::SyncCompletion
         );
-        let state = &mut self.nodes[node as usize];
+        let state = &mut self.processes[process];
         state.armed_crashes.retain_mut(|(trigger, crash)| {
             let expected = trigger.after_effect;
             if expected == kind

@@ -4,7 +4,7 @@
 use super::simulation::{Abort, Simulation};
 use crate::contract::FaultKind;
 use crate::engine::Engine;
-use crate::id::{ClientId, NodeId};
+use crate::id::ClientId;
 use crate::ledger::Requirement;
 use crate::model::Model;
 use crate::oracle::digest::Observation;
@@ -29,7 +29,8 @@ impl<E: Engine> Simulation<'_, E> {
         let due_edit_counts = self.get_evidence().count_due_edits();
         self.world.ledger.set_due_edit_counts(due_edit_counts);
 
-        let (ledger, coverage) = (&self.world.ledger, &mut self.world.counters.coverage);
+        let ledger = &self.world.ledger;
+        let coverage = &mut self.world.counters.coverage;
         convergence::check_groups(&self.model, ledger, &settled)?;
         for (notebook, state) in settled.list_agreed_states() {
             self.model
@@ -79,35 +80,45 @@ impl<E: Engine> Simulation<'_, E> {
         }
     }
 
-    /// Reads every notebook of `clients`, and hashes the digests.
+    /// Reads every notebook on every process of `clients`, and hashes the digests.
     pub(super) fn observe_clients(
         &mut self,
         clients: &[ClientId],
     ) -> Result<Observation<E::Model>, Abort> {
         let mut observation = Observation::new();
-        for &client in clients {
-            let node = NodeId::Client(client).to_number();
+        let table = self.world.table.clone();
+        let processes = clients
+            .iter()
+            .flat_map(|&client| table.list_node_processes(client.into()));
+        for &process in processes {
+            let client = self.world.get_client_id(process);
+            let number = self.world.processes[process].get_number();
             for notebook in self.list_notebooks(client) {
                 let digest = observation.insert_state(
                     notebook,
                     client,
-                    self.read_notebook(client, notebook)?,
+                    process,
+                    self.read_notebook(process, notebook)?,
                 );
                 self.world
+                    .tracer
                     .hasher
-                    .update(Tag::Digest, node.into(), digest.0 as u64);
+                    .update(Tag::Digest, number, digest.0 as u64);
+                self.world.tracer.hasher.update(
+                    Tag::Digest,
+                    notebook.0.into(),
+                    (digest.0 >> 64) as u64,
+                );
                 self.world
-                    .hasher
-                    .update(Tag::Digest, notebook.0.into(), (digest.0 >> 64) as u64);
-                self.world
-                    .record_trace(node, || TraceEvent::Digest { notebook, digest });
+                    .record_trace(process, || TraceEvent::Digest { notebook, digest });
             }
         }
         Ok(observation)
     }
 
     fn check_not_vacuous(&self) -> Result<(), Abort> {
-        let (executed_count, planned_count) = (self.executed_edit_count, self.planned_edit_count);
+        let executed_count = self.executed_edit_count;
+        let planned_count = self.planned_edit_count;
         let records = self.world.ledger.get_records();
         let count_edits = |requirement| {
             records

@@ -7,14 +7,17 @@ mod backend_pause;
 mod clock;
 mod context;
 mod counters;
+mod device;
 mod edits;
 mod effect;
 mod evaluation;
 mod faults;
 mod idle;
+mod instance;
+mod lifecycle;
 mod network;
-mod node;
 mod pending;
+mod process;
 mod queue;
 mod read_consistency;
 mod reads;
@@ -23,6 +26,7 @@ mod settlement;
 mod simulation;
 mod storage;
 mod timers;
+mod tracer;
 mod world;
 
 pub use self::context::Context;
@@ -44,7 +48,7 @@ pub fn execute_plan<E: Engine>(
     execute_and_dispose(engine, plan, observer, drop)
 }
 
-/// Like [`execute_plan`], but leaks the nodes and the observer, for a process that exits next.
+/// Like [`execute_plan`], but leaks the processes and the observer, for a process that exits next.
 pub fn execute_plan_without_cleanup<E: Engine>(
     engine: &E,
     plan: &Plan,
@@ -81,7 +85,7 @@ fn execute_and_dispose<'a, E: Engine>(
     };
     let result = ExecutionResult {
         outcome,
-        trace_hash: simulation.world.hasher.get_hash(),
+        trace_hash: simulation.world.tracer.hasher.get_hash(),
         client_count: plan.clients.len() as u32,
         edit_count: simulation.executed_edit_count,
         event_count: simulation.world.event_count,

@@ -1,7 +1,11 @@
-//! The items of the event queue.
+//! The items of the event queue, and the effects that a process may have pending.
 
 use super::network::PayloadId;
+use super::storage::{FileId, SyncScope};
+use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId, TimerId};
+use crate::id::EditId;
+use crate::index::ProcessIndex;
 use crate::random::RandomKey;
 
 /// Where an event comes from.
@@ -63,10 +67,21 @@ impl Cause {
 
 #[derive(Clone, Copy)]
 pub(super) struct Pending {
-    /// The number of the node that the event concerns.
-    pub(super) node: u32,
+    /// The process that the event concerns. It has no meaning for an event of the whole world.
+    pub(super) process: ProcessIndex,
     pub(super) cause: Cause,
     pub(super) kind: PendingKind,
+}
+
+impl Pending {
+    /// Returns an event that concerns no process and has no cause.
+    pub(super) fn from_kind(kind: PendingKind) -> Self {
+        Self {
+            process: ProcessIndex::default(),
+            cause: Cause::default(),
+            kind,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +104,7 @@ impl PendingKind {
     }
 }
 
-/// An event for an engine's handler. It waits in the node's inbox while the node cannot run.
+/// An event for an engine's handler. It waits in the process's inbox while the process cannot run.
 #[derive(Clone, Copy)]
 pub(super) enum Input {
     /// The index of a step.
@@ -126,8 +141,45 @@ pub(super) enum Internal {
     EndDowntime,
     ResumeBackend,
     Accept(ConnectionId),
-    /// The node's oldest running sync completes.
+    /// The process's oldest running sync completes.
     CompleteSync {
         start_count: u32,
     },
+}
+
+/// What a handler does to the world.
+#[derive(Clone, Copy)]
+pub(super) enum Effect {
+    Storage(StorageEffect),
+    /// `sync_number` is `None` for a blocking sync.
+    StartSync {
+        scope: SyncScope,
+        sync_number: Option<u32>,
+    },
+    Connect(ConnectionId),
+    Send(ConnectionId, PayloadId),
+    Close(ConnectionId),
+    Acknowledge(EditId, AcknowledgementLevel),
+    Reject(EditId),
+}
+
+/// One change of the disk, which reads already see.
+#[derive(Clone, Copy)]
+pub(super) struct StorageEffect {
+    pub(super) operation: StorageOperation,
+    pub(super) file: FileId,
+    pub(super) offset: u32,
+    pub(super) length: u32,
+    pub(super) content_hash: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum StorageOperation {
+    Create,
+    Write,
+    /// A batch that deletes a key.
+    WriteWithDeletion,
+    Truncate,
+    Delete,
+    Rename,
 }

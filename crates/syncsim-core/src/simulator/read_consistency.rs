@@ -20,11 +20,15 @@ impl<E: Engine> Simulation<'_, E> {
             let visible_items: Vec<ItemId> = variant.state.keys().copied().collect();
             let mut absent_items = self.model.list_created_items(notebook);
             absent_items.retain(|id| !variant.state.contains_key(id));
-            for (client_index, &client) in variant.clients.iter().enumerate() {
+            for (client_index, &process) in variant.processes.iter().enumerate() {
                 let sample = select_sample(&visible_items, client_index)
                     .chain(select_sample(&absent_items, client_index));
-                let mut reader =
-                    ClientReader::new(&mut self.world, &mut self.clients, client, notebook);
+                let mut reader = ClientReader::new(
+                    &mut self.world,
+                    self.instances[process].get_client_mut(),
+                    process,
+                    notebook,
+                );
                 let result = compare_reads(&mut reader, &variant.state, &visible_items, sample);
                 self.finish_handler(result)?;
             }

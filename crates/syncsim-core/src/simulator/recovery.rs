@@ -6,12 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::node::Crash;
 use super::pending::{Cause, Input, Internal};
+use super::process::Crash;
 use super::simulation::{Abort, Simulation};
 use crate::contract::{AcknowledgementLevel, FaultKind};
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId, NotebookId};
+use crate::index::ProcessIndex;
 use crate::model::Model;
 use crate::oracle::digest::Observation;
 use crate::oracle::recovery::{self, StartKind};
@@ -94,42 +95,49 @@ impl<E: Engine> Simulation<'_, E> {
         )
     }
 
-    fn derive_recovery_cause(&self, purpose: &str, node: u32) -> Cause {
+    fn derive_recovery_cause(&self, purpose: &str, process: ProcessIndex) -> Cause {
         let key = self.world.seed_key.derive_named(purpose);
-        Cause::from_key(key.derive(node.into()))
+        Cause::from_key(key.derive(self.world.processes[process].get_number()))
     }
 
+    /// Crashes every process of `node`.
     fn restart_for_recovery(
         &mut self,
         node: NodeId,
         unsynced_writes: UnsyncedWrites,
     ) -> Result<(), Abort> {
-        let node = node.to_number();
-        let crash = Crash {
-            unsynced_writes,
-            downtime: RECOVERY_DOWNTIME,
-            cause: self.derive_recovery_cause("recovery", node),
-        };
-        self.world.restart_node(node, crash);
-        self.advance_node(node)
+        for &process in self.world.table.clone().list_node_processes(node) {
+            let crash = Crash {
+                unsynced_writes,
+                downtime: RECOVERY_DOWNTIME,
+                cause: self.derive_recovery_cause("recovery", process),
+            };
+            self.world.restart_process(process, crash);
+            self.advance_device(process)?;
+        }
+        Ok(())
     }
 
     fn start_with_empty_disks(&mut self, clients: &[ClientId]) -> Result<(), Abort> {
         for &client in clients {
-            let node = NodeId::Client(client).to_number();
-            let cause = self.derive_recovery_cause("recovery wipe", node);
+            let process = self.world.table.get_main_process(client.into());
+            let cause = self.derive_recovery_cause("recovery wipe", process);
             if Some(client) == self.implicit_member {
-                self.world
-                    .schedule_internal(RECOVERY_DOWNTIME, node, cause, Internal::EndDowntime);
+                self.world.schedule_internal(
+                    RECOVERY_DOWNTIME,
+                    process,
+                    cause,
+                    Internal::EndDowntime,
+                );
             } else {
-                self.world.wipe_device(node, RECOVERY_DOWNTIME, cause);
-                // Whatever the client shows at this start was kept outside its node.
+                self.world.wipe_device(process, RECOVERY_DOWNTIME, cause);
+                // Whatever the client shows at this start was kept outside its device.
                 if E::Model::VIEW_SCHEMA.is_some() {
-                    let inbox = &mut self.world.nodes[node as usize].inbox;
+                    let inbox = &mut self.world.processes[process].inbox;
                     inbox.push_back((Input::Read { message_count: 0 }, cause));
                 }
             }
-            self.advance_node(node)?;
+            self.advance_device(process)?;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::fmt::Write;
 use super::simulation::{Abort, Simulation};
 use crate::contract::Check;
 use crate::engine::Engine;
-use crate::id::{ClientId, NodeId};
+use crate::id::ClientId;
 use crate::oracle::digest::Observation;
 use crate::oracle::settlement;
 use crate::result::HarnessErrorReason;
@@ -28,7 +28,7 @@ const SAMPLED_CLIENT_COUNT: usize = 8;
 /// Event counts at one time, from which later activity is measured.
 #[derive(Default)]
 pub(super) struct ActivityBaseline {
-    node_event_counts: Vec<u64>,
+    process_event_counts: Vec<u64>,
     timer_counts: Vec<(&'static str, u64)>,
 }
 
@@ -52,7 +52,8 @@ impl<E: Engine> Simulation<'_, E> {
         self.begin_idle_period(timeout);
         let baseline = self.measure_activity();
         let connection_counts = self.count_outgoing_connections();
-        let (start, period) = (self.world.now, self.plan.settlement.quiescence_period);
+        let start = self.world.now;
+        let period = self.plan.settlement.quiescence_period;
         let sampled_clients = self.sample_clients();
         let interval = period.0 / PROBE_COUNT;
         for (index, &client) in (0..PROBE_COUNT).zip(sampled_clients.iter().cycle()) {
@@ -74,8 +75,8 @@ impl<E: Engine> Simulation<'_, E> {
     pub(super) fn end_faults(&mut self) -> Result<VirtualTime, Abort> {
         let last_fault_time = self.world.stop_faults(self.plan);
         self.begin_idle_period(last_fault_time);
-        for node in 0..self.world.nodes.len() as u32 {
-            self.advance_node(node)?;
+        for process in self.world.processes.list_indexes() {
+            self.advance_device(process)?;
         }
         Ok(last_fault_time + self.get_settlement_timeout())
     }
@@ -160,31 +161,37 @@ impl<E: Engine> Simulation<'_, E> {
             earlier,
             later,
             timeout_time,
+            |process| self.world.get_client_id(process),
             describe_activity,
         )?)
     }
 
     fn measure_activity(&self) -> ActivityBaseline {
         ActivityBaseline {
-            node_event_counts: self
+            process_event_counts: self
                 .world
-                .nodes
+                .processes
                 .iter()
-                .map(|node| node.handled_event_count)
+                .map(|process| process.handled_event_count)
                 .collect(),
             timer_counts: self.world.counters.timer_counts.clone(),
         }
     }
 
-    /// Names the busiest nodes and timers since `baseline`.
+    /// Names the busiest processes and timers since `baseline`.
     pub(super) fn describe_activity(&self, baseline: &ActivityBaseline) -> String {
-        let nodes = self.world.nodes.iter().enumerate().map(|(number, node)| {
-            let earlier_count = baseline.node_event_counts.get(number).unwrap_or(&0);
-            (
-                NodeId::from_number(number as u32).to_string(),
-                node.handled_event_count - earlier_count,
-            )
-        });
+        let processes = self
+            .world
+            .processes
+            .iter()
+            .enumerate()
+            .map(|(index, process)| {
+                let earlier_count = baseline.process_event_counts.get(index).unwrap_or(&0);
+                (
+                    process.get_node_id().to_string(),
+                    process.handled_event_count - earlier_count,
+                )
+            });
         let timers =
             self.world
                 .counters
@@ -199,7 +206,7 @@ impl<E: Engine> Simulation<'_, E> {
                 });
         format!(
             "busiest nodes: {}; busiest timers: {}",
-            list_busiest(nodes),
+            list_busiest(processes),
             list_busiest(timers)
         )
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use super::context::Context;
 use super::idle::IdleState;
+use super::instance::Instance;
 use super::network::{EndState, PayloadId};
 use super::pending::{Cause, Input, Pending, PendingKind};
 use super::timers::Timer;
@@ -12,10 +13,11 @@ use super::world::World;
 use crate::contract::Contract;
 use crate::contract::EditKind;
 use crate::engine::{
-    BackendConfig, ClientConfig, CloseReason, ConnectionId, Engine, EngineResult, Event, Node,
-    SyncId, TimerId,
+    BackendConfig, ClientConfig, CloseReason, ConnectionId, Engine, EngineResult, Event, SyncId,
+    TimerId,
 };
 use crate::id::{ClientId, MessageKey, NodeId, NotebookId};
+use crate::index::{IndexedVec, ProcessIndex};
 use crate::model::view::ViewLog;
 use crate::oracle::settlement;
 use crate::plan::{Action, Plan};
@@ -52,9 +54,7 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) world: World,
     pub(super) model: E::Model,
     pub(super) view_log: ViewLog,
-    backend: Option<E::Backend>,
-    /// Indexed by client ID.
-    pub(super) clients: Vec<Option<E::Client>>,
+    pub(super) instances: IndexedVec<ProcessIndex, Instance<E>>,
     /// The plan's clients in each notebook.
     pub(super) groups: BTreeMap<NotebookId, Vec<ClientId>>,
     /// A member of every notebook that a plan of version 1 does not list.
@@ -75,8 +75,6 @@ impl<'a, E: Engine> Simulation<'a, E> {
         let contract = engine.get_contract();
         observer.enter_model();
         let implicit_member = plan.find_implicit_member();
-        let last_client = implicit_member.or(plan.clients.last().map(|client| client.id));
-        let client_id_count = last_client.map_or(0, |client| client.0 + 1);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for client in &plan.clients {
             for &notebook in &client.notebooks {
@@ -88,15 +86,15 @@ impl<'a, E: Engine> Simulation<'a, E> {
             .iter()
             .filter(|step| matches!(step.action, Action::Edit(_)))
             .count() as u32;
+        let world = World::new(plan, &contract, observer);
         Self {
             engine,
             plan,
-            world: World::new(plan, &contract, client_id_count + 1, observer),
+            instances: world.processes.map(|_| Instance::Stopped),
+            world,
             model: engine.create_model(plan, &contract),
             view_log: ViewLog::new::<E::Model>(contract.conflict_policy),
             contract,
-            backend: None,
-            clients: (0..client_id_count).map(|_| None).collect(),
             groups,
             implicit_member,
             planned_edit_count,
@@ -110,35 +108,39 @@ impl<'a, E: Engine> Simulation<'a, E> {
     }
 
     pub(super) fn run_until(&mut self, deadline: VirtualTime) -> Result<(), Abort> {
-        self.world.queue.push(
-            deadline,
-            Pending {
-                node: 0,
-                cause: Cause::default(),
-                kind: PendingKind::Deadline,
-            },
-        );
+        self.world
+            .queue
+            .push(deadline, Pending::from_kind(PendingKind::Deadline));
         self.run_events()
     }
 
     /// Runs until a deadline is due or the queue is empty.
     pub(super) fn run_events(&mut self) -> Result<(), Abort> {
-        while let Some((time, Pending { node, cause, kind })) = self.world.queue.pop() {
+        while let Some((
+            time,
+            Pending {
+                process,
+                cause,
+                kind,
+            },
+        )) = self.world.queue.pop()
+        {
+            debug_assert!(time >= self.world.now, "virtual time never goes back");
             self.world.now = time;
             match kind {
-                PendingKind::Input(input) if self.world.nodes[node as usize].is_ready() => {
-                    self.handle_input(node, input, cause)?;
-                    if self.world.nodes[node as usize].triggered_crash.is_some() {
-                        self.advance_node(node)?;
+                PendingKind::Input(input) if self.world.processes[process].is_ready() => {
+                    self.handle_input(process, input, cause)?;
+                    if self.world.processes[process].triggered_crash.is_some() {
+                        self.advance_device(process)?;
                     }
                 }
-                PendingKind::Input(input) => self.world.nodes[node as usize]
+                PendingKind::Input(input) => self.world.processes[process]
                     .inbox
                     .push_back((input, cause)),
                 PendingKind::Internal(event) => {
                     self.world
-                        .handle_internal_event(self.plan, node, event, cause);
-                    self.advance_node(node)?;
+                        .handle_internal_event(self.plan, process, event, cause);
+                    self.advance_device(process)?;
                 }
                 PendingKind::IdleCheck => self.check_timer_activity()?,
                 PendingKind::Deadline => break,
@@ -147,87 +149,109 @@ impl<'a, E: Engine> Simulation<'a, E> {
         Ok(())
     }
 
-    /// Crashes, drops, starts or feeds `node`, as its state demands, until it has nothing to do.
-    pub(super) fn advance_node(&mut self, node: u32) -> Result<(), Abort> {
+    /// Crashes, drops, starts or feeds each process on the device of `process`, as its state
+    /// demands, until none has anything to do.
+    ///
+    /// `process` comes last, so that one blocking sync after another does not starve the others.
+    pub(super) fn advance_device(&mut self, process: ProcessIndex) -> Result<(), Abort> {
         self.finish_handler(Ok(()))?;
+        self.apply_triggered_crash(process);
+        let mut current = process;
+        let mut last = process;
         loop {
-            if let Some(crash) = self.world.nodes[node as usize].triggered_crash.take() {
-                self.world.crash_node(node, crash);
-            }
-            if !self.world.nodes[node as usize].is_running {
-                self.drop_instance(node);
-            }
-            let state = &mut self.world.nodes[node as usize];
-            if state.can_start() {
-                self.start_instance(node)?;
-            } else if state.is_ready()
-                && let Some((input, cause)) = state.inbox.pop_front()
-            {
-                self.handle_input(node, input, cause)?;
-            } else {
+            current = self.world.table.rows[current].next_on_device;
+            if self.advance_process(current)? {
+                last = current;
+            } else if current == last {
                 return Ok(());
             }
         }
     }
 
-    fn drop_instance(&mut self, node: u32) {
-        let instance = match NodeId::from_number(node) {
-            NodeId::Backend => (self.backend.take(), None),
-            NodeId::Client(client) => (None, self.clients[client.0 as usize].take()),
+    /// Returns true if `process` has crashed, which may have stopped or unblocked other processes.
+    #[inline(always)]
+    fn advance_process(&mut self, process: ProcessIndex) -> Result<bool, Abort> {
+        loop {
+            if self.apply_triggered_crash(process) {
+                return Ok(true);
+            }
+            if !self.world.processes[process].is_running() {
+                self.drop_instance(process);
+            }
+            let state = &mut self.world.processes[process];
+            if state.can_start() {
+                self.start_instance(process)?;
+            } else if state.is_ready()
+                && let Some((input, cause)) = state.inbox.pop_front()
+            {
+                self.handle_input(process, input, cause)?;
+            } else {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Returns true if `process` had a crash to apply.
+    #[inline(always)]
+    fn apply_triggered_crash(&mut self, process: ProcessIndex) -> bool {
+        let Some(crash) = self.world.processes[process].triggered_crash.take() else {
+            return false;
         };
-        if instance.0.is_some() || instance.1.is_some() {
-            let start_count = self.world.nodes[node as usize].start_count;
+        self.world.crash_process(process, crash);
+        true
+    }
+
+    fn drop_instance(&mut self, process: ProcessIndex) {
+        let instance = std::mem::replace(&mut self.instances[process], Instance::Stopped);
+        if !matches!(instance, Instance::Stopped) {
+            let state = &self.world.processes[process];
             let key = self.world.seed_key.derive_named("stop");
-            let cause = Cause::from_key(key.derive(node.into()).derive(start_count.into()));
-            self.world.enter_handler(node, Handler::Stop, cause, 0);
+            let key = key
+                .derive(state.get_number())
+                .derive(state.get_start_count().into());
+            self.world
+                .enter_handler(process, Handler::Stop, Cause::from_key(key), 0);
             drop(instance);
             self.world.exit_handler();
         }
     }
 
-    fn start_instance(&mut self, node: u32) -> Result<(), Abort> {
-        let state = &mut self.world.nodes[node as usize];
-        state.is_running = true;
-        state.start_count += 1;
-        let start_count = state.start_count.into();
-        self.world.activity.record_start(node, self.world.now);
-        let key = self
-            .world
-            .seed_key
-            .derive_named("start")
-            .derive(node.into())
-            .derive(start_count);
-        self.world
-            .enter_handler(node, Handler::Start, Cause::from_key(key), start_count);
-        self.world.record_trace(node, || TraceEvent::Started);
-        let result = match NodeId::from_number(node) {
+    fn start_instance(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let start_count = world.get_device_mut(process).count_start();
+        let state = &mut world.processes[process];
+        state.start(start_count);
+        world.activity.record_start(process, world.now);
+        let key = world.seed_key.derive_named("start");
+        let key = key.derive(state.get_number()).derive(start_count.into());
+        world.enter_handler(
+            process,
+            Handler::Start,
+            Cause::from_key(key),
+            start_count.into(),
+        );
+        world.record_trace(process, || TraceEvent::Started);
+        let result = match world.get_node_id(process) {
             NodeId::Backend => {
                 let mut members = self.groups.clone();
                 members
                     .values_mut()
                     .for_each(|clients| clients.extend(self.implicit_member));
-                let backend = self.engine.start_backend(
-                    &mut Context {
-                        world: &mut self.world,
-                    },
-                    &BackendConfig { members },
-                );
-                backend.map(|backend| self.backend = Some(backend))
+                let config = BackendConfig { members };
+                let backend = self.engine.start_backend(&mut Context { world }, &config);
+                backend.map(Instance::Backend)
             }
             NodeId::Client(client) => {
                 let config = ClientConfig {
                     client,
                     notebooks: self.list_notebooks(client),
                 };
-                let instance = self.engine.start_client(
-                    &mut Context {
-                        world: &mut self.world,
-                    },
-                    &config,
-                );
-                instance.map(|instance| self.clients[client.0 as usize] = Some(instance))
+                let world = &mut self.world;
+                let instance = self.engine.start_client(&mut Context { world }, &config);
+                instance.map(Instance::Client)
             }
         };
+        let result = result.map(|instance| self.instances[process] = instance);
         self.finish_handler(result)
     }
 
@@ -242,11 +266,16 @@ impl<'a, E: Engine> Simulation<'a, E> {
         }
     }
 
-    /// Handles an input of a ready node, unless it was meant for an earlier start or a closed end.
+    /// Handles an input of a ready process, unless it was meant for an earlier start or a closed end.
     #[inline(always)]
-    fn handle_input(&mut self, node: u32, input: Input, cause: Cause) -> Result<(), Abort> {
+    fn handle_input(
+        &mut self,
+        process: ProcessIndex,
+        input: Input,
+        cause: Cause,
+    ) -> Result<(), Abort> {
         if cause.get_depth() > self.max_causal_depth || self.world.event_count >= self.event_limit {
-            return Err(self.report_exceeded_limit(node, cause));
+            return Err(self.report_exceeded_limit(process, cause));
         }
         let world = &mut self.world;
         let event = match input {
@@ -254,36 +283,46 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 connection,
                 payload,
                 is_copy,
-            } => return self.handle_message(node, connection, payload, is_copy, cause),
-            Input::Edit(step_index) => return self.apply_edit(step_index, cause),
-            Input::Read { message_count } => return self.apply_read(node, message_count),
-            Input::Timer(timer) => return self.handle_timer(node, timer, cause),
+            } => return self.handle_message(process, connection, payload, is_copy, cause),
+            Input::Edit(step_index) => return self.apply_edit(process, step_index, cause),
+            Input::Read { message_count } => return self.apply_read(process, message_count),
+            Input::Timer(timer) => return self.handle_timer(process, timer, cause),
             Input::Opened(connection) => {
-                let (end, peer_end) = world.get_ends(connection, node);
+                let (end, peer_end) = world.get_ends(connection, process);
                 if end.state != EndState::Opening {
                     return Ok(());
                 }
                 end.state = EndState::Open;
-                let peer = NodeId::from_number(peer_end.node);
-                world.enter_handler(node, Handler::ConnectionOpened, cause, connection.0.into());
-                world.record_trace(node, || TraceEvent::ConnectionOpened { connection, peer });
+                let peer = peer_end.process;
+                let peer = world.get_node_id(peer);
+                world.enter_handler(
+                    process,
+                    Handler::ConnectionOpened,
+                    cause,
+                    connection.0.into(),
+                );
+                world.record_trace(process, || TraceEvent::ConnectionOpened {
+                    connection,
+                    peer,
+                });
                 Event::ConnectionOpened { connection, peer }
             }
             Input::Closed(connection, reason) => {
-                let Some(peer) = world.close_end(node, connection) else {
+                let Some(peer) = world.close_end(process, connection) else {
                     return Ok(());
                 };
                 if reason == CloseReason::Unreachable {
-                    self.check_reconnect_rate(node, cause)?;
+                    self.check_reconnect_rate(process, cause)?;
                 }
                 let world = &mut self.world;
+                let peer = world.get_node_id(peer);
                 world.enter_handler(
-                    node,
+                    process,
                     Handler::ConnectionClosed,
                     cause,
                     u64::from(connection.0) << 8 | reason as u64,
                 );
-                world.record_trace(node, || TraceEvent::ConnectionClosed {
+                world.record_trace(process, || TraceEvent::ConnectionClosed {
                     connection,
                     peer,
                     reason: Some(reason),
@@ -292,35 +331,45 @@ impl<'a, E: Engine> Simulation<'a, E> {
             }
             Input::SyncCompleted { start_count, .. }
             | Input::ConnectivityChanged { start_count, .. }
-                if start_count != world.nodes[node as usize].start_count =>
+                if start_count != world.processes[process].get_start_count() =>
             {
                 return Ok(());
             }
             Input::SyncCompleted { sync_number, .. } => {
-                world.enter_handler(node, Handler::SyncCompleted, cause, sync_number.into());
+                world.enter_handler(process, Handler::SyncCompleted, cause, sync_number.into());
                 Event::SyncCompleted {
                     sync: SyncId(sync_number.into()),
                 }
             }
             Input::ConnectivityChanged { is_online, .. } => {
-                world.enter_handler(node, Handler::ConnectivityChanged, cause, is_online.into());
+                world.enter_handler(
+                    process,
+                    Handler::ConnectivityChanged,
+                    cause,
+                    is_online.into(),
+                );
                 Event::ConnectivityChanged { is_online }
             }
         };
-        self.call_handler(node, event)
+        self.call_handler(process, event)
     }
 
     #[inline(always)]
-    fn handle_timer(&mut self, node: u32, timer: TimerId, mut cause: Cause) -> Result<(), Abort> {
+    fn handle_timer(
+        &mut self,
+        process: ProcessIndex,
+        timer: TimerId,
+        mut cause: Cause,
+    ) -> Result<(), Abort> {
         let world = &mut self.world;
-        let start_count = world.nodes[node as usize].start_count;
-        let removed = world.timers.remove(timer, node);
+        let start_count = world.processes[process].get_start_count();
+        let removed = world.timers.remove(timer, process);
         let Some(fired @ Timer { name, token, .. }) =
             removed.filter(|fired| fired.start_count == start_count)
         else {
             return Ok(());
         };
-        let is_backend = NodeId::from_number(node) == NodeId::Backend;
+        let is_backend = world.get_node_id(process) == NodeId::Backend;
         let had_delay = cause.get_depth() == 0;
         let is_overdue =
             is_backend && !had_delay && world.backend_pause.consume_skipped_timer(name);
@@ -328,11 +377,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
             cause.record_delay(0);
         }
         world.counters.count_timer(name);
-        world.enter_handler(node, Handler::Timer, cause, cause.key.0);
-        world.record_trace(node, || TraceEvent::TimerFired {
+        world.enter_handler(process, Handler::Timer, cause, cause.key.0);
+        world.record_trace(process, || TraceEvent::TimerFired {
             name: Cow::Borrowed(name),
         });
-        self.call_handler(node, Event::Timer { timer, name, token })?;
+        self.call_handler(process, Event::Timer { timer, name, token })?;
         if !is_overdue {
             self.world.meter_timer(&fired);
         }
@@ -345,36 +394,38 @@ impl<'a, E: Engine> Simulation<'a, E> {
     #[inline(always)]
     fn handle_message(
         &mut self,
-        node: u32,
+        process: ProcessIndex,
         connection: ConnectionId,
         payload: PayloadId,
         is_copy: bool,
         cause: Cause,
     ) -> Result<(), Abort> {
-        let (world, message) = (&mut self.world, MessageKey(cause.key.0));
-        let (end, peer_end) = world.get_ends(connection, node);
-        let (is_open, sender) = (end.state == EndState::Open, peer_end.node);
-        if !is_open {
-            world.drop_message((sender, node), message, payload, DropCause::Disconnected);
+        let world = &mut self.world;
+        let message = MessageKey(cause.key.0);
+        let (end, peer_end) = world.get_ends(connection, process);
+        let sender = peer_end.process;
+        if end.state != EndState::Open {
+            world.drop_message(sender, process, message, payload, DropCause::Disconnected);
             return Ok(());
         }
-        world.record_delivery(sender, node, cause);
-        let (peer, buffer) = (NodeId::from_number(sender), world.payloads.take(payload));
+        world.record_delivery(sender, process, cause);
+        let peer = world.get_node_id(sender);
+        let buffer = world.payloads.take(payload);
         let bytes = (buffer.as_deref().or(payload.get_inline_bytes())).unwrap_or_default();
         world.enter_handler(
-            node,
+            process,
             Handler::Message,
             if is_copy { cause.derive(2) } else { cause },
             message.0,
         );
-        world.record_trace(node, || TraceEvent::MessageDelivered {
+        world.record_trace(process, || TraceEvent::MessageDelivered {
             message,
             connection,
             from: peer,
             payload: Cow::Borrowed(bytes),
         });
         let result = self.call_handler(
-            node,
+            process,
             Event::Message {
                 connection,
                 peer,
@@ -386,22 +437,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
     }
 
     #[inline(always)]
-    fn call_handler(&mut self, node: u32, event: Event<'_>) -> Result<(), Abort> {
-        const EXPECTATION: &str = "a ready node has an instance";
+    fn call_handler(&mut self, process: ProcessIndex, event: Event<'_>) -> Result<(), Abort> {
         let context = &mut Context {
             world: &mut self.world,
         };
-        let result = match NodeId::from_number(node) {
-            NodeId::Backend => self
-                .backend
-                .as_mut()
-                .expect(EXPECTATION)
-                .handle_event(context, event),
-            NodeId::Client(client) => self.clients[client.0 as usize]
-                .as_mut()
-                .expect(EXPECTATION)
-                .handle_event(context, event),
-        };
+        let result = self.instances[process].handle_event(context, event);
         self.finish_handler(result)
     }
 
@@ -423,8 +463,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
     }
 
     #[cold]
-    fn report_exceeded_limit(&self, node: u32, cause: Cause) -> Abort {
-        let (node, now) = (NodeId::from_number(node), self.world.now);
+    fn report_exceeded_limit(&self, process: ProcessIndex, cause: Cause) -> Abort {
+        let node = self.world.get_node_id(process);
+        let now = self.world.now;
         let activity = self.describe_activity(&Default::default());
         if cause.get_depth() > self.max_causal_depth {
             return settlement::report_endless_chain(node, now, self.max_causal_depth, &activity)

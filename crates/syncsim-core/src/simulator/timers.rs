@@ -1,13 +1,14 @@
-//! The pending timers of all nodes. A canceled timer stays queued and is skipped when it is due.
+//! The pending timers of all processes. A canceled timer stays queued and is skipped when it is due.
 
 use crate::engine::TimerId;
+use crate::index::ProcessIndex;
 
 #[derive(Clone, Copy)]
 pub(super) struct Timer {
     pub(super) name: &'static str,
     pub(super) token: u64,
-    pub(super) node: u32,
-    /// The start of the node that set the timer.
+    pub(super) process: ProcessIndex,
+    /// The start of the process that set the timer.
     pub(super) start_count: u32,
     /// The number of bits of the delay in microseconds.
     pub(super) delay_magnitude: u8,
@@ -38,10 +39,10 @@ impl Timers {
         (u64::from(*generation) == id.0 >> 32).then_some(timer)
     }
 
-    /// Removes the timer if it is pending on `node`.
+    /// Removes the timer if it is pending on `process`.
     #[inline]
-    pub(super) fn remove(&mut self, id: TimerId, node: u32) -> Option<Timer> {
-        let timer = *self.get(id).filter(|timer| timer.node == node)?;
+    pub(super) fn remove(&mut self, id: TimerId, process: ProcessIndex) -> Option<Timer> {
+        let timer = *self.get(id).filter(|timer| timer.process == process)?;
         let generation = &mut self.slots[id.0 as u32 as usize].0;
         *generation = generation.wrapping_add(1);
         self.free_indexes.push(id.0 as u32);

@@ -1,28 +1,32 @@
 //! The simulated environment: time, queue, network, devices and trace. It holds no engine code.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use super::backend_pause::BackendPause;
 use super::counters::Counters;
+use super::device::Device;
 use super::idle::{HandlerOutput, TimerMeter};
 use super::network::{Conditions, Connection, Payloads};
-use super::node::NodeState;
 use super::pending::{Cause, Input, Internal, Pending, PendingKind};
+use super::process::Process;
 use super::queue::EventQueue;
 use super::storage::Disk;
 use super::timers::Timers;
+use super::tracer::Tracer;
 use crate::activity::ActivityLog;
 use crate::contract::{Contract, FaultKind, TransportMode};
 use crate::distribution::Sampler;
 use crate::id::NodeId;
+use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::ledger::Ledger;
 use crate::plan::Plan;
+use crate::process_table::ProcessTable;
 use crate::random::{Probability, RandomKey};
 use crate::result::Violation;
 use crate::time::{VirtualDuration, VirtualTime};
-use crate::trace::hasher::{Tag, TraceHasher};
-use crate::trace::progress::Progress;
-use crate::trace::{Handler, HandlerFrame, Interest, Observer, TraceEvent, TraceRecord};
+use crate::trace::hasher::Tag;
+use crate::trace::{Handler, HandlerFrame, Observer, TraceEvent, TraceRecord};
 
 /// The kinds of random choice that a handler makes. Each kind is numbered separately, so that one
 /// more timer does not change the key of the next sync.
@@ -37,12 +41,20 @@ pub(super) enum Choice {
 
 #[derive(Default)]
 pub(super) struct RunningHandler {
-    pub(super) node: u32,
+    pub(super) process: ProcessIndex,
     pub(super) cause: Cause,
     /// No crash is triggered during a read, because its edit has already been recorded.
     pub(super) is_read: bool,
     pub(super) output: HandlerOutput,
     choice_counts: [u32; 5],
+}
+
+/// The faults that apply to every process. The default value has none.
+#[derive(Default)]
+pub(super) struct AmbientFaults {
+    pub(super) conditions: Conditions,
+    pub(super) sync_latency: Option<Sampler<VirtualDuration>>,
+    pub(super) fault_points: BTreeMap<String, Probability>,
 }
 
 pub(super) struct World {
@@ -54,8 +66,9 @@ pub(super) struct World {
     pub(super) event_count: u64,
     pub(super) handler: RunningHandler,
     pub(super) queue: EventQueue<Pending>,
-    /// Indexed by node number. Numbers that the plan does not use belong to nodes that never join.
-    pub(super) nodes: Vec<NodeState>,
+    pub(super) table: Rc<ProcessTable>,
+    pub(super) processes: IndexedVec<ProcessIndex, Process>,
+    pub(super) devices: IndexedVec<DeviceIndex, Device>,
     pub(super) timers: Timers,
     /// While timers are stopped, the pending timers and transport timeouts.
     pub(super) stopped_timers: Option<Vec<(VirtualTime, Pending)>>,
@@ -63,9 +76,7 @@ pub(super) struct World {
     pub(super) backend_pause: BackendPause,
     pub(super) connections: Vec<Connection>,
     pub(super) payloads: Payloads,
-    pub(super) conditions: Conditions,
-    pub(super) sync_latency: Option<Sampler<VirtualDuration>>,
-    pub(super) fault_points: BTreeMap<String, Probability>,
+    pub(super) faults: AmbientFaults,
     /// By the index of their `Restore` step.
     pub(super) backups: BTreeMap<u32, Disk>,
     pub(super) is_ordered: bool,
@@ -77,20 +88,13 @@ pub(super) struct World {
     pub(super) counters: Counters,
     /// The first failed assertion or misuse of the context.
     pub(super) violation: Option<Box<Violation>>,
-    pub(super) hasher: TraceHasher,
-    pub(super) interest: Interest,
-    pub(super) observer: Box<dyn Observer>,
-    frame_target: Option<(&'static Progress, VirtualTime)>,
+    pub(super) tracer: Tracer,
     pub(super) scratch_buffer: Vec<u8>,
 }
 
 impl World {
-    pub(super) fn new(
-        plan: &Plan,
-        contract: &Contract,
-        node_count: u32,
-        observer: Box<dyn Observer>,
-    ) -> Self {
+    pub(super) fn new(plan: &Plan, contract: &Contract, observer: Box<dyn Observer>) -> Self {
+        let table = Rc::new(ProcessTable::from_plan(plan));
         Self {
             now: VirtualTime(0),
             plan_delay: VirtualDuration::ZERO,
@@ -98,16 +102,18 @@ impl World {
             event_count: 0,
             handler: RunningHandler::default(),
             queue: EventQueue::new(),
-            nodes: (0..node_count).map(|_| NodeState::new()).collect(),
+            processes: table.rows.map(Process::new),
+            devices: table.device_processes.map(|_| Device::new()),
             timers: Timers::default(),
             stopped_timers: None,
-            timer_meter: TimerMeter::new(plan, contract, node_count),
+            timer_meter: TimerMeter::new(plan, contract, &table),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Vec::new(),
             payloads: Payloads::default(),
-            conditions: Conditions::new(plan, contract),
-            sync_latency: None,
-            fault_points: BTreeMap::new(),
+            faults: AmbientFaults {
+                conditions: Conditions::new(plan, contract),
+                ..AmbientFaults::default()
+            },
             backups: BTreeMap::new(),
             is_ordered: contract.transport_mode == TransportMode::Ordered,
             transport_timeout: contract.transport_timeout,
@@ -116,15 +122,29 @@ impl World {
                 .contains(&FaultKind::HalfOpenConnection),
             allows_rejections: contract.rejects_edits,
             ledger: Ledger::default(),
-            activity: ActivityLog::new(node_count),
+            activity: ActivityLog::new(table.clone()),
             counters: Counters::new(contract),
             violation: None,
-            hasher: TraceHasher::new(),
-            interest: observer.get_interest(),
-            observer,
-            frame_target: None,
+            tracer: Tracer::new(observer),
+            table,
             scratch_buffer: Vec::new(),
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_node_id(&self, process: ProcessIndex) -> NodeId {
+        self.processes[process].get_node_id()
+    }
+
+    /// Returns the device that `process` runs on.
+    #[inline(always)]
+    pub(super) fn get_device(&self, process: ProcessIndex) -> &Device {
+        &self.devices[self.processes[process].get_device()]
+    }
+
+    #[inline(always)]
+    pub(super) fn get_device_mut(&mut self, process: ProcessIndex) -> &mut Device {
+        &mut self.devices[self.processes[process].get_device()]
     }
 
     /// Returns the current time as the plan's steps count it.
@@ -136,14 +156,14 @@ impl World {
     pub(super) fn schedule_input(
         &mut self,
         time: VirtualTime,
-        node: u32,
+        process: ProcessIndex,
         cause: Cause,
         input: Input,
     ) {
         self.queue.push(
             time,
             Pending {
-                node,
+                process,
                 cause,
                 kind: PendingKind::Input(input),
             },
@@ -155,12 +175,12 @@ impl World {
     pub(super) fn schedule_timeout(
         &mut self,
         delay: VirtualDuration,
-        node: u32,
+        process: ProcessIndex,
         cause: Cause,
         input: Input,
     ) {
         let pending = Pending {
-            node,
+            process,
             cause,
             kind: PendingKind::Input(input),
         };
@@ -174,14 +194,14 @@ impl World {
     pub(super) fn schedule_internal(
         &mut self,
         delay: VirtualDuration,
-        node: u32,
+        process: ProcessIndex,
         cause: Cause,
         event: Internal,
     ) {
         self.queue.push(
             self.now + delay,
             Pending {
-                node,
+                process,
                 cause,
                 kind: PendingKind::Internal(event),
             },
@@ -190,26 +210,31 @@ impl World {
 
     /// Prepares for a call into engine code. `input` identifies what the handler receives.
     #[inline(always)]
-    pub(super) fn enter_handler(&mut self, node: u32, handler: Handler, cause: Cause, input: u64) {
-        self.hasher.update(
+    pub(super) fn enter_handler(
+        &mut self,
+        process: ProcessIndex,
+        handler: Handler,
+        cause: Cause,
+        input: u64,
+    ) {
+        let state = &mut self.processes[process];
+        state.handled_event_count += 1;
+        self.tracer.hasher.update(
             Tag::Handler,
-            u64::from(node) << 8 | handler as u64,
+            state.get_number() << 8 | handler as u64,
             self.now.0,
         );
-        self.hasher.update(Tag::Input, 0, input);
+        self.tracer.hasher.update(Tag::Input, 0, input);
         self.handler = RunningHandler {
-            node,
+            process,
             cause,
             is_read: handler == Handler::Read,
             output: HandlerOutput::default(),
             choice_counts: [0; 5],
         };
-        self.nodes[node as usize].handled_event_count += 1;
-        match self.frame_target {
-            Some((progress, end_time)) if self.now < end_time => {
-                progress.set_frame(&self.create_frame(handler));
-            }
-            _ => self.report_frame(handler),
+        match self.tracer.find_frame_target(self.now) {
+            Some(progress) => progress.set_frame(&self.create_frame(handler)),
+            None => self.report_frame(handler),
         }
         self.event_count += 1;
     }
@@ -217,31 +242,27 @@ impl World {
     /// Records that the engine has returned, so that a crash is no longer blamed on it.
     #[inline(always)]
     pub(super) fn exit_handler(&mut self) {
-        match self.frame_target {
-            Some((progress, _)) => progress.enter_model(),
-            None => self.observer.enter_model(),
-        }
+        self.tracer.exit_handler();
     }
 
     #[inline(always)]
     fn create_frame(&self, handler: Handler) -> HandlerFrame {
-        let node = self.handler.node;
+        let process = self.handler.process;
         HandlerFrame {
             event_index: self.event_count,
             time: self.now,
-            node: NodeId::from_number(node),
+            node: self.get_node_id(process),
             handler,
-            wall_clock_micros: self.nodes[node as usize].clock.get_micros(self.now),
+            wall_clock_micros: self.get_device(process).clock.get_micros(self.now),
             random_key: self.handler.cause.key.0,
-            trace_hash: self.hasher.get_hash(),
+            trace_hash: self.tracer.hasher.get_hash(),
             edit_count: self.ledger.get_records().len() as u32,
         }
     }
 
     #[inline(never)]
     fn report_frame(&mut self, handler: Handler) {
-        self.observer.enter_handler(&self.create_frame(handler));
-        self.frame_target = self.observer.get_frame_target();
+        self.tracer.report_frame(&self.create_frame(handler));
     }
 
     /// Returns the cause of the running handler's next choice of this kind.
@@ -254,11 +275,17 @@ impl World {
             .derive(1 << 63 | (choice as u64) << 32 | u64::from(*count))
     }
 
-    /// Returns the cause of the running handler's next message to `peer`. Messages to other nodes
+    /// Returns the cause of the running handler's next message to `peer`. Messages to other processes
     /// do not change it.
     #[inline]
-    pub(super) fn derive_message_cause(&mut self, peer: u32, is_link_working: bool) -> Cause {
-        let (event_count, message_count) = &mut self.nodes[peer as usize].latest_sender;
+    pub(super) fn derive_message_cause(
+        &mut self,
+        peer: ProcessIndex,
+        is_link_working: bool,
+    ) -> Cause {
+        let peer = &mut self.processes[peer];
+        let peer_number = peer.get_number();
+        let (event_count, message_count) = &mut peer.latest_sender;
         *message_count = if *event_count == self.event_count {
             *message_count + 1
         } else {
@@ -268,18 +295,18 @@ impl World {
         self.handler.output.peer_count += u32::from(is_link_working && *message_count == 0);
         self.handler
             .cause
-            .derive(1 << 62 | u64::from(peer) << 32 | u64::from(*message_count))
+            .derive(1 << 62 | peer_number << 32 | u64::from(*message_count))
     }
 
     pub(super) fn create_record<'a>(
         &self,
-        node: Option<u32>,
+        process: Option<ProcessIndex>,
         event: TraceEvent<'a>,
     ) -> TraceRecord<'a> {
         TraceRecord {
             event_index: self.event_count.saturating_sub(1),
             time: self.now,
-            node: node.map(NodeId::from_number),
+            node: process.map(|process| self.get_node_id(process)),
             event,
         }
     }
@@ -288,32 +315,32 @@ impl World {
     #[inline]
     pub(super) fn record_trace<'a>(
         &mut self,
-        node: impl Into<Option<u32>>,
+        process: impl Into<Option<ProcessIndex>>,
         create_event: impl FnOnce() -> TraceEvent<'a>,
     ) {
-        if self.interest.trace {
-            let record = self.create_record(node.into(), create_event());
-            self.observer.record_trace(&record);
+        if self.tracer.get_interest().trace {
+            let record = self.create_record(process.into(), create_event());
+            self.tracer.observer.record_trace(&record);
         }
     }
 
     /// Reports an error that the running handler returned.
     #[cold]
     pub(super) fn report_returned_error(&mut self, error: &crate::engine::EngineError) {
-        let node = self.handler.node;
+        let process = self.handler.process;
         match error.get_invalid_read() {
             Some(read) if self.violation.is_none() => {
                 self.violation =
-                    Some(read.create_violation(NodeId::from_number(node), self.now, &self.ledger));
+                    Some(read.create_violation(self.get_node_id(process), self.now, &self.ledger));
             }
-            _ => self.report_engine_error(node, error.get_kind(), &error.to_string()),
+            _ => self.report_engine_error(process, error.get_kind(), &error.to_string()),
         }
     }
 
     #[cold]
-    pub(super) fn report_engine_error(&mut self, node: u32, kind: &str, message: &str) {
+    pub(super) fn report_engine_error(&mut self, process: ProcessIndex, kind: &str, message: &str) {
         if self.violation.is_none() {
-            let node = NodeId::from_number(node);
+            let node = self.get_node_id(process);
             self.violation = Some(crate::oracle::engine_error::create_violation(
                 node, self.now, kind, message,
             ));

@@ -134,6 +134,7 @@ impl<'a> Report<'a> {
         let is_on_disk = earlier
             .acknowledged_local_at
             .is_some_and(|time| time < later.time)
+            && earlier.process == later.process
             && earlier.disk_replacement_count == later.disk_replacement_count
             && earlier.requirement != Requirement::Rejected;
         earlier.client == later.client

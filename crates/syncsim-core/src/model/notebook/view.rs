@@ -307,6 +307,7 @@ mod tests {
         let mut log = ViewLog::new::<NotebookModel>(ConflictPolicy::default());
         for (index, edit) in (0..).zip(&edits) {
             let record = EditRecord {
+                process: Default::default(),
                 id: EditId(index + 1),
                 client: AUTHOR,
                 notebook: NotebookId(0),
@@ -322,6 +323,7 @@ mod tests {
             log.record_edit::<NotebookModel>(&record, index, edit, &[]);
         }
         let reader = Reader {
+            process: Default::default(),
             client,
             notebook: NotebookId(0),
             start_count: 1,

@@ -17,6 +17,7 @@ use super::history::hash_value;
 use super::{Model, NotebookState};
 use crate::contract::{ConflictPolicy, ConflictScope, RegisterPolicy};
 use crate::id::{ClientId, ItemId, NotebookId};
+use crate::index::ProcessIndex;
 use crate::ledger::EditRecord;
 use crate::time::VirtualTime;
 
@@ -46,6 +47,7 @@ type ReadCells<I> = fn(&ItemCells, &Reader, &I, &mut [Value]) -> Result<(), Inva
 #[derive(Clone, Copy)]
 pub(crate) struct Reader {
     pub client: ClientId,
+    pub process: ProcessIndex,
     pub notebook: NotebookId,
     pub start_count: u32,
     pub disk_replacement_count: u32,

@@ -40,14 +40,14 @@ impl ReadContext<'_> {
         match record.requirement {
             Requirement::Required => false,
             Requirement::Rejected => true,
-            Requirement::Optional if record.client == self.reader.client => {
+            Requirement::Optional if record.process == self.reader.process => {
                 record.disk_replacement_count != self.reader.disk_replacement_count
             }
             Requirement::Optional => {
                 let author = self
                     .evidence
                     .activity
-                    .get_process(record.client, record.start_count);
+                    .get_start(record.client, record.start_count);
                 author
                     .stopped_at
                     .is_some_and(|time| time <= self.reader.time)

@@ -56,7 +56,9 @@ impl ReadContext<'_> {
         } else if self.has_made(write) {
             self.evidence.is_edit_due(record, time, self.is_optimistic)
         } else {
-            record.disk_replacement_count == self.reader.disk_replacement_count
+            // Another process of the client need not have loaded the edit.
+            record.process == self.reader.process
+                && record.disk_replacement_count == self.reader.disk_replacement_count
                 && self
                     .evidence
                     .is_refreshed(record, AcknowledgementLevel::Local, time)
@@ -79,7 +81,7 @@ impl ReadContext<'_> {
     /// Returns true if an earlier process had to write `shown`, and no write has been lost since.
     fn is_persisted(&self, shown: ShownWrite) -> bool {
         let activity = self.evidence.activity;
-        let processes = activity.list_processes(self.reader.client);
+        let processes = activity.list_starts(self.reader.client);
         let processes =
             &processes[shown.start_count as usize - 1..self.reader.start_count as usize - 1];
         let delay = self.evidence.contract.persistence_delay;
@@ -98,13 +100,13 @@ impl ReadContext<'_> {
         let process = self
             .evidence
             .activity
-            .get_process(self.reader.client, self.reader.start_count);
+            .get_start(self.reader.client, self.reader.start_count);
         !levels.contains(&AcknowledgementLevel::Local) && !process.has_stored_data()
     }
 
     /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.
     pub(super) fn is_expected(&self, id: ItemId, index: usize) -> bool {
-        let shown_cells = self.shown_writes.get(&(self.reader.client, id));
+        let shown_cells = self.shown_writes.get(&(self.reader.process, id));
         let item = self.evidence.view_log.items.get(&id);
         item.is_some_and(|item| self.find_own_write(&item.cells[index]).is_some())
             || shown_cells.is_some_and(|cells| self.find_shown_write(cells, index).is_some())

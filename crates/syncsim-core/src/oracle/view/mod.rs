@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 use self::expectation::{Expectation, ShownWrite};
 use crate::activity::ActivityLog;
 use crate::contract::{Check, Contract};
-use crate::id::{ClientId, ItemId};
+use crate::id::ItemId;
+use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger};
 use crate::model::view::{Cell, CellKind, ItemCells, PRESENCE_CELL, Reader, Value, ViewLog, Write};
 use crate::result::{Coverage, Violation};
@@ -31,8 +32,8 @@ const CHECKS: [Check; 4] = [
     Check::LeakedState,
 ];
 
-/// For each cell of each item, the write that each client showed last.
-type ShownWrites = BTreeMap<(ClientId, ItemId), Vec<Option<ShownWrite>>>;
+/// For each cell of each item, the write that each process showed last.
+type ShownWrites = BTreeMap<(ProcessIndex, ItemId), Vec<Option<ShownWrite>>>;
 
 /// What the oracles know about an execution that has ended.
 #[derive(Clone, Copy)]
@@ -85,7 +86,7 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
     let mut is_optimistic = evidence.promises_optimistic_reads();
     for read in &log.reads {
         let reader = read.reader;
-        let key = (reader.client, read.item);
+        let key = (reader.process, read.item);
         let context = ReadContext {
             evidence,
             shown_writes: &shown_writes,

@@ -23,7 +23,7 @@ impl Evidence<'_> {
 
     /// Returns true if, at `time`, a process has had the time to load what earlier ones stored.
     pub(super) fn is_loaded(&self, client: ClientId, start_count: u32, time: VirtualTime) -> bool {
-        let started_at = self.activity.get_process(client, start_count).started_at;
+        let started_at = self.activity.get_start(client, start_count).started_at;
         (self.activity).has_run_for(client, started_at, time, DISPLAY_TIMEOUT)
     }
 

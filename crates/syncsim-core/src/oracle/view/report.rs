@@ -44,7 +44,7 @@ fn create_violation(
     if reader.start_count > 1 {
         let process = evidence
             .activity
-            .get_process(reader.client, reader.start_count);
+            .get_start(reader.client, reader.start_count);
         let line = format!("{} last restarted at {}", reader.client, process.started_at);
         violation.details.push(line);
     }

@@ -1,12 +1,14 @@
-//! Counting how often each timer of each node sends or writes.
+//! Counting how often each timer of each process sends or writes.
 //!
 //! All endless activity passes through a timer, so timers are counted instead of messages. A poll is
 //! then one firing, however many round trips, notebooks and peers it involves.
 
 use crate::contract::Contract;
 use crate::id::NodeId;
+use crate::index::{IndexedVec, ProcessIndex};
 use crate::oracle::settlement::Overload;
 use crate::plan::Plan;
+use crate::process_table::ProcessTable;
 use crate::simulator::timers::Timer;
 use crate::simulator::world::{RunningHandler, World};
 use crate::time::{VirtualDuration, VirtualTime};
@@ -38,7 +40,7 @@ impl HandlerOutput {
     }
 }
 
-/// The timers of one node with one name and similar delays.
+/// The timers of one process with one name and similar delays.
 struct TimerLoad {
     name: &'static str,
     delay_magnitude: u8,
@@ -52,7 +54,8 @@ struct TimerLoad {
 }
 
 #[derive(Default)]
-struct NodeLoad {
+struct ProcessLoad {
+    is_backend: bool,
     timers: Vec<TimerLoad>,
     /// For the backend, the sum over all clients.
     notebook_count: u64,
@@ -68,34 +71,47 @@ pub(in crate::simulator) struct TimerMeter {
     firings_per_minute: u64,
     window_start: VirtualTime,
     initial_edit_count: usize,
-    /// Indexed by node number.
-    nodes: Vec<NodeLoad>,
+    processes: IndexedVec<ProcessIndex, ProcessLoad>,
 }
 
 impl TimerMeter {
-    pub(in crate::simulator) fn new(plan: &Plan, contract: &Contract, node_count: u32) -> Self {
+    pub(in crate::simulator) fn new(
+        plan: &Plan,
+        contract: &Contract,
+        table: &ProcessTable,
+    ) -> Self {
         let mut member_counts = std::collections::BTreeMap::<_, u64>::new();
         for &notebook in plan.clients.iter().flat_map(|client| &client.notebooks) {
             *member_counts.entry(notebook).or_default() += 1;
         }
-        let mut nodes: Vec<_> = (0..node_count).map(|_| NodeLoad::default()).collect();
-        nodes[0].notebook_count = member_counts.values().sum();
-        for client in &plan.clients {
-            let load = &mut nodes[NodeId::Client(client.id).to_number() as usize];
-            let notebooks = client.notebooks.iter();
-            load.notebook_count = notebooks.len() as u64;
-            load.peer_count = notebooks.map(|notebook| member_counts[notebook] - 1).sum();
-        }
-        if let Some(client) = plan.find_implicit_member() {
-            let load = &mut nodes[NodeId::Client(client).to_number() as usize];
-            load.notebook_count = member_counts.len() as u64;
-        }
+        let membership_count = member_counts.values().sum();
+        let implicit_member = plan.find_implicit_member();
+        let processes = table.rows.map(|row| {
+            let mut load = ProcessLoad::default();
+            match row.node {
+                NodeId::Backend => {
+                    load.is_backend = true;
+                    load.notebook_count = membership_count;
+                }
+                NodeId::Client(client) if Some(client) == implicit_member => {
+                    load.notebook_count = member_counts.len() as u64;
+                }
+                NodeId::Client(client) => {
+                    let client = plan.find_client(client);
+                    for notebook in client.iter().flat_map(|client| &client.notebooks) {
+                        load.notebook_count += 1;
+                        load.peer_count += member_counts[notebook] - 1;
+                    }
+                }
+            }
+            load
+        });
         Self {
             next_check_event_count: 0,
             firings_per_minute: contract.idle_budget.into(),
             window_start: VirtualTime::default(),
             initial_edit_count: 0,
-            nodes,
+            processes,
         }
     }
 
@@ -104,18 +120,19 @@ impl TimerMeter {
         VirtualDuration(MINUTE.0 / (POLLING_FACTOR * self.firings_per_minute).max(1))
     }
 
-    pub(super) fn get_notebook_count(&self, node: u32) -> u64 {
-        self.nodes[node as usize].notebook_count.max(1)
+    pub(super) fn get_notebook_count(&self, process: ProcessIndex) -> u64 {
+        self.processes[process].notebook_count.max(1)
     }
 
     /// The backend's budget is for each membership, so its firing counts once for each peer.
     #[inline]
     pub(super) fn record_timer(&mut self, timer: &Timer, handler: &RunningHandler) {
-        let count = match NodeId::from_number(timer.node) {
-            NodeId::Backend => handler.output.peer_count.max(1).into(),
-            NodeId::Client(_) => 1,
+        let process = &mut self.processes[timer.process];
+        let count = match process.is_backend {
+            true => handler.output.peer_count.max(1).into(),
+            false => 1,
         };
-        let loads = &mut self.nodes[timer.node as usize].timers;
+        let loads = &mut process.timers;
         let is_same = |load: &TimerLoad| {
             load.delay_magnitude == timer.delay_magnitude
                 && (std::ptr::eq(load.name, timer.name) || load.name == timer.name)
@@ -158,9 +175,9 @@ impl TimerMeter {
 
 impl TimerLoad {
     /// Returns pairs of a count of firings and the multiple of the budget that it may reach.
-    /// `change_count` is the number of changes of this node's and of the backend's disk.
-    fn list_limits(&self, node: &NodeLoad, change_count: u64) -> [(u64, u64); 3] {
-        let strict_multiple = node.notebook_count.max(1);
+    /// `change_count` is the number of changes of this process's and of the backend's disk.
+    fn list_limits(&self, process: &ProcessLoad, change_count: u64) -> [(u64, u64); 3] {
+        let strict_multiple = process.notebook_count.max(1);
         let polling_multiple = POLLING_FACTOR * strict_multiple;
         let is_writing = 2 * change_count >= self.firing_count;
         let loop_limit = match is_writing {
@@ -171,7 +188,7 @@ impl TimerLoad {
             (polling_multiple, polling_multiple)
         } else if is_writing {
             // A client may store what each of its peers gossips.
-            let gossip_multiple = node.peer_count.clamp(strict_multiple, polling_multiple);
+            let gossip_multiple = process.peer_count.clamp(strict_multiple, polling_multiple);
             (strict_multiple, gossip_multiple)
         } else {
             (strict_multiple, polling_multiple)
@@ -193,9 +210,9 @@ impl World {
         let meter = &mut self.timer_meter;
         meter.window_start = self.now;
         meter.initial_edit_count = self.ledger.get_records().len();
-        for (load, node) in meter.nodes.iter_mut().zip(&self.nodes) {
+        for (load, process) in meter.processes.iter_mut().zip(self.processes.iter()) {
             load.timers.clear();
-            load.initial_change_count = node.disk.change_count;
+            load.initial_change_count = self.devices[process.get_device()].disk.change_count;
         }
     }
 
@@ -206,25 +223,28 @@ impl World {
         let budget = u128::from(meter.firings_per_minute) * u128::from(window.0);
         let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);
         let edit_count = (self.ledger.get_records().len() - meter.initial_edit_count) as u64;
-        let count_changes = |node: usize| {
-            let change_count = self.nodes[node].disk.change_count;
-            change_count.saturating_sub(meter.nodes[node].initial_change_count)
+        let count_changes = |process: ProcessIndex| {
+            let change_count = self.get_device(process).disk.change_count;
+            change_count.saturating_sub(meter.processes[process].initial_change_count)
         };
+        let services = self.table.list_node_processes(NodeId::Backend).iter();
+        let backend_change_count: u64 = services.map(|&service| count_changes(service)).sum();
         let mut overloads = Vec::new();
-        for (node, load) in meter.nodes.iter().enumerate() {
-            let is_backend = node == 0;
+        for (process, load) in meter.processes.iter_indexed() {
+            let is_backend = load.is_backend;
             let edit_multiple = if is_backend {
-                self.nodes.len() as u64
+                self.processes.len() as u64
             } else {
                 1
             };
             let slack = (SLACK_COUNT + FIRINGS_PER_EDIT * edit_count) * edit_multiple;
             for timer in &load.timers {
-                let change_count = count_changes(0) + u64::from(!is_backend) * count_changes(node);
+                let change_count =
+                    backend_change_count + u64::from(!is_backend) * count_changes(process);
                 for (firing_count, multiple) in timer.list_limits(load, change_count) {
                     let admitted_count = budget.saturating_mul(multiple).saturating_add(slack);
                     overloads.extend((firing_count > admitted_count).then_some(Overload {
-                        node: NodeId::from_number(node as u32),
+                        node: self.get_node_id(process),
                         timer_name: timer.name,
                         firing_count,
                         admitted_count,

@@ -12,7 +12,7 @@ mod reconnect_loop;
 use self::meter::MIN_WINDOW;
 pub(super) use self::meter::{HandlerOutput, TimerMeter};
 pub(super) use self::reconnect_loop::ReconnectMeter;
-use super::pending::{Cause, Pending, PendingKind};
+use super::pending::{Pending, PendingKind};
 use super::simulation::{Abort, Simulation};
 use super::timers::Timer;
 use super::world::World;
@@ -24,9 +24,9 @@ use crate::time::VirtualTime;
 /// A timer with a delay of about 17 s or more is not metered, unless it descends from an edit. An
 /// engine may refresh each item that way, and most events of a large plan are such heartbeats.
 const MIN_EXEMPT_MAGNITUDE: u8 = 25;
-/// The meter is evaluated after this many events, plus `CHECK_EVENTS_PER_NODE` for each node.
+/// The meter is evaluated after this many events, plus `CHECK_EVENTS_PER_PROCESS` for each process.
 const CHECK_EVENT_COUNT: u64 = 10_000;
-const CHECK_EVENTS_PER_NODE: u64 = 10;
+const CHECK_EVENTS_PER_PROCESS: u64 = 10;
 /// The events above the budget that start the first probe. Each further one needs twice as many.
 const PROBE_EVENT_COUNT: u64 = 30_000;
 /// Converging may take this many events above the budget, plus the two terms below.
@@ -58,7 +58,7 @@ impl World {
     /// Call it after the handler of `timer`.
     #[inline(always)]
     pub(super) fn meter_timer(&mut self, timer: &Timer) {
-        self.nodes[timer.node as usize]
+        self.processes[timer.process]
             .reconnect_meter
             .record_timer(timer);
         let is_exempt =
@@ -72,13 +72,10 @@ impl World {
     fn record_active_timer(&mut self, timer: &Timer) {
         self.timer_meter.record_timer(timer, &self.handler);
         if self.event_count >= self.timer_meter.next_check_event_count {
-            let interval = CHECK_EVENT_COUNT + CHECK_EVENTS_PER_NODE * self.nodes.len() as u64;
+            let interval =
+                CHECK_EVENT_COUNT + CHECK_EVENTS_PER_PROCESS * self.processes.len() as u64;
             self.timer_meter.next_check_event_count = self.event_count + interval;
-            let check = Pending {
-                node: 0,
-                cause: Cause::default(),
-                kind: PendingKind::IdleCheck,
-            };
+            let check = Pending::from_kind(PendingKind::IdleCheck);
             self.queue.push(self.now, check);
         }
     }

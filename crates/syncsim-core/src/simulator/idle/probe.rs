@@ -24,11 +24,9 @@ impl<E: Engine> Simulation<'_, E> {
                 world.queue.push(time, pending);
             }
         }
-        let conditions = take(&mut world.conditions);
-        let sync_latency = take(&mut world.sync_latency);
-        let fault_points = take(&mut world.fault_points);
-        let armed_crashes: Vec<_> = (world.nodes.iter_mut())
-            .map(|node| take(&mut node.armed_crashes))
+        let faults = take(&mut world.faults);
+        let armed_crashes: Vec<_> = (world.processes.iter_mut())
+            .map(|process| take(&mut process.armed_crashes))
             .collect();
 
         let overload = self.idle.overload.take();
@@ -39,11 +37,9 @@ impl<E: Engine> Simulation<'_, E> {
         self.begin_phase("plan");
         self.restart_idle_measurement(None);
         let world = &mut self.world;
-        world.conditions = conditions;
-        world.sync_latency = sync_latency;
-        world.fault_points = fault_points;
-        for (node, crashes) in world.nodes.iter_mut().zip(armed_crashes) {
-            node.armed_crashes = crashes;
+        world.faults = faults;
+        for (process, crashes) in world.processes.iter_mut().zip(armed_crashes) {
+            process.armed_crashes = crashes;
         }
         let delay = world.now - start;
         world.plan_delay = world.plan_delay + delay;

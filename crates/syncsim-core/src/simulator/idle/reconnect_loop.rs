@@ -4,7 +4,7 @@
 
 use crate::contract::Check;
 use crate::engine::Engine;
-use crate::id::NodeId;
+use crate::index::ProcessIndex;
 use crate::oracle::settlement;
 use crate::simulator::pending::Cause;
 use crate::simulator::simulation::{Abort, Simulation};
@@ -18,7 +18,7 @@ const ATTEMPTS_PER_BACKOFF: u64 = 4;
 /// Attempts without a pause are a failure once they have lasted this long.
 const MAX_LOOP_DURATION: VirtualDuration = VirtualDuration::from_secs(120);
 
-/// The latest sequence of one node's failed connection attempts without a pause between them.
+/// The latest sequence of one process's failed connection attempts without a pause between them.
 #[derive(Default)]
 pub(in crate::simulator) struct ReconnectMeter {
     start: VirtualTime,
@@ -49,16 +49,16 @@ impl ReconnectMeter {
 }
 
 impl<E: Engine> Simulation<'_, E> {
-    /// Call it when a connection attempt of `node` has failed.
+    /// Call it when a connection attempt of `process` has failed.
     pub(in crate::simulator) fn check_reconnect_rate(
         &mut self,
-        node: u32,
+        process: ProcessIndex,
         cause: Cause,
     ) -> Result<(), Abort> {
         let now = self.world.now;
         let min_pause = self.world.timer_meter.get_min_polling_interval();
-        let notebook_count = self.world.timer_meter.get_notebook_count(node);
-        let meter = &mut self.world.nodes[node as usize].reconnect_meter;
+        let notebook_count = self.world.timer_meter.get_notebook_count(process);
+        let meter = &mut self.world.processes[process].reconnect_meter;
         if !meter.record_failure(now, min_pause) {
             return Ok(());
         }
@@ -71,9 +71,9 @@ impl<E: Engine> Simulation<'_, E> {
         {
             return Ok(());
         }
-        let node = NodeId::from_number(node);
+
         Err(settlement::report_reconnect_loop(
-            node,
+            self.world.get_node_id(process),
             meter.start..now,
             meter.failure_count,
             min_pause,

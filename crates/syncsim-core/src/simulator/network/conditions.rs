@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::contract::{Contract, FaultKind, TransportMode};
 use crate::distribution::Sampler;
 use crate::id::{MessageKey, NodeId, StepId};
+use crate::index::ProcessIndex;
 use crate::plan::{Action, MessageFault, MessageSelector, NetworkCondition, Plan};
+use crate::process_table::ProcessTable;
 use crate::random::{Probability, RandomKey};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -16,8 +18,25 @@ const MAX_RETRANSMISSION_JITTER: VirtualDuration = VirtualDuration::from_secs(3)
 /// In ordered mode, at least this share of losses resets the connection. The others stall it.
 const MIN_RESET_PROBABILITY: Probability = Probability(125_000_000);
 
-/// The node numbers of a sender and a receiver.
-pub(super) type Link = (u32, u32);
+/// A sender and a receiver. Steps name their nodes, which few messages need to look up.
+#[derive(Clone, Copy)]
+pub(super) struct Link<'a> {
+    pub(super) sender: ProcessIndex,
+    pub(super) receiver: ProcessIndex,
+    pub(super) table: &'a ProcessTable,
+}
+
+impl Link<'_> {
+    fn get_nodes(self) -> NodePair {
+        (
+            self.table.rows[self.sender].node,
+            self.table.rows[self.receiver].node,
+        )
+    }
+}
+
+/// The nodes of a sender and a receiver.
+type NodePair = (NodeId, NodeId);
 
 /// What happens to one message.
 #[derive(Clone, Copy, Default)]
@@ -32,8 +51,8 @@ pub(super) struct Delivery {
 
 struct Rule<T> {
     step: StepId,
-    from: Option<u32>,
-    to: Option<u32>,
+    from: Option<NodeId>,
+    to: Option<NodeId>,
     value: T,
 }
 
@@ -56,7 +75,7 @@ impl<T> Default for Rules<T> {
 
 impl<T: Clone> Rules<T> {
     #[inline(always)]
-    fn find(&self, link: Link) -> Option<&T> {
+    fn find(&self, link: Link<'_>) -> Option<&T> {
         match &self.universal_value {
             None if !self.rules.is_empty() => self.search_rules(link),
             value => value.as_ref(),
@@ -64,9 +83,10 @@ impl<T: Clone> Rules<T> {
     }
 
     #[cold]
-    fn search_rules(&self, link: Link) -> Option<&T> {
+    fn search_rules(&self, link: Link<'_>) -> Option<&T> {
+        let (sender, receiver) = link.get_nodes();
         let is_match = |rule: &&Rule<T>| {
-            rule.from.is_none_or(|from| from == link.0) && rule.to.is_none_or(|to| to == link.1)
+            rule.from.is_none_or(|from| from == sender) && rule.to.is_none_or(|to| to == receiver)
         };
         (self.rules.iter().rfind(is_match)).map(|rule| &rule.value)
     }
@@ -74,8 +94,8 @@ impl<T: Clone> Rules<T> {
     fn add(&mut self, step: StepId, from: Option<NodeId>, to: Option<NodeId>, value: T) {
         self.rules.push(Rule {
             step,
-            from: from.map(NodeId::to_number),
-            to: to.map(NodeId::to_number),
+            from,
+            to,
             value,
         });
         self.update_universal_value();
@@ -107,9 +127,9 @@ pub(in crate::simulator) struct Conditions {
     loss: Rules<Probability>,
     duplication: Rules<Probability>,
     reordering: Rules<(Probability, Sampler<VirtualDuration>)>,
-    keyed_faults: BTreeMap<(Link, MessageKey), Vec<MessageFault>>,
+    keyed_faults: BTreeMap<(NodePair, MessageKey), Vec<MessageFault>>,
     /// Ascending by time.
-    positional_faults: BTreeMap<Link, VecDeque<PositionalFault>>,
+    positional_faults: BTreeMap<NodePair, VecDeque<PositionalFault>>,
 }
 
 impl Conditions {
@@ -125,10 +145,8 @@ impl Conditions {
             let Action::MessageFault(action) = &step.action else {
                 continue;
             };
-            let (link, fault) = (
-                (action.from.to_number(), action.to.to_number()),
-                action.fault,
-            );
+            let link = (action.from, action.to);
+            let fault = action.fault;
             match action.message {
                 MessageSelector::Key(key) => conditions
                     .keyed_faults
@@ -181,7 +199,7 @@ impl Conditions {
     #[inline(always)]
     pub(super) fn draw_fault_free_delay(
         &self,
-        link: Link,
+        link: Link<'_>,
         key: RandomKey,
     ) -> Option<VirtualDuration> {
         let has_fault = self.has_explicit_faults()
@@ -196,7 +214,7 @@ impl Conditions {
 
     pub(super) fn decide_delivery(
         &mut self,
-        link: Link,
+        link: Link<'_>,
         key: RandomKey,
         now: VirtualTime,
     ) -> Delivery {
@@ -213,32 +231,32 @@ impl Conditions {
     }
 
     #[inline(always)]
-    fn draw_latency(&self, link: Link, key: RandomKey) -> Option<VirtualDuration> {
+    fn draw_latency(&self, link: Link<'_>, key: RandomKey) -> Option<VirtualDuration> {
         Some(self.latency.find(link)?.sample(key))
     }
 
     /// Returns the link's probability of loss, if this message is lost.
     #[inline(always)]
-    fn draw_loss(&self, link: Link, key: RandomKey) -> Option<Probability> {
+    fn draw_loss(&self, link: Link<'_>, key: RandomKey) -> Option<Probability> {
         let &probability = self.loss.find(link)?;
         (key.derive_named("loss").draw_bool(probability)).then_some(probability)
     }
 
     /// Returns the sampler of the added delay, if this message is reordered.
     #[inline(always)]
-    fn draw_reordering(&self, link: Link, key: RandomKey) -> Option<&Sampler<VirtualDuration>> {
+    fn draw_reordering(&self, link: Link<'_>, key: RandomKey) -> Option<&Sampler<VirtualDuration>> {
         let (probability, delay) = self.reordering.find(link)?;
         (key.derive_named("reordering").draw_bool(*probability)).then_some(delay)
     }
 
     #[inline(always)]
-    fn draw_duplication(&self, link: Link, key: RandomKey) -> bool {
+    fn draw_duplication(&self, link: Link<'_>, key: RandomKey) -> bool {
         !self.is_ordered
             && (self.duplication.find(link))
                 .is_some_and(|&probability| key.derive_named("duplication").draw_bool(probability))
     }
 
-    fn draw_delivery(&self, link: Link, key: RandomKey) -> Delivery {
+    fn draw_delivery(&self, link: Link<'_>, key: RandomKey) -> Delivery {
         let mut delivery = Delivery {
             delay: self.draw_latency(link, key.derive_named("latency")),
             ..Delivery::default()
@@ -283,11 +301,12 @@ impl Conditions {
     #[cold]
     fn apply_explicit_faults(
         &mut self,
-        link: Link,
+        link: Link<'_>,
         key: RandomKey,
         now: VirtualTime,
         delivery: &mut Delivery,
     ) {
+        let link = link.get_nodes();
         let is_ordered = self.is_ordered;
         let mut apply_fault = |fault| match fault {
             MessageFault::Drop => delivery.is_dropped = true,
@@ -295,8 +314,8 @@ impl Conditions {
                 delivery.duplicate_delay = (!is_ordered).then_some(delay)
             }
             MessageFault::Delay(delay) => {
-                (delivery.delay, delivery.delay_fault) =
-                    (Some(delay), Some(FaultKind::MessageReordering));
+                delivery.delay = Some(delay);
+                delivery.delay_fault = Some(FaultKind::MessageReordering);
             }
         };
         for &fault in self

@@ -6,7 +6,8 @@ use super::conditions::{Delivery, Link};
 use super::{PROMPT_LATENCY, PayloadId};
 use crate::contract::FaultKind;
 use crate::engine::{CloseReason, ConnectionId};
-use crate::id::{MessageKey, NodeId};
+use crate::id::MessageKey;
+use crate::index::ProcessIndex;
 use crate::plan::MessageFault;
 use crate::simulator::pending::{Cause, Input};
 use crate::simulator::world::World;
@@ -18,19 +19,24 @@ impl World {
     #[inline(always)]
     pub(in crate::simulator) fn send_message(
         &mut self,
-        node: u32,
+        process: ProcessIndex,
         connection: ConnectionId,
         payload: PayloadId,
         cause: Cause,
     ) {
         let content_hash = self.payloads.compute_hash(payload);
-        (self.hasher).update(Tag::Send, connection.0.into(), content_hash);
+        (self.tracer.hasher).update(Tag::Send, connection.0.into(), content_hash);
         let state = &mut self.connections[connection.0 as usize];
-        let is_plain = !state.is_broken && self.interest == Interest::default();
-        let peer_end = state.get_ends(node).1;
-        let peer = peer_end.node;
+        let is_plain = !state.is_broken && self.tracer.get_interest() == Interest::default();
+        let peer_end = state.get_ends(process).1;
+        let peer = peer_end.process;
+        let link = Link {
+            sender: process,
+            receiver: peer,
+            table: &self.table,
+        };
         if is_plain
-            && let Some(delay) = (self.conditions).draw_fault_free_delay((node, peer), cause.key)
+            && let Some(delay) = (self.faults.conditions).draw_fault_free_delay(link, cause.key)
         {
             let arrival = peer_end.reserve_arrival(self.now + delay, self.is_ordered);
             let message = Input::Message {
@@ -40,26 +46,27 @@ impl World {
             };
             return self.schedule_input(arrival, peer, cause, message);
         }
-        self.route_message(node, connection, payload, cause);
+        self.route_message(process, connection, payload, cause);
     }
 
     /// Handles any message, also one that is observed or gets a fault.
     #[inline(never)]
     fn route_message(
         &mut self,
-        node: u32,
+        process: ProcessIndex,
         connection: ConnectionId,
         payload: PayloadId,
         cause: Cause,
     ) {
         let state = &mut self.connections[connection.0 as usize];
         let is_broken = state.is_broken;
-        let peer = state.get_ends(node).1.node;
-        let (message, to) = (MessageKey(cause.key.0), NodeId::from_number(peer));
-        if self.interest.trace {
+        let peer = state.get_ends(process).1.process;
+        let message = MessageKey(cause.key.0);
+        let to = self.get_node_id(peer);
+        if self.tracer.get_interest().trace {
             let payload = Cow::Borrowed(self.payloads.get(&payload));
             let record = self.create_record(
-                Some(node),
+                Some(process),
                 TraceEvent::MessageSent {
                     message,
                     connection,
@@ -67,26 +74,32 @@ impl World {
                     payload,
                 },
             );
-            self.observer.record_trace(&record);
+            self.tracer.observer.record_trace(&record);
         }
         if is_broken {
-            self.time_out_send(node, connection, cause.derive(3));
-            return self.drop_message((node, peer), message, payload, DropCause::Disconnected);
+            self.time_out_send(process, connection, cause.derive(3));
+            return self.drop_message(process, peer, message, payload, DropCause::Disconnected);
         }
         let plan_time = self.get_plan_time();
+        let link = Link {
+            sender: process,
+            receiver: peer,
+            table: &self.table,
+        };
         let delivery = self
+            .faults
             .conditions
-            .decide_delivery((node, peer), cause.key, plan_time);
-        if self.interest.fired_faults {
-            self.report_faults(node, connection, message, delivery);
+            .decide_delivery(link, cause.key, plan_time);
+        if self.tracer.get_interest().fired_faults {
+            self.report_faults(process, connection, message, delivery);
         }
         if delivery.is_dropped {
-            return self.lose_message((node, peer), connection, payload, cause);
+            return self.lose_message(process, peer, connection, payload, cause);
         }
         if let Some(fault) = delivery.delay_fault {
             self.counters.count_fault(fault, 1);
         }
-        let peer_end = self.connections[connection.0 as usize].get_ends(node).1;
+        let peer_end = self.connections[connection.0 as usize].get_ends(process).1;
         let earliest_arrival = peer_end.earliest_arrival;
         let arrival = peer_end.reserve_arrival(
             self.now + delivery.delay.unwrap_or(PROMPT_LATENCY),
@@ -104,7 +117,7 @@ impl World {
         );
         if let Some(delay) = delivery.duplicate_delay {
             self.counters.count_fault(FaultKind::MessageDuplication, 1);
-            self.record_trace(node, || TraceEvent::MessageDuplicated { message, to });
+            self.record_trace(process, || TraceEvent::MessageDuplicated { message, to });
             let payload = self.payloads.duplicate(payload);
             let arrival = earliest_arrival.max(self.now + delay);
             self.schedule_input(
@@ -122,35 +135,40 @@ impl World {
 
     pub(in crate::simulator) fn drop_message(
         &mut self,
-        link: Link,
+        sender: ProcessIndex,
+        receiver: ProcessIndex,
         message: MessageKey,
         payload: PayloadId,
         cause: DropCause,
     ) {
         self.payloads.discard(payload);
-        self.record_trace(link.0, || TraceEvent::MessageDropped {
-            message,
-            to: NodeId::from_number(link.1),
-            cause,
-        });
+        let to = self.get_node_id(receiver);
+        self.record_trace(sender, || TraceEvent::MessageDropped { message, to, cause });
     }
 
     /// An ordered connection cannot have a gap, so it is reset.
     fn lose_message(
         &mut self,
-        link: Link,
+        sender: ProcessIndex,
+        receiver: ProcessIndex,
         connection: ConnectionId,
         payload: PayloadId,
         cause: Cause,
     ) {
         self.counters.count_fault(FaultKind::MessageLoss, 1);
-        self.drop_message(link, MessageKey(cause.key.0), payload, DropCause::Fault);
+        self.drop_message(
+            sender,
+            receiver,
+            MessageKey(cause.key.0),
+            payload,
+            DropCause::Fault,
+        );
         if self.is_ordered {
             self.counters.count_fault(FaultKind::ConnectionReset, 1);
-            self.send_close(link.0, connection, CloseReason::Reset, cause.derive(0));
+            self.send_close(sender, connection, CloseReason::Reset, cause.derive(0));
             self.notify_closed(
                 connection,
-                link.0,
+                sender,
                 PROMPT_LATENCY,
                 CloseReason::Reset,
                 cause.derive(1),
@@ -161,22 +179,21 @@ impl World {
     #[cold]
     fn report_faults(
         &mut self,
-        node: u32,
+        process: ProcessIndex,
         connection: ConnectionId,
         key: MessageKey,
         delivery: Delivery,
     ) {
         let time = self.get_plan_time();
-        let peer_end = self.get_ends(connection, node).1;
+        let peer_end = self.get_ends(connection, process).1;
         if std::mem::replace(&mut peer_end.last_send_time, time) != time {
             peer_end.simultaneous_send_count = 0;
         }
         let skip_count = peer_end.simultaneous_send_count;
         peer_end.simultaneous_send_count += 1;
-        let (from, to) = (
-            NodeId::from_number(node),
-            NodeId::from_number(peer_end.node),
-        );
+        let peer = peer_end.process;
+        let from = self.get_node_id(process);
+        let to = self.get_node_id(peer);
         let faults = if delivery.is_dropped {
             [Some(MessageFault::Drop), None]
         } else {
@@ -188,7 +205,7 @@ impl World {
         for fault in faults.into_iter().flatten() {
             let is_latency =
                 matches!(fault, MessageFault::Delay(_)) && delivery.delay_fault.is_none();
-            self.observer.record_fired_fault(&FiredFault {
+            self.tracer.observer.record_fired_fault(&FiredFault {
                 time,
                 from,
                 to,

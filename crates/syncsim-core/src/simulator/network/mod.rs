@@ -1,4 +1,4 @@
-//! The network: connections between nodes and the messages on them.
+//! The network: connections between processes and the messages on them.
 
 mod conditions;
 mod connection;

@@ -1,0 +1,114 @@
+//! Typed indexes into the tables of one execution.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+
+/// The index type of an [`IndexedVec`].
+pub(crate) trait TableIndex: Copy {
+    fn from_usize(index: usize) -> Self;
+
+    fn to_usize(self) -> usize;
+}
+
+macro_rules! define_index {
+    ($(#[$documentation:meta])* $name:ident, $label:literal) => {
+        $(#[$documentation])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub u32);
+
+        impl TableIndex for $name {
+            #[inline(always)]
+            fn from_usize(index: usize) -> Self {
+                Self(index as u32)
+            }
+
+            #[inline(always)]
+            fn to_usize(self) -> usize {
+                self.0 as usize
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, concat!($label, " {}"), self.0)
+            }
+        }
+    };
+}
+
+define_index!(
+    /// A row of the topology's devices. Unlike an ID, it changes when the shrinker removes a row.
+    DeviceIndex,
+    "device"
+);
+define_index!(
+    /// A row of the topology's processes. A process keeps it across restarts.
+    ProcessIndex,
+    "process"
+);
+
+/// A vector that only `I` indexes.
+#[derive(Clone)]
+pub(crate) struct IndexedVec<I, T> {
+    values: Vec<T>,
+    index_type: PhantomData<I>,
+}
+
+impl<I: TableIndex, T> IndexedVec<I, T> {
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    /// The iterator does not borrow the vector.
+    pub fn list_indexes(&self) -> impl Iterator<Item = I> + use<I, T> {
+        (0..self.values.len()).map(I::from_usize)
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, T> {
+        self.values.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> std::slice::IterMut<'_, T> {
+        self.values.iter_mut()
+    }
+
+    pub fn iter_indexed(&self) -> impl Iterator<Item = (I, &T)> {
+        self.list_indexes().zip(&self.values)
+    }
+
+    /// Returns a vector with one value for each of this one's.
+    pub fn map<U>(&self, create_value: impl FnMut(&T) -> U) -> IndexedVec<I, U> {
+        self.values.iter().map(create_value).collect()
+    }
+}
+
+impl<I, T> FromIterator<T> for IndexedVec<I, T> {
+    fn from_iter<V: IntoIterator<Item = T>>(values: V) -> Self {
+        Self {
+            values: values.into_iter().collect(),
+            index_type: PhantomData,
+        }
+    }
+}
+
+impl<I: TableIndex, T> Index<I> for IndexedVec<I, T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, index: I) -> &T {
+        &self.values[index.to_usize()]
+    }
+}
+
+impl<I: TableIndex, T> IndexMut<I> for IndexedVec<I, T> {
+    #[inline(always)]
+    fn index_mut(&mut self, index: I) -> &mut T {
+        &mut self.values[index.to_usize()]
+    }
+}

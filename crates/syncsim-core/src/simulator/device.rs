@@ -1,0 +1,94 @@
+//! What the processes of one device share: its disk, its wall clock and its network link.
+
+use super::clock::WallClock;
+use super::storage::Disk;
+use crate::index::ProcessIndex;
+
+#[repr(C, align(64))]
+pub(super) struct Device {
+    pub(super) clock: WallClock,
+    /// Faults overlap, so this is the number of reasons for which the link is down.
+    offline_count: u32,
+    /// The starts of all processes.
+    start_count: u32,
+    disk_replacement_count: u32,
+    serial_number_count: u64,
+    /// The process whose blocking sync is running. Only it can have disk changes that are not issued,
+    /// because no other process of the device runs until that sync completes.
+    blocking_process: Option<ProcessIndex>,
+    pub(super) disk: Disk,
+}
+
+impl Device {
+    pub(super) fn new() -> Self {
+        Self {
+            clock: WallClock::default(),
+            offline_count: 0,
+            start_count: 0,
+            disk_replacement_count: 0,
+            serial_number_count: 0,
+            blocking_process: None,
+            disk: Disk::new(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_online(&self) -> bool {
+        self.offline_count == 0
+    }
+
+    /// Returns true if the device was online before.
+    pub(super) fn begin_outage(&mut self) -> bool {
+        self.offline_count += 1;
+        self.offline_count == 1
+    }
+
+    /// Returns true if no other outage remains.
+    pub(super) fn end_outage(&mut self) -> bool {
+        assert!(!self.is_online(), "an outage ends after it began");
+        self.offline_count -= 1;
+        self.is_online()
+    }
+
+    pub(super) fn has_started(&self) -> bool {
+        self.start_count > 0
+    }
+
+    /// Counts the start of a process, and returns its number, from 1 on.
+    pub(super) fn count_start(&mut self) -> u32 {
+        self.start_count += 1;
+        self.start_count
+    }
+
+    pub(super) fn allocate_serial_number(&mut self) -> u64 {
+        self.serial_number_count += 1;
+        self.serial_number_count - 1
+    }
+
+    pub(super) fn get_disk_replacement_count(&self) -> u32 {
+        self.disk_replacement_count
+    }
+
+    pub(super) fn replace_disk(&mut self, disk: Disk) {
+        assert!(
+            self.blocking_process.is_none(),
+            "the processes stop before their disk is replaced"
+        );
+        self.disk = disk;
+        self.disk_replacement_count += 1;
+    }
+
+    pub(super) fn get_blocking_process(&self) -> Option<ProcessIndex> {
+        self.blocking_process
+    }
+
+    /// Records the start of a blocking sync, or for `None` its end.
+    #[inline]
+    pub(super) fn set_blocking_process(&mut self, process: Option<ProcessIndex>) {
+        assert!(
+            self.blocking_process.is_some() != process.is_some(),
+            "the blocking syncs of a device do not overlap"
+        );
+        self.blocking_process = process;
+    }
+}

@@ -1,0 +1,34 @@
+//! The engine's memory of one process.
+
+use super::context::Context;
+use crate::engine::{Engine, EngineResult, Event, Node};
+
+pub(super) enum Instance<E: Engine> {
+    Stopped,
+    Backend(E::Backend),
+    Client(E::Client),
+}
+
+impl<E: Engine> Instance<E> {
+    #[inline(always)]
+    pub(super) fn handle_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: Event<'_>,
+    ) -> EngineResult<()> {
+        match self {
+            Self::Backend(backend) => backend.handle_event(context, event),
+            Self::Client(client) => client.handle_event(context, event),
+            Self::Stopped => unreachable!("a ready process has an instance"),
+        }
+    }
+
+    pub(super) fn get_client_mut(&mut self) -> &mut E::Client {
+        match self {
+            Self::Client(client) => client,
+            Self::Backend(_) | Self::Stopped => {
+                unreachable!("only running clients are read and edited")
+            }
+        }
+    }
+}

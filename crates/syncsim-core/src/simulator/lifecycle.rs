@@ -1,0 +1,139 @@
+//! Stopping, crashing and blocking processes, and what that does to their device.
+//!
+//! A function that is named after the device takes any process of it.
+
+use super::pending::{Cause, Internal};
+use super::process::Crash;
+use super::storage::Disk;
+use super::world::World;
+use crate::contract::FaultKind;
+use crate::id::NodeId;
+use crate::index::ProcessIndex;
+use crate::plan::UnsyncedWrites;
+use crate::time::VirtualDuration;
+use crate::trace::TraceEvent;
+use crate::trace::hasher::Tag;
+
+impl World {
+    /// Calls `apply` for each process that shares a device with `process`, beginning with that one.
+    #[inline]
+    pub(super) fn visit_device_processes(
+        &mut self,
+        process: ProcessIndex,
+        mut apply: impl FnMut(&mut Self, ProcessIndex),
+    ) {
+        let mut current = process;
+        loop {
+            apply(self, current);
+            current = self.table.rows[current].next_on_device;
+            if current == process {
+                return;
+            }
+        }
+    }
+
+    /// Returns the cause of what a fault of the whole device does to `process`.
+    pub(super) fn derive_process_cause(&self, process: ProcessIndex, mut cause: Cause) -> Cause {
+        if self.table.list_device_processes(process)[0] != process {
+            cause.key = cause.key.derive(self.processes[process].get_number());
+        }
+        cause
+    }
+
+    /// Begins or ends the blocking sync of `process`, during which no process of its device runs.
+    #[inline]
+    pub(super) fn set_device_blocked(&mut self, process: ProcessIndex, is_blocked: bool) {
+        let device = self.get_device_mut(process);
+        device.set_blocking_process(is_blocked.then_some(process));
+        self.visit_device_processes(process, |world, process| {
+            world.processes[process].set_blocked(is_blocked)
+        });
+    }
+
+    /// Applies a crash that a step or a trigger has decided on.
+    pub(super) fn crash_process(&mut self, process: ProcessIndex, crash: Crash) {
+        let had_unsynced_writes = self.restart_process(process, crash);
+        let is_torn = had_unsynced_writes && crash.unsynced_writes == UnsyncedWrites::Tear;
+        let fault = match self.get_node_id(process) {
+            NodeId::Backend => FaultKind::BackendCrash,
+            NodeId::Client(_) => FaultKind::ClientCrash,
+        };
+        self.counters
+            .count_fault(FaultKind::TornWrite, is_torn.into());
+        self.counters.count_fault(fault, 1);
+    }
+
+    /// Crashes `process` without counting a fault. Returns whether its disk had unsynced writes.
+    pub(super) fn restart_process(&mut self, process: ProcessIndex, crash: Crash) -> bool {
+        self.record_trace(process, || TraceEvent::Crashed);
+        self.stop_process(process, crash.downtime, crash.cause);
+        self.crash_device(process, crash)
+    }
+
+    /// Applies a crash of the stopped `process` to its device. A power loss stops the other processes
+    /// too. Returns whether the disk had unsynced writes.
+    pub(super) fn crash_device(&mut self, process: ProcessIndex, crash: Crash) -> bool {
+        assert!(
+            !self.processes[process].is_running(),
+            "a process stops before its crash reaches the disk"
+        );
+        if crash.unsynced_writes != UnsyncedWrites::Keep {
+            self.visit_device_processes(process, |world, other| {
+                if world.processes[other].is_running() {
+                    world.record_trace(other, || TraceEvent::Crashed);
+                    let cause = world.derive_process_cause(other, crash.cause);
+                    world.stop_process(other, crash.downtime, cause);
+                }
+            });
+        }
+        let device = self.get_device_mut(process);
+        if device.get_blocking_process().is_some() {
+            // The changes that are not issued belong to another process, which keeps running.
+            return false;
+        }
+        let had_unsynced_writes = device.disk.crash(crash.unsynced_writes, crash.cause.key);
+        self.activity
+            .record_crash(process, crash.unsynced_writes, had_unsynced_writes);
+        had_unsynced_writes
+    }
+
+    pub(super) fn wipe_device(
+        &mut self,
+        process: ProcessIndex,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
+        self.replace_disk(process, Disk::new(), downtime, cause);
+        self.record_trace(process, || TraceEvent::Wiped);
+    }
+
+    /// Stops every process of the device. They start from `disk` after `downtime`.
+    pub(super) fn replace_disk(
+        &mut self,
+        process: ProcessIndex,
+        disk: Disk,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
+        self.visit_device_processes(process, |world, process| {
+            let cause = world.derive_process_cause(process, cause);
+            world.stop_process(process, downtime, cause)
+        });
+        self.activity
+            .record_disk_replacement(process, disk.change_count == 0);
+        self.get_device_mut(process).replace_disk(disk);
+    }
+
+    fn stop_process(&mut self, process: ProcessIndex, downtime: VirtualDuration, cause: Cause) {
+        let number = self.processes[process].get_number();
+        self.tracer.hasher.update(Tag::Crash, number, self.now.0);
+        self.activity.record_stop(process, self.now);
+        self.discard_deferred_effects(process);
+        self.close_connections(process, cause);
+        if self.get_device(process).get_blocking_process() == Some(process) {
+            self.set_device_blocked(process, false);
+        }
+        self.processes[process].stop();
+        self.schedule_internal(downtime, process, cause, Internal::EndDowntime);
+    }
+}

@@ -1,0 +1,187 @@
+//! What the simulator knows about one process, apart from its engine's memory.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::idle::ReconnectMeter;
+use super::pending::{Cause, Effect, Input};
+use super::storage::SyncScope;
+use crate::engine::ConnectionId;
+use crate::id::NodeId;
+use crate::index::DeviceIndex;
+use crate::plan::{CrashTrigger, UnsyncedWrites};
+use crate::process_table::ProcessRow;
+use crate::time::{VirtualDuration, VirtualTime};
+
+#[derive(Clone, Copy)]
+pub(super) struct Crash {
+    pub(super) unsynced_writes: UnsyncedWrites,
+    pub(super) downtime: VirtualDuration,
+    pub(super) cause: Cause,
+}
+
+pub(super) struct RunningSync {
+    pub(super) scope: SyncScope,
+    /// The sync covers the disk's changes before this sequence number.
+    pub(super) end_sequence: u64,
+    /// `None` for a blocking sync.
+    pub(super) sync_number: Option<u32>,
+    pub(super) completion_time: VirtualTime,
+}
+
+/// The fields that every event uses come first, so that they share two cache lines. Faults overlap,
+/// so each state that a fault causes has the number of reasons for it.
+#[repr(C, align(64))]
+pub(super) struct Process {
+    is_running: bool,
+    /// A blocking sync of this or another process of the device is running.
+    is_blocked: bool,
+    suspension_count: u32,
+    start_count: u32,
+    // The next three are copies from the process table.
+    number: u32,
+    node: NodeId,
+    device: DeviceIndex,
+    /// The number of further messages after each of which the client is read.
+    pub(super) pending_read_count: u32,
+    pub(super) handled_event_count: u64,
+    /// The latest handler that sent to this process, and how many messages it sent.
+    pub(super) latest_sender: (u64, u32),
+    pub(super) reconnect_meter: ReconnectMeter,
+    /// The process has crashed inside its current handler, whose further effects are discarded.
+    pub(super) triggered_crash: Option<Crash>,
+    /// Each trigger's count is the number of effects that remain.
+    pub(super) armed_crashes: Vec<(CrashTrigger, Crash)>,
+    downtime_count: u32,
+    pub(super) sync_count: u32,
+    /// The connections that are opening or open.
+    pub(super) connections: BTreeSet<ConnectionId>,
+    /// Empty whenever the process is ready.
+    pub(super) inbox: VecDeque<(Input, Cause)>,
+    /// The effects that follow a blocking sync.
+    pub(super) deferred_effects: VecDeque<(Effect, Cause)>,
+    pub(super) running_syncs: VecDeque<RunningSync>,
+}
+
+impl Process {
+    /// Returns a process in the downtime before its first start.
+    pub(super) fn new(row: &ProcessRow) -> Self {
+        Self {
+            is_running: false,
+            is_blocked: false,
+            suspension_count: 0,
+            start_count: 0,
+            number: row.number,
+            node: row.node,
+            device: row.plan.device,
+            pending_read_count: 0,
+            handled_event_count: 0,
+            latest_sender: (0, 0),
+            reconnect_meter: ReconnectMeter::default(),
+            triggered_crash: None,
+            armed_crashes: Vec::new(),
+            downtime_count: 1,
+            sync_count: 0,
+            connections: BTreeSet::new(),
+            inbox: VecDeque::new(),
+            deferred_effects: VecDeque::new(),
+            running_syncs: VecDeque::new(),
+        }
+    }
+
+    /// Returns [`ProcessRow::number`].
+    #[inline(always)]
+    pub(super) fn get_number(&self) -> u64 {
+        self.number.into()
+    }
+
+    #[inline(always)]
+    pub(super) fn get_node_id(&self) -> NodeId {
+        self.node
+    }
+
+    #[inline(always)]
+    pub(super) fn get_device(&self) -> DeviceIndex {
+        self.device
+    }
+
+    /// Returns the number of the process's latest start among all starts on its device, or 0.
+    #[inline(always)]
+    pub(super) fn get_start_count(&self) -> u32 {
+        self.start_count
+    }
+
+    #[inline(always)]
+    pub(super) fn is_running(&self) -> bool {
+        self.is_running
+    }
+
+    #[inline(always)]
+    pub(super) fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    pub(super) fn is_suspended(&self) -> bool {
+        self.suspension_count > 0
+    }
+
+    /// Whether the process can handle an input now.
+    #[inline]
+    pub(super) fn is_ready(&self) -> bool {
+        self.is_running && !self.is_blocked && self.suspension_count == 0
+    }
+
+    pub(super) fn can_start(&self) -> bool {
+        !self.is_running
+            && !self.is_blocked
+            && self.downtime_count == 0
+            && self.suspension_count == 0
+    }
+
+    /// Whether the process has run without interruption since its start number `start_count`.
+    #[inline]
+    pub(super) fn is_running_since(&self, start_count: u32) -> bool {
+        self.is_running && self.start_count == start_count
+    }
+
+    pub(super) fn start(&mut self, start_count: u32) {
+        assert!(self.can_start(), "a process starts only when it may");
+        assert!(start_count > self.start_count, "start numbers increase");
+        assert!(
+            self.connections.is_empty() && self.deferred_effects.is_empty(),
+            "a process starts without connections and effects"
+        );
+        self.is_running = true;
+        self.start_count = start_count;
+    }
+
+    /// Stops the process, if it runs, and begins a downtime.
+    pub(super) fn stop(&mut self) {
+        self.is_running = false;
+        self.running_syncs.clear();
+        self.begin_downtime();
+    }
+
+    #[inline]
+    pub(super) fn set_blocked(&mut self, is_blocked: bool) {
+        self.is_blocked = is_blocked;
+    }
+
+    pub(super) fn begin_downtime(&mut self) {
+        assert!(!self.is_running, "only a stopped process has a downtime");
+        self.downtime_count += 1;
+    }
+
+    pub(super) fn end_downtime(&mut self) {
+        assert!(self.downtime_count > 0, "a downtime ends after it began");
+        self.downtime_count -= 1;
+    }
+
+    pub(super) fn begin_suspension(&mut self) {
+        self.suspension_count += 1;
+    }
+
+    pub(super) fn end_suspension(&mut self) {
+        assert!(self.is_suspended(), "a suspension ends after it began");
+        self.suspension_count -= 1;
+    }
+}
