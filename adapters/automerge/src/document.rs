@@ -71,10 +71,8 @@ impl Document {
     }
 
     pub fn receive_message(&mut self, connection: ConnectionId, bytes: &[u8]) -> EngineResult<()> {
-        let (state, message) = (
-            self.peers.entry(connection).or_default(),
-            Message::decode(bytes)?,
-        );
+        let state = self.peers.entry(connection).or_default();
+        let message = Message::decode(bytes)?;
         Ok(self.content.sync().receive_sync_message(state, message)?)
     }
 }

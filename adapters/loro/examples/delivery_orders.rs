@@ -65,11 +65,13 @@ fn load_updates(updates: &[Vec<u8>], order: &[usize]) -> LoroResult<LoroDoc> {
 }
 
 fn create_updates(steps: &[Step]) -> Result<Vec<Vec<u8>>, Box<dyn Error>> {
-    let (mut updates, mut nodes) = (Vec::new(), Vec::<Option<TreeID>>::new());
+    let mut updates = Vec::new();
+    let mut nodes = Vec::<Option<TreeID>>::new();
     for (author, known_updates, edit) in steps {
         let document = load_updates(&updates, known_updates)?;
         document.set_peer_id(*author)?;
-        let (version, tree) = (document.oplog_vv(), document.get_tree("tree"));
+        let version = document.oplog_vv();
+        let tree = document.get_tree("tree");
         let mut created_node = None;
         match *edit {
             Edit::Create => created_node = Some(tree.create(None)?),

@@ -63,7 +63,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let scenario = Scenario::parse(&std::fs::read_to_string(path)?)?;
     let engine = RelayEngine::<TimedReplica>::configure(&Default::default())
         .map_err(|error| error.to_string())?;
-    let (start, mut event_count) = (Instant::now(), 0);
+    let start = Instant::now();
+    let mut event_count = 0;
     for seed in 0..seed_count.parse()? {
         let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed))?;
         event_count +=

@@ -31,7 +31,8 @@ impl RandomKey {
     #[inline]
     pub const fn derive_named(self, purpose: &str) -> Self {
         let bytes = purpose.as_bytes();
-        let (mut hash, mut index) = (0xcbf2_9ce4_8422_2325_u64, 0);
+        let mut hash = 0xcbf2_9ce4_8422_2325_u64;
+        let mut index = 0;
         while index < bytes.len() {
             hash = (hash ^ bytes[index] as u64).wrapping_mul(0x0000_0100_0000_01b3);
             index += 1;

@@ -100,7 +100,8 @@ impl fmt::Display for VirtualDuration {
         if self.0 == 0 {
             return formatter.write_str("0s");
         }
-        let (mut remainder, mut separator) = (self.0, "");
+        let mut remainder = self.0;
+        let mut separator = "";
         for (length, unit) in UNITS {
             if remainder >= length {
                 write!(formatter, "{separator}{}{unit}", remainder / length)?;
@@ -131,7 +132,8 @@ impl fmt::Display for ClockOffset {
 /// Parses a duration such as `1h 30m`. Use it instead of `humantime::parse_duration`, which panics
 /// if the terms add up to exactly 2^64 seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    let (mut rest, mut total) = (text, Duration::ZERO);
+    let mut rest = text;
+    let mut total = Duration::ZERO;
     while let Some(unit_start) = rest.find(char::is_alphabetic) {
         let unit_length = rest[unit_start..].find(|character: char| !character.is_alphabetic());
         let (term, tail) =

@@ -34,7 +34,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("start: {:.1?} at the level {level}", start.elapsed());
 
     let start = Instant::now();
-    let (mut cpu_micros, mut peak_memory_bytes, mut event_count, mut hash) = (0, 0, 0, 0);
+    let mut cpu_micros = 0;
+    let mut peak_memory_bytes = 0;
+    let mut event_count = 0;
+    let mut hash = 0;
     let mut outcome_counts = BTreeMap::<String, u64>::new();
     for seed in (0..seed_count).map(Seed) {
         let source = PlanSource::Seed(&scenario, seed);

@@ -139,7 +139,8 @@ async fn team_added_later_is_recognized() {
 
 #[tokio::test]
 async fn stranger_gets_no_reply() {
-    let (farm, other_farm) = (TestFarm::start().await, TestFarm::start().await);
+    let farm = TestFarm::start().await;
+    let other_farm = TestFarm::start().await;
     let authority_certificate_file = farm.load_client().authority_certificate_file;
     let stranger = FarmAccess {
         authority_certificate_file,
@@ -164,7 +165,8 @@ async fn stranger_gets_no_reply() {
 
 #[tokio::test]
 async fn client_refuses_a_node_with_another_identity() {
-    let (farm, other_farm) = (TestFarm::start().await, TestFarm::start().await);
+    let farm = TestFarm::start().await;
+    let other_farm = TestFarm::start().await;
     let tls = TlsContext::load(&farm.load_client()).unwrap();
     for (address, peer) in [(&farm.address, 2), (&other_farm.address, 1)] {
         let connection = Connection::new(&tls, address, Identity::Store(peer));

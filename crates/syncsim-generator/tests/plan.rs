@@ -252,8 +252,9 @@ fn validation_refuses_each_kind_of_malformed_plan() {
         (|plan| plan.steps.reverse(), "follows a step"),
         (
             |plan| {
-                let (trigger, unsynced_writes, downtime) =
-                    (None, UnsyncedWrites::Lose, VirtualDuration::ZERO);
+                let trigger = None;
+                let unsynced_writes = UnsyncedWrites::Lose;
+                let downtime = VirtualDuration::ZERO;
                 let node = NodeId::Client(ClientId(77));
                 plan.steps[0].action = Action::Crash {
                     node,
@@ -294,7 +295,8 @@ proptest! {
         prop_assert_eq!(plan.validate(), Ok(()));
         prop_assert!(list_edits(&plan).count() >= 20);
         prop_assert!(list_edits(&plan).all(|edit| contract.edit_kinds.contains(&edit.kind)));
-        let (generated, disabled) = (collect_fault_kinds(&plan), list_disabled_features(&scenario, &contract));
+        let generated = collect_fault_kinds(&plan);
+        let disabled = list_disabled_features(&scenario, &contract);
         let has_latency = plan.steps.iter().any(|step| step.action.get_kind_name() == "latency");
         prop_assert_eq!(has_latency, is_ordered || contract.survived_faults.contains(&FaultKind::MessageReordering));
         prop_assert!(generated.is_subset(&contract.survived_faults));
@@ -310,7 +312,8 @@ proptest! {
         let mut lines: Vec<_> = Scenario::get_preset_text("quick").unwrap().lines().map(str::to_owned).collect();
         let mut scenario = load_scenario("quick");
         for (line_index, value_index) in replacements {
-            let (mut changed_lines, index) = (lines.clone(), line_index.index(lines.len()));
+            let mut changed_lines = lines.clone();
+            let index = line_index.index(lines.len());
             let Some((key, value)) = lines[index].split_once(" = ") else { continue };
             let values: &[_] = if value.contains('"') { &EXTREME_DURATIONS } else { &EXTREME_NUMBERS };
             changed_lines[index] = format!("{key} = {}", value_index.get(values));

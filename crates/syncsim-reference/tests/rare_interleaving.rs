@@ -39,11 +39,9 @@ fn create_fault(from: NodeId, to: NodeId, fault: MessageFault) -> Action {
 }
 
 fn create_plan() -> Plan {
-    let (backend, late_client, to_duration) = (
-        NodeId::Backend,
-        LATE_CLIENT.into(),
-        VirtualDuration::from_secs,
-    );
+    let backend = NodeId::Backend;
+    let late_client = LATE_CLIENT.into();
+    let to_duration = VirtualDuration::from_secs;
     let crash = Action::Crash {
         node: backend,
         trigger: None,
@@ -94,7 +92,8 @@ fn create_plan() -> Plan {
             action,
         });
     let notebooks = vec![NotebookId(0)];
-    let (scenario, contract) = (Scenario::get_preset("quick").unwrap(), Default::default());
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let contract = Default::default();
     Plan {
         clients: [WRITER, LATE_CLIENT]
             .map(|id| ClientPlan {

@@ -86,7 +86,8 @@ impl ReportPage<'_> {
     }
 
     fn list_campaign_properties(&self) -> Vec<(&'static str, String)> {
-        let (summary, contract) = (self.summary, &self.summary.engine.contract);
+        let summary = self.summary;
+        let contract = &self.summary.engine.contract;
         let options = summary
             .engine_options
             .iter()

@@ -93,8 +93,10 @@ pub fn format_seconds(seconds: f64) -> String {
 
 /// Formats microseconds of virtual time as `[DAYSd ]HH:MM:SS.mmm`.
 pub fn format_timestamp(microseconds: u64) -> String {
-    let (seconds, milliseconds) = (microseconds / 1_000_000, microseconds / 1_000 % 1_000);
-    let (hours, minutes) = (seconds / 3_600 % 24, seconds / 60 % 60);
+    let seconds = microseconds / 1_000_000;
+    let milliseconds = microseconds / 1_000 % 1_000;
+    let hours = seconds / 3_600 % 24;
+    let minutes = seconds / 60 % 60;
     let clock = format!(
         "{hours:02}:{minutes:02}:{:02}.{milliseconds:03}",
         seconds % 60

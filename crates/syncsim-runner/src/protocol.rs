@@ -231,7 +231,8 @@ mod tests {
             for message in &messages {
                 append_message(&mut stream, message);
             }
-            let (mut buffer, mut decoded) = (MessageBuffer::default(), Vec::<String>::new());
+            let mut buffer = MessageBuffer::default();
+            let mut decoded = Vec::<String>::new();
             for chunk in stream.chunks(chunk_bytes) {
                 buffer.push_chunk(chunk);
                 while let Some(bytes) = buffer.pop_message() {

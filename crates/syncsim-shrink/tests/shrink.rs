@@ -171,7 +171,8 @@ fn fault_is_weakened_only_within_the_contract() {
 
 #[test]
 fn exhausted_budget_gives_a_partial_plan_that_still_fails() {
-    let (original, mut execution_count) = (create_plan(1), 0);
+    let original = create_plan(1);
+    let mut execution_count = 0;
     let shrunk = expect_shrunk(run_shrinker(&original, |plan| {
         execution_count += 1;
         // Every candidate but the original hangs.
@@ -190,7 +191,8 @@ fn exhausted_budget_gives_a_partial_plan_that_still_fails() {
 
 #[test]
 fn candidates_have_a_bounded_event_limit() {
-    let (original, mut event_limits) = (create_plan(1), Vec::new());
+    let original = create_plan(1);
+    let mut event_limits = Vec::new();
     expect_shrunk(run_shrinker(&original, |plan| {
         event_limits.push(plan.event_limit);
         fail_if(has_steps(plan, &[5]))

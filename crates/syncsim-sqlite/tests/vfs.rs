@@ -116,7 +116,8 @@ fn directory_sync_makes_the_commit_durable_but_not_the_key_value_store() {
 fn connections_of_one_node_lock_each_other_out() {
     for journal_mode in JOURNAL_MODES {
         let client = async move || {
-            let (writer, other) = (open_database(journal_mode)?, open_database(journal_mode)?);
+            let writer = open_database(journal_mode)?;
+            let other = open_database(journal_mode)?;
             writer.execute_batch("BEGIN IMMEDIATE; INSERT INTO items VALUES (1)")?;
             let error = other.execute_batch("BEGIN IMMEDIATE").unwrap_err();
             assert_eq!(error.sqlite_error_code(), Some(ErrorCode::DatabaseBusy));

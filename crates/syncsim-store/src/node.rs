@@ -87,7 +87,8 @@ impl Node {
         disk.run(|disk| Ok(disk.sync_directory()?)).await?;
         let mut random = fastrand::Rng::with_seed(options.random_seed);
         let boot_id = BootId::new(options.generation, (options.wall_clock)(), random.u64(..));
-        let (transport, error) = (options.transport, fatal_error.clone());
+        let transport = options.transport;
+        let error = fatal_error.clone();
         let node = Arc::new(Self {
             identity,
             admission: options.admission,

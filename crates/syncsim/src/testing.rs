@@ -169,7 +169,8 @@ impl TestRunner {
             }
             Err(error) => Err(error.to_string()),
         };
-        let (first, second) = (execute()?, execute()?);
+        let first = execute()?;
+        let second = execute()?;
         if first != second {
             return Err(format!(
                 "nondeterminism: two executions differ, with the trace hashes {} and {}",

@@ -76,7 +76,8 @@ fn get_version(database: &Connection) -> EngineResult<i64> {
 fn list_changes(database: &Connection, request: &SyncRequest) -> EngineResult<Vec<RowChange>> {
     let mut query =
         database.prepare_cached("SELECT notebook, id, content FROM rows WHERE version > ?")?;
-    let (mut rows, mut changes) = (query.query([request.version])?, Vec::new());
+    let mut rows = query.query([request.version])?;
+    let mut changes = Vec::new();
     while let Some(row) = rows.next()? {
         let notebook = NotebookId(row.get(0)?);
         if request.notebooks.contains(&notebook) {

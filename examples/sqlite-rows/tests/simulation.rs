@@ -215,7 +215,8 @@ fn lost_response_exposes_missing_deduplication() {
 
 #[test]
 fn generated_plans_pass() {
-    let (engine, scenario) = (create_engine(&[]), Scenario::get_preset("quick").unwrap());
+    let engine = create_engine(&[]);
+    let scenario = Scenario::get_preset("quick").unwrap();
     for seed in (0..40).map(Seed) {
         let plan = generate_plan(&scenario, &engine.get_contract(), seed).unwrap();
         let result = execute_exclusively(&engine, &plan);

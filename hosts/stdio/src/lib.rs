@@ -59,7 +59,8 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
         }
         ModelName::Rows => run_engine(task, session, configuration, Box::new(RowModel::new)),
         ModelName::Custom => {
-            let (checker, checks) = (session.clone(), configuration.checks.clone());
+            let checker = session.clone();
+            let checks = configuration.checks.clone();
             let model_factory: ModelFactory<CustomModel> =
                 Box::new(move |_, _| CustomModel::with_checks(checker.clone(), checks.clone()));
             run_engine(task, session, configuration, model_factory)

@@ -64,7 +64,8 @@ impl Team {
                     );
                 }
                 _ => {
-                    let (first, max_count) = (status.spec.seeds.first, 1000);
+                    let first = status.spec.seeds.first;
+                    let max_count = 1000;
                     let request = Request::ListVerdicts {
                         campaign,
                         first,

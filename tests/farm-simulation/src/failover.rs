@@ -23,7 +23,8 @@ pub enum LeaderFault {
 /// Returns the time from the fault until a new write is confirmed.
 pub(crate) async fn measure_outage(world: &World, fault: LeaderFault) -> Duration {
     let farm = FaultInjector::start_farm(world);
-    let (mut busy_team, mut probing_team) = (Team::new(world, "busy"), Team::new(world, "probing"));
+    let mut busy_team = Team::new(world, "busy");
+    let mut probing_team = Team::new(world, "probing");
     tokio::spawn(async move {
         busy_team
             .run_workload(Instant::now() + WORKLOAD_DURATION)

@@ -161,7 +161,8 @@ impl FaultInjector {
     }
 
     fn inject_fault(&mut self, fault: Fault) {
-        let (machine, random) = (self.choose_machine(), self.world.random.clone());
+        let machine = self.choose_machine();
+        let random = self.world.random.clone();
         let loses_disk = matches!(
             fault,
             Fault::EmptyDisk

@@ -72,7 +72,8 @@ async fn wait_until_served(machine: &Machine, request: Request) {
 }
 
 fn check_export(campaign: CampaignId, export: &CampaignExport) -> Result<(), String> {
-    let (status, counts) = (&export.status, export.status.overview.counts);
+    let status = &export.status;
+    let counts = export.status.overview.counts;
     let count_verdicts = |name| {
         let verdicts = export.verdicts.iter().filter_map(|entry| entry.verdict);
         verdicts

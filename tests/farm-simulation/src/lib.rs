@@ -180,7 +180,8 @@ pub fn run_seeds(
     defect: Option<Defect>,
     handle_report: impl FnMut(u64, RunReport) -> bool + Send,
 ) {
-    let (next_seed, handle_report) = (AtomicU64::new(seeds.start), Mutex::new(handle_report));
+    let next_seed = AtomicU64::new(seeds.start);
+    let handle_report = Mutex::new(handle_report);
     let take_seed = || {
         let advance = |seed| (seed < seeds.end).then(|| seed + 1);
         next_seed

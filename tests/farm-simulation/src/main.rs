@@ -38,7 +38,8 @@ fn main() -> ExitCode {
     }
     let job_count = arguments.jobs.or(std::thread::available_parallelism().ok());
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
-    let (mut run_count, mut violation_count) = (0, 0);
+    let mut run_count = 0;
+    let mut violation_count = 0;
     let mut event_counts = BTreeMap::<String, u64>::new();
     run_seeds(
         seeds,

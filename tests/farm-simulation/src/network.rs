@@ -107,7 +107,8 @@ impl Network {
             return Err("connection refused".into());
         };
         let start_exchange = || {
-            let (network, sender) = (self.clone(), sender.clone());
+            let network = self.clone();
+            let sender = sender.clone();
             let (Server { process, node, .. }, handle) = (server.clone(), handle_request.clone());
             tokio::spawn(async move {
                 network
@@ -198,7 +199,8 @@ impl Transport for ClientEndpoint {
         store: StoreId,
         request: &'a Request,
     ) -> BoxFuture<'a, Result<Reply, TransportError>> {
-        let (identity, sent) = (self.identity.clone(), request.clone());
+        let identity = self.identity.clone();
+        let sent = request.clone();
         let handle =
             move |node: Arc<Node>| async move { node.handle_request(identity, sent).await };
         let call = async move {

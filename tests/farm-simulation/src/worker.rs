@@ -91,7 +91,8 @@ pub fn start_worker(world: &World, host: Host, profile: WorkerProfile) -> Proces
         peer_address: None,
         random_seed: world.random.draw_u64(),
     };
-    let (history, handle) = (world.history.clone(), process.clone());
+    let history = world.history.clone();
+    let handle = process.clone();
     tokio::spawn(async move {
         let worker = run_worker_logic(options, backend.client.clone(), &backend);
         if let Some(error) = handle.run_task(worker).await {
@@ -162,7 +163,8 @@ impl Backend for SimulatedBackend {
 
     fn run_job(&self, job: Job) -> BoxFuture<'_, JobOutput> {
         let run = async move {
-            let (start, mut output) = (Instant::now(), JobOutput::default());
+            let start = Instant::now();
+            let mut output = JobOutput::default();
             for seed in job.seeds.iter() {
                 let millis = match job.task {
                     Task::Execute { .. } => &self.profile.execution_millis,

@@ -12,7 +12,8 @@ const JOB_COUNT: usize = 2;
 
 #[test]
 fn no_seed_has_a_violation() {
-    let (mut violations, mut events) = (Vec::new(), BTreeSet::new());
+    let mut violations = Vec::new();
+    let mut events = BTreeSet::new();
     run_seeds(0..100, JOB_COUNT, None, |seed, report| {
         violations.extend(report.violation.map(|violation| (seed, violation)));
         let counts = report.event_counts.into_iter();

@@ -138,7 +138,8 @@ fn remove_documents(request: &mut Request) {
 
 pub fn list_inputs() -> Vec<Vec<u8>> {
     run_in_virtual_time(async {
-        let (farm, mut inputs) = (Farm::default(), Vec::new());
+        let farm = Farm::default();
+        let mut inputs = Vec::new();
         // Recovery from all peers by a copy of the log, an election, and then a snapshot from Raft.
         for node_id in 1..=NODE_COUNT {
             farm.start_node(node_id, 1).await;

@@ -64,7 +64,8 @@ pub fn perform_action(action: &str) -> String {
             std::process::id()
         ),
         "read_addresses" => {
-            let (small, large) = (Box::new(0), vec![0_u8; 1 << 20]);
+            let small = Box::new(0);
+            let large = vec![0_u8; 1 << 20];
             format!(
                 "{small:p} {:p} {:p} {:p}",
                 large.as_ptr(),

@@ -33,10 +33,8 @@ impl Sample {
 
 /// Runs consecutive seeds, up to the seed of the `failure_count`-th failure.
 pub fn run_seeds(arguments: &Arguments, scenario: &Scenario, bugs: &[Bug]) -> Vec<Sample> {
-    let (first_seed, seed_count) = (
-        u64::from(arguments.first_seed),
-        u64::from(arguments.seed_count),
-    );
+    let first_seed = u64::from(arguments.first_seed);
+    let seed_count = u64::from(arguments.seed_count);
     let mut samples = Vec::<Sample>::new();
     let runners = rayon::broadcast(|_| Mutex::new(Runner::start(bugs)));
     loop {

@@ -12,7 +12,8 @@ use crate::statistics::compute_percentile;
 
 /// Returns true if every seed has a plan.
 pub fn print_generation_time(arguments: &Arguments, scenario: &Scenario) -> bool {
-    let (contract, first_seed) = (Contract::default(), u64::from(arguments.first_seed));
+    let contract = Contract::default();
+    let first_seed = u64::from(arguments.first_seed);
     let measure_seed = |seed| {
         let start = Instant::now();
         let plan = generate_plan(scenario, &contract, Seed(seed)).ok()?;

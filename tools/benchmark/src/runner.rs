@@ -43,7 +43,8 @@ impl Runner {
 
     /// Returns the outcome and the CPU seconds that it took.
     pub fn shrink_seed(&mut self, scenario: &Scenario, seed: Seed) -> (Option<ShrinkOutcome>, f64) {
-        let (source, limits) = (PlanSource::Seed(scenario, seed), ExecutionLimits::default());
+        let source = PlanSource::Seed(scenario, seed);
+        let limits = ExecutionLimits::default();
         self.measure_cpu_time(|runner| {
             exit_on_error(runner.0.shrink(source, limits, ShrinkOptions::default())).ok()
         })

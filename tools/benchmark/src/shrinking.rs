@@ -54,7 +54,8 @@ fn print_plan(
         ..
     }: &Measurement,
 ) {
-    let (plan, violation) = (&shrunk.plan, &shrunk.violation);
+    let plan = &shrunk.plan;
+    let violation = &shrunk.violation;
     let steps: String = plan
         .steps
         .iter()

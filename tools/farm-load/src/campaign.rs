@@ -75,7 +75,8 @@ pub fn check_entry(entry: &VerdictEntry) -> Result<()> {
 /// Cancels the campaign if it still runs, and checks each of its verdicts.
 pub async fn check_campaign(client: &FarmClient, campaign: CampaignId) -> Result<CampaignCounts> {
     let counts = client.cancel_campaign(campaign).await?.overview.counts;
-    let (mut next, mut pass_count) = (Some(Seed(0)), 0);
+    let mut next = Some(Seed(0));
+    let mut pass_count = 0;
     while let Some(first) = next {
         let page = client.list_verdicts(campaign, first).await?;
         page.entries.iter().try_for_each(check_entry)?;
@@ -95,7 +96,8 @@ pub async fn check_campaign(client: &FarmClient, campaign: CampaignId) -> Result
 
 /// Checks all campaigns of the client's team, and that they have every confirmed result.
 pub async fn check_team(client: &FarmClient, confirmed_count: u64) -> Result<()> {
-    let (mut saved_count, mut verdict_count) = (0, 0);
+    let mut saved_count = 0;
+    let mut verdict_count = 0;
     for campaign in client.list_campaigns().await? {
         let counts = check_campaign(client, campaign.id).await?;
         saved_count += counts.result_count;

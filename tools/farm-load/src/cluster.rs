@@ -181,10 +181,8 @@ impl Cluster {
     pub fn print_resource_use(&self) -> Result<()> {
         for id in self.list_node_ids() {
             let process = self.get_process(id)?;
-            let (cpu_time, memory) = (
-                process.read_cpu_time()?,
-                process.read_peak_memory_mebibytes()?,
-            );
+            let cpu_time = process.read_cpu_time()?;
+            let memory = process.read_peak_memory_mebibytes()?;
             println!("node {id}: CPU time {cpu_time:.1?}, peak memory {memory} MiB");
         }
         Ok(())

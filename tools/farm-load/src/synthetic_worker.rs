@@ -103,7 +103,8 @@ impl Backend for SyntheticBackend {
 
 pub async fn run_workers(arguments: Arguments) -> Result<()> {
     let farm = WorkerConfig::load(&arguments.config)?.farm;
-    let (mut transports, mut workers) = (Vec::new(), JoinSet::new());
+    let mut transports = Vec::new();
+    let mut workers = JoinSet::new();
     for _ in 0..arguments.worker_count {
         // A shared context would resume TLS sessions, which separate machines cannot.
         let transport = HttpTransport::new(&farm, &TlsContext::load(&farm)?);

@@ -74,7 +74,9 @@ fn measure_simulator(
     };
     let mut costs: Vec<f64> = (0..run_count).map(measure_run).collect();
     costs.sort_by(f64::total_cmp);
-    let (lowest, median, highest) = (costs[0], costs[costs.len() / 2], costs[costs.len() - 1]);
+    let lowest = costs[0];
+    let median = costs[costs.len() / 2];
+    let highest = costs[costs.len() - 1];
     let run_millis = median * expected_count as f64 / 1e6;
     println!(
         "{name}: {median:.1} ns a delivery ({lowest:.1} to {highest:.1}), {run_millis:.0} ms for {expected_count} deliveries"

@@ -29,7 +29,8 @@ pub fn count_deliveries(workload: Workload, seed: u64) -> u64 {
             .spawn(async move {
                 let endpoint = Endpoint::bind(get_address(node)).await.unwrap();
                 if let Some(client) = node.checked_sub(1) {
-                    let (endpoint, start) = (endpoint.clone(), Instant::now());
+                    let endpoint = endpoint.clone();
+                    let start = Instant::now();
                     madsim::task::spawn(async move {
                         for time in workload.list_edit_times(client) {
                             sleep_until(start + time).await;

@@ -29,12 +29,11 @@ pub fn count_deliveries(workload: Workload, seed: u64) -> u64 {
         .map(|name| SocketAddr::new(simulation.lookup(name.as_str()), PORT))
         .collect();
     for (name, node) in names.iter().zip(0_u32..) {
-        let (delivery_count, addresses) = (delivery_count.clone(), addresses.clone());
+        let delivery_count = delivery_count.clone();
+        let addresses = addresses.clone();
         simulation.client(name.as_str(), async move {
-            let (socket, start) = (
-                UdpSocket::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?,
-                Instant::now(),
-            );
+            let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, PORT)).await?;
+            let start = Instant::now();
             let send_edits = async {
                 for time in node
                     .checked_sub(1)

@@ -218,7 +218,8 @@ mod tests {
 
     #[test]
     fn rate_ignores_resumed_verdicts_and_old_samples() {
-        let (start, mut estimator) = (Instant::now(), RateEstimator::default());
+        let start = Instant::now();
+        let mut estimator = RateEstimator::default();
         let mut add_sample =
             |seconds, count| estimator.add_sample(start + Duration::from_secs(seconds), count);
         assert_eq!(add_sample(0, 40_000), None);

@@ -94,7 +94,8 @@ async fn wait_for_campaign(
     target: &CampaignArguments,
     timeout: Option<Duration>,
 ) -> CliResult<ExitStatus> {
-    let (start, client) = (Instant::now(), connect(&target.client)?.client);
+    let start = Instant::now();
+    let client = connect(&target.client)?.client;
     let mut signals = SignalListener::install()?;
     let mut latest_status = None;
     let follow_campaign = async {
@@ -147,10 +148,8 @@ async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {
                 counts.harness_error_count,
             ]
             .map(format_count);
-            let (id, name) = (
-                campaign.id.to_string(),
-                escape_control_characters(&campaign.name),
-            );
+            let id = campaign.id.to_string();
+            let name = escape_control_characters(&campaign.name);
             rows.push(format_row([
                 &id,
                 get_state_name(campaign.state),

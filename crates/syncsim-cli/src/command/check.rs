@@ -219,8 +219,9 @@ impl SampleReport {
 
 /// `attempts` are those of the seeds from 0 on.
 fn summarize_attempts(attempts: Vec<Attempt>) -> SampleReport {
-    let (mut sample, mut coverage, mut total_cpu_micros) =
-        (SampleReport::default(), Coverage::default(), 0);
+    let mut sample = SampleReport::default();
+    let mut coverage = Coverage::default();
+    let mut total_cpu_micros = 0;
     for (attempt, seed) in attempts.into_iter().zip(0..) {
         let ExecutionReport {
             result,
@@ -257,7 +258,8 @@ fn summarize_attempts(attempts: Vec<Attempt>) -> SampleReport {
 }
 
 fn format_report(report: &CheckReport) -> String {
-    let (engine, contract) = (&report.engine, &report.engine.contract);
+    let engine = &report.engine;
+    let contract = &report.engine.contract;
     let format_row = |label: &str, text: &str| {
         format!(
             "{label:<16}{}",
@@ -390,10 +392,8 @@ mod tests {
 
     #[test]
     fn executions_that_differ_are_a_harness_error_in_either_order() {
-        let (pass, fail) = (
-            &Outcome::Pass,
-            &Outcome::Fail(Violation::new(Oracle::Model, "", "")),
-        );
+        let pass = &Outcome::Pass;
+        let fail = &Outcome::Fail(Violation::new(Oracle::Model, "", ""));
         for (first, second, second_hash, expected) in [
             (pass, pass, 0, ExitStatus::Success),
             (fail, fail, 0, ExitStatus::Failure),

@@ -92,13 +92,11 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
             ReplayJson::from(&replay),
         ))
     };
-    let (mut report, mut worst_status) = (
-        DirectoryReport {
-            version: 1,
-            ..Default::default()
-        },
-        ExitStatus::Success,
-    );
+    let mut report = DirectoryReport {
+        version: 1,
+        ..Default::default()
+    };
+    let mut worst_status = ExitStatus::Success;
     for batch in paths.chunks(BATCH_FILE_COUNT) {
         for result in batch
             .par_iter()
@@ -127,10 +125,8 @@ fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<
     worst_status = worst_status.max(report_unreplayed_seeds(directory)?);
     report.outcome = worst_status.get_outcome_name();
     print_result(arguments.json, &report, || {
-        let (passed, failed) = (
-            format_count(report.pass_count),
-            format_count(report.fail_count),
-        );
+        let passed = format_count(report.pass_count);
+        let failed = format_count(report.fail_count);
         let files = format_quantity(paths.len() as u64, "failure file");
         format!(
             "{files}: {passed} passed, {failed} failed, {}",

@@ -148,7 +148,8 @@ impl CampaignRun<'_> {
         mut local_farm: Option<&mut LocalFarm>,
     ) -> CliResult<(Summary, OutputDirectory)> {
         let mut signals = SignalListener::install()?;
-        let (start, timeout) = (self.start, self.arguments.timeout);
+        let start = self.start;
+        let timeout = self.arguments.timeout;
         // A local farm confirms within moments, and after that even a timeout leaves a summary.
         let submission_timeout = timeout.map(|timeout| match local_farm {
             Some(_) => timeout.max(start.elapsed() + LOCAL_SUBMISSION_TIMEOUT),
@@ -183,7 +184,8 @@ impl CampaignRun<'_> {
     }
 
     async fn submit_or_resume(&mut self) -> CliResult<CampaignStatus> {
-        let (input, directory) = (&self.input, &mut self.directory);
+        let input = &self.input;
+        let directory = &mut self.directory;
         directory.save_inputs(&input.build, &input.scenario)?;
         let status = match find_saved_campaign(&self.client, directory, &input.spec).await? {
             Some(status) => status,
@@ -200,7 +202,8 @@ impl CampaignRun<'_> {
 
     /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind.
     async fn follow_campaign(&self, mut status: CampaignStatus) -> CliResult<()> {
-        let (client, campaign) = (&self.client, status.overview.id);
+        let client = &self.client;
+        let campaign = status.overview.id;
         let mut watcher = CampaignWatcher::new(client.clone(), &status);
         while !status.overview.state.has_ended() {
             for group in watcher.take_new_groups(&status) {
@@ -226,7 +229,8 @@ impl CampaignRun<'_> {
     }
 
     fn announce_campaign(&self, status: &CampaignStatus) {
-        let (spec, counts) = (&self.input.spec, status.overview.counts);
+        let spec = &self.input.spec;
+        let counts = status.overview.counts;
         let (verb, progress) = match counts.seed_count - counts.pending_count {
             0 => ("Running", String::new()),
             count => (

@@ -198,7 +198,8 @@ impl CampaignRecord {
         {
             return Some(format!("its {name} is {saved}, not {requested}"));
         }
-        let (saved, requested) = (self.campaign_id?, requested.campaign_id?);
+        let saved = self.campaign_id?;
+        let requested = requested.campaign_id?;
         (saved != requested).then(|| format!("its campaign ID is {saved}, not {requested}"))
     }
 

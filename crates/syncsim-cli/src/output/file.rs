@@ -208,7 +208,8 @@ mod tests {
             file.stage().unwrap()
         };
         write_file_atomically(&path, b"old").unwrap();
-        let (committed, dropped) = (stage_text("committed"), stage_text("dropped"));
+        let committed = stage_text("committed");
+        let dropped = stage_text("dropped");
         assert_eq!(std::fs::read(&path).unwrap(), b"old");
         commit_staged_files(vec![committed]).unwrap();
         drop(dropped);

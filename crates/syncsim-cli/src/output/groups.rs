@@ -148,7 +148,8 @@ impl<'a> GroupAnalyzer<'a> {
 
     fn check_hash_seeds(&self, failure: &Failure) -> Option<HashSeedSensitivity> {
         let shrunk = failure.shrunk_failure.as_ref()?;
-        let (source, limits) = (PlanSource::Plan(&shrunk.plan), self.input.spec.limits);
+        let source = PlanSource::Plan(&shrunk.plan);
+        let limits = self.input.spec.limits;
         self.get_engine()
             .ok()?
             .use_executor(|executor| executor.check_hash_seeds(source, limits, &shrunk.violation))
@@ -174,10 +175,8 @@ impl<'a> GroupAnalyzer<'a> {
                 first.find_divergence_window(&second, plan.barrier)
             );
         }
-        let (source, containment_level) = (
-            PlanSource::Seed(scenario, group.seed),
-            spec.environment.containment_level,
-        );
+        let source = PlanSource::Seed(scenario, group.seed);
+        let containment_level = spec.environment.containment_level;
         let divergence = locate_divergence(
             &engine.build,
             Some(containment_level),
@@ -220,10 +219,8 @@ impl<'a> GroupAnalyzer<'a> {
             _ => {}
         }
         if spec.limits != ExecutionLimits::default() {
-            let (timeout_millis, mebibytes) = (
-                spec.limits.cpu_timeout_millis,
-                spec.limits.memory_limit_bytes >> 20,
-            );
+            let timeout_millis = spec.limits.cpu_timeout_millis;
+            let mebibytes = spec.limits.memory_limit_bytes >> 20;
             group.replay_command +=
                 &format!(" --cpu-timeout {timeout_millis}ms --memory-limit {mebibytes}");
             group.replay_command += &format!(

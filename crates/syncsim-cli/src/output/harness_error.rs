@@ -49,7 +49,8 @@ impl<'a> HarnessErrorLine<'a> {
         let hang_attempt = find_hang_attempt(&entry.attempts)
             .filter(|_| reason == HarnessErrorReason::HandlerTimeout);
         let (cause, message) = explain_harness_error(entry, reason);
-        let (results, attempts) = (&entry.results[..], &entry.attempts[..]);
+        let results = &entry.results[..];
+        let attempts = &entry.attempts[..];
         Self {
             seed: entry.seed,
             reason,
@@ -141,8 +142,10 @@ pub struct HarnessErrorGrouper {
 
 impl HarnessErrorGrouper {
     pub fn add_line(&mut self, line: HarnessErrorLine<'_>) {
-        let (seed, reason, cause, checkpoints) =
-            (line.seed, line.reason, line.cause, line.get_checkpoints());
+        let seed = line.seed;
+        let reason = line.reason;
+        let cause = line.cause;
+        let checkpoints = line.get_checkpoints();
         let location = line.location.map(str::to_owned);
         let group = HarnessErrorGroup {
             reason,

@@ -30,7 +30,8 @@ pub fn find_saved_verdict(directory: &Path, seed: Seed) -> Option<SavedVerdict> 
 
 fn search_lines(mut file: impl Read + Seek, seed: Seed) -> io::Result<Option<SavedVerdict>> {
     // The line of `seed`, if there is one, starts in `low..high`.
-    let (mut low, mut high) = (0, file.seek(SeekFrom::End(0))?);
+    let mut low = 0;
+    let mut high = file.seek(SeekFrom::End(0))?;
     while low < high {
         let middle = low.midpoint(high);
         let line = read_next_line(&mut file, middle)?;

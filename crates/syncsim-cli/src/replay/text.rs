@@ -56,7 +56,8 @@ pub fn format_replay_line(replay: &Replay<'_>) -> String {
 }
 
 fn format_heading(replay: &Replay<'_>) -> String {
-    let (subject, engine) = (replay.subject, &replay.subject.engine);
+    let subject = replay.subject;
+    let engine = &replay.subject.engine;
     let options = join_items(
         engine
             .build

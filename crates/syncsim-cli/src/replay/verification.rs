@@ -66,7 +66,9 @@ impl<'a> Replay<'a> {
 
     /// Executes `subject` and verifies the result. `should_explain` also fills `steps` and `divergence`.
     pub fn execute(subject: &'a ReplaySubject, should_explain: bool) -> CliResult<Self> {
-        let (engine, source, limits) = (&subject.engine, subject.get_plan_source(), subject.limits);
+        let engine = &subject.engine;
+        let source = subject.get_plan_source();
+        let limits = subject.limits;
         let shrunk_plan = subject.get_shrunk_failure().map(|shrunk| &shrunk.plan);
         let explained_plan = shrunk_plan
             .filter(|plan| should_explain && plan.steps.len() <= MAX_EXPLAINED_STEP_COUNT);
@@ -126,7 +128,8 @@ impl<'a> Replay<'a> {
             Attempt::Completed(report)
                 if summarize_result(&report.result) != summarize_result(first) =>
             {
-                let (first, second) = (summarize_result(first), summarize_result(&report.result));
+                let first = summarize_result(first);
+                let second = summarize_result(&report.result);
                 let message = format!(
                     "Two executions of the plan differed.\nOne: {first}\nAnother: {second}"
                 );

@@ -46,7 +46,9 @@ fn list_processes() -> Vec<(i32, i32)> {
 }
 
 fn list_process_tree(root_id: i32) -> BTreeSet<i32> {
-    let (processes, mut tree, mut pending_ids) = (list_processes(), BTreeSet::new(), vec![root_id]);
+    let processes = list_processes();
+    let mut tree = BTreeSet::new();
+    let mut pending_ids = vec![root_id];
     while let Some(id) = pending_ids.pop() {
         tree.insert(id);
         pending_ids.extend(
@@ -121,10 +123,8 @@ fn interrupted_run_writes_consistent_partial_results_and_resumes() {
     workspace.wait_for_verdicts("out/farm");
     send_signal(run.get_process_id(), Signal::INT);
     assert_contains(&run.wait_for_exit(Some(4)), "INCOMPLETE");
-    let (summary, verdicts) = (
-        workspace.read_json("out/summary.json"),
-        workspace.read_verdicts("out"),
-    );
+    let summary = workspace.read_json("out/summary.json");
+    let verdicts = workspace.read_verdicts("out");
     assert_eq!(
         (summary["complete"].as_bool(), verdicts.len()),
         (Some(false), 600)

@@ -40,10 +40,8 @@ fn another_campaign_is_refused_unless_it_overwrites() {
 fn repeated_command_reports_the_saved_results_and_restores_deleted_ones() {
     let workspace = Workspace::new();
     let failure_file = workspace.create_failure_file();
-    let (summary, verdicts) = (
-        workspace.read_json("out/summary.json"),
-        workspace.read_verdicts("out"),
-    );
+    let summary = workspace.read_json("out/summary.json");
+    let verdicts = workspace.read_verdicts("out");
     let windows_text = workspace
         .read_text("small.toml")
         .replace('\n', "\r\n")

@@ -63,7 +63,8 @@ fn each_bug_is_found_shrunk_and_replayed_from_a_copy() {
         ("duplicate_applied", 10),
         ("arrival_order_tiebreak", 10),
     ] {
-        let (workspace, laptop) = (Workspace::new(), Workspace::new());
+        let workspace = Workspace::new();
+        let laptop = Workspace::new();
         let summary = workspace.run_json_command(
             &format!(
                 "{RUN} --seed-count {seed_count} --engine-option bug={bug} --output-directory out"
@@ -83,8 +84,8 @@ fn each_bug_is_found_shrunk_and_replayed_from_a_copy() {
                 "copy/failures/{}.json",
                 line["seed"].as_str().unwrap()
             ));
-            let (shrunk_failure, shrunk_replay) =
-                (&failure["shrunk_failure"], &shrunk["replays"][index]);
+            let shrunk_failure = &failure["shrunk_failure"];
+            let shrunk_replay = &shrunk["replays"][index];
             assert_eq!(original["replays"][index]["trace_hash"], line["trace_hash"]);
             assert_eq!(failure["trace_hash"], line["trace_hash"]);
             assert_eq!(shrunk_replay["trace_hash"], shrunk_failure["trace_hash"]);

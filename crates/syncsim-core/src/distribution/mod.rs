@@ -55,7 +55,8 @@ impl<T: Quantity> Distribution<T> {
             } => (*low, *high),
             Self::Choice(values) => {
                 let units = values.iter().map(|value| value.to_units());
-                let (low, high) = (units.clone().min(), units.max());
+                let low = units.clone().min();
+                let high = units.max();
                 (
                     T::from_units(low.unwrap_or(0)),
                     T::from_units(high.unwrap_or(0)),
@@ -76,7 +77,8 @@ impl<T: Quantity> Distribution<T> {
     /// Returns the distribution with each parameter replaced. `map_value` must be monotonic.
     pub fn map_parameters(&self, map_value: impl Fn(T) -> T) -> Self {
         let (low, high) = self.get_parameter_range();
-        let (low, high) = (map_value(low), map_value(high));
+        let low = map_value(low);
+        let high = map_value(high);
         match self {
             Self::Constant(_) => Self::Constant(low),
             Self::Uniform(..) => Self::Uniform(low, high),
@@ -132,7 +134,8 @@ impl<T: Quantity> Distribution<T> {
 impl<T: Quantity> fmt::Display for Distribution<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (low, high) = self.get_parameter_range();
-        let (low, high) = (low.format_value(), high.format_value());
+        let low = low.format_value();
+        let high = high.format_value();
         match self {
             Self::Constant(_) => formatter.write_str(&low),
             Self::Uniform(..) => write!(formatter, "uniform({low}, {high})"),
@@ -288,8 +291,11 @@ mod tests {
 
         #[test]
         fn extreme_parameters_stay_in_range(first: i64, second: i64, key: u64) {
-            let (low, high) = (first.min(second).max(-i64::MAX), first.max(second));
-            let (first, second, key) = (ClockOffset(first), ClockOffset(second), RandomKey(key));
+            let low = first.min(second).max(-i64::MAX);
+            let high = first.max(second);
+            let first = ClockOffset(first);
+            let second = ClockOffset(second);
+            let key = RandomKey(key);
             let value = Distribution::Uniform(ClockOffset(low), ClockOffset(high)).sample(key);
             prop_assert!((low..=high).contains(&value.0));
             let value = Distribution::LogNormal { median: first, p99: second }.sample(key);

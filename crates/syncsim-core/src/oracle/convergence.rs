@@ -22,11 +22,10 @@ pub(crate) fn check_groups<M: Model>(
     };
     let mut by_size: Vec<_> = variants.iter().collect();
     by_size.sort_by_key(|variant| Reverse(variant.clients.len()));
-    let (first, second) = (by_size[0], by_size[1]);
-    let (first_clients, second_clients) = (
-        describe_clients(&first.clients),
-        describe_clients(&second.clients),
-    );
+    let first = by_size[0];
+    let second = by_size[1];
+    let first_clients = describe_clients(&first.clients);
+    let second_clients = describe_clients(&second.clients);
     let message = format!(
         "{notebook} has {} different states after settling: that of {second_clients} differs from that of {first_clients}",
         variants.len()

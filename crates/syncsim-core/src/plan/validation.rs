@@ -40,7 +40,8 @@ impl Plan {
     }
 
     fn check_header(&self) -> Result<(), String> {
-        let (version, event_limit) = (self.version, self.event_limit);
+        let version = self.version;
+        let event_limit = self.event_limit;
         require!(
             (1..=PLAN_VERSION).contains(&version),
             "version {version} is not supported; this syncsim reads versions 1 to {PLAN_VERSION}"
@@ -103,7 +104,8 @@ impl Plan {
         let mut used_id_bits = vec![0_u64; highest_id.0 as usize / 64 + 1];
         let mut previous_time = Default::default();
         for Step { id, at, action } in &self.steps {
-            let (word, bit) = (&mut used_id_bits[id.0 as usize / 64], 1 << (id.0 % 64));
+            let word = &mut used_id_bits[id.0 as usize / 64];
+            let bit = 1 << (id.0 % 64);
             require!(*word & bit == 0, "{id} occurs twice");
             *word |= bit;
             require!(
@@ -131,7 +133,9 @@ impl Plan {
         }
         match action {
             Action::Edit(edit) => {
-                let (client, notebook, size) = (edit.client, edit.notebook, edit.size_bytes);
+                let client = edit.client;
+                let notebook = edit.notebook;
+                let size = edit.size_bytes;
                 require!(
                     self.is_member(client, notebook),
                     "{client} is not a member of {notebook}"

@@ -61,7 +61,8 @@ impl Execution {
                     EditKind::NOTEBOOK_KINDS[if index < 8 { index } else { 2 + index % 6 }].clone()
                 }
             };
-            let (target, selector) = (draw("target", 5) as u32, draw("selector", 1 << 32) as u32);
+            let target = draw("target", 5) as u32;
+            let selector = draw("selector", 1 << 32) as u32;
             let mut intent = create_intent(client as u32, kind, target, selector);
             intent.size_bytes = 1 << draw("size", 8);
             intent.non_ascii = draw("non_ascii", 4) == 0;

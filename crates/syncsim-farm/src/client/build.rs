@@ -39,7 +39,8 @@ impl FarmClient {
                     .chunks(BUILD_CHUNK_BYTES)
                     .nth(index)
                     .unwrap_or_default();
-                let (index, chunk) = (index as u32, BuildChunk::compress(content));
+                let index = index as u32;
+                let chunk = BuildChunk::compress(content);
                 self.call_leader(&Request::PutBuildChunk {
                     build,
                     index,

@@ -30,7 +30,8 @@ impl FarmClient {
         spec: &CampaignSpec,
     ) -> Result<CampaignStatus, ClientError> {
         spec.validate()?;
-        let (idempotency_key, spec) = (idempotency_key.to_owned(), Box::new(spec.clone()));
+        let idempotency_key = idempotency_key.to_owned();
+        let spec = Box::new(spec.clone());
         self.call_for_status(Request::SubmitCampaign {
             idempotency_key,
             spec,

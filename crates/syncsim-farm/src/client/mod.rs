@@ -222,7 +222,8 @@ impl FarmClient {
         .map_err(|_| format!("store node {store} did not answer within {reply_timeout:?}"))
         .and_then(|result| result.map_err(|error| error.0))
         .map_err(ClientError::Unreachable)?;
-        let (expected, actual) = (self.shared.cluster_id, reply.cluster_id);
+        let expected = self.shared.cluster_id;
+        let actual = reply.cluster_id;
         if actual != expected {
             return Err(ClientError::WrongCluster { expected, actual });
         }

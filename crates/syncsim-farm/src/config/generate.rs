@@ -122,7 +122,8 @@ impl FarmDirectory {
     pub fn set_store_addresses(&self, addresses: &[String]) -> Result<(), ConfigError> {
         let worker_path = self.get_worker_config_path();
         let mut worker: WorkerConfig = read_toml(&worker_path)?;
-        let (old_count, new_count) = (worker.farm.store_addresses.len(), addresses.len());
+        let old_count = worker.farm.store_addresses.len();
+        let new_count = addresses.len();
         if old_count != new_count {
             let message = format!("the farm has {old_count} store nodes, not {new_count}");
             return Err(ConfigError::from_message(&worker_path, message));

@@ -206,7 +206,8 @@ pub fn split_address(address: &str) -> Option<(&str, u16)> {
 impl ConfigFile for StoreConfig {
     fn validate(&self) -> Result<(), String> {
         validate_access(self.version, &self.farm)?;
-        let (node_id, store_count) = (self.node_id, self.farm.store_addresses.len() as u64);
+        let node_id = self.node_id;
+        let store_count = self.farm.store_addresses.len() as u64;
         let lease_timeout = self.scheduler.lease_timeout;
         if !(1..=store_count).contains(&node_id) {
             return Err(format!(

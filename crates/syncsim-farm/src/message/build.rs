@@ -34,7 +34,8 @@ impl BuildManifest {
 
     /// Checks the size and the chunk count.
     pub fn validate(&self) -> Result<(), FarmError> {
-        let (size_bytes, chunk_count) = (self.size_bytes, self.chunk_digests.len() as u64);
+        let size_bytes = self.size_bytes;
+        let chunk_count = self.chunk_digests.len() as u64;
         if !(1..=MAX_BUILD_BYTES).contains(&size_bytes) {
             return Err(FarmError::InvalidRequest(format!(
                 "the build has {size_bytes} bytes, but must have 1 to {MAX_BUILD_BYTES}"

@@ -18,10 +18,8 @@ impl Generator<'_> {
             .features
             .is_fault_enabled("clock_drift", FaultKind::ClockDrift);
         for client in self.list_clients() {
-            let (node, key) = (
-                client.into(),
-                self.key.derive_named("clocks").derive(client.0.into()),
-            );
+            let node = client.into();
+            let key = self.key.derive_named("clocks").derive(client.0.into());
             let offset = clocks.offset.sample(key.derive_named("offset"));
             if has_offsets && offset.0 != 0 {
                 let offset = offset.clamp(ClockOffset(-MAX_CLOCK_OFFSET.0), MAX_CLOCK_OFFSET);

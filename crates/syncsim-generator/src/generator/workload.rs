@@ -107,10 +107,8 @@ fn schedule_edits(
     duration: VirtualDuration,
     key: RandomKey,
 ) -> Vec<ScheduledEdit> {
-    let (lengths, gaps) = (
-        Sampler::new(&workload.burst_length),
-        Sampler::new(&workload.burst_gap),
-    );
+    let lengths = Sampler::new(&workload.burst_length);
+    let gaps = Sampler::new(&workload.burst_gap);
     let conflict_delays = Sampler::new(&CONFLICT_DELAY);
     let conflict_probability = workload.conflict_probability.sample(key);
     let mut edits: Vec<ScheduledEdit> = Vec::with_capacity(edit_count);

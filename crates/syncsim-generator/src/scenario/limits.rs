@@ -246,10 +246,8 @@ fn check_connectivity_cycles(scenario: &Scenario) -> Validation {
 }
 
 fn check_phase(scenario: &Scenario, phase: &Phase) -> Validation {
-    let (zero, duration) = (
-        VirtualDuration::ZERO,
-        scenario.duration.get_parameter_range().1,
-    );
+    let zero = VirtualDuration::ZERO;
+    let duration = scenario.duration.get_parameter_range().1;
     check_keys!(phase, zero, duration, start);
     check_keys!(phase, zero, MAX_DURATION, duration, reconnect_window);
     check_keys!(phase, 0, MAX_CLIENT_COUNT, offline_client_count);

@@ -137,7 +137,8 @@ fn describe_value(error: &limits::InvalidValue) -> String {
 
 /// Returns the span of the value at the dotted `path`, or of its nearest ancestor in the file.
 fn find_span(document: &DeValue<'_>, path: &str) -> Option<Range<usize>> {
-    let (mut value, mut span) = (document, None);
+    let mut value = document;
+    let mut span = None;
     for key in path.split('.') {
         let child = match key.parse::<usize>() {
             Ok(index) => value.get(index),

@@ -230,7 +230,8 @@ impl<'a> LayoutBuilder<'a> {
     }
 
     fn add_note(&mut self, entry: &Entry, class: &'static str, text: &str, tooltip: &str) {
-        let (x, y) = (self.get_lane_x(entry.node), self.add_row(entry));
+        let x = self.get_lane_x(entry.node);
+        let y = self.add_row(entry);
         let mut label = Label::new(x, y, class, text, MAX_NOTE_CHARACTER_COUNT);
         label.tooltip = truncate_text(tooltip, MAX_TOOLTIP_CHARACTER_COUNT).into_owned();
         self.diagram.notes.push(label);
@@ -270,7 +271,8 @@ impl<'a> LayoutBuilder<'a> {
             .sent_messages
             .get(&message)
             .map_or(end_y, |sent| sent.0);
-        let (start_x, lane_x) = (self.get_lane_x(from), self.get_lane_x(to));
+        let start_x = self.get_lane_x(from);
+        let lane_x = self.get_lane_x(to);
         let direction = (lane_x - start_x).signum();
         let is_dropped = class == "dropped";
         let end_x = lane_x - direction * if is_dropped { self.lane_width / 2 } else { 0 };

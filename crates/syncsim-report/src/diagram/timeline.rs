@@ -141,7 +141,8 @@ impl Timeline {
         if !is_banner && !self.lanes.contains(&node) {
             return;
         }
-        let (time, chain_index) = (record.time, if is_banner { 0 } else { chain_index });
+        let time = record.time;
+        let chain_index = if is_banner { 0 } else { chain_index };
         let outage_changes = list_outage_changes(&record.event).iter();
         let outage_changes = outage_changes
             .map(|&(outage, is_active)| EntryKind::OutageChange { outage, is_active });

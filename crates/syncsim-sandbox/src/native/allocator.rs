@@ -101,7 +101,8 @@ unsafe fn clear_memory(start: *mut u8, byte_count: usize) {
     // SAFETY: the head, the huge pages and the tail of a large range are its three parts.
     unsafe {
         if byte_count >= MIN_DISCARDED_BYTES {
-            let (pages, page_bytes) = (start.add(head_bytes), byte_count - head_bytes - tail_bytes);
+            let pages = start.add(head_bytes);
+            let page_bytes = byte_count - head_bytes - tail_bytes;
             if libc::madvise(pages.cast(), page_bytes, libc::MADV_DONTNEED) == 0 {
                 start.write_bytes(0, head_bytes);
                 return pages.add(page_bytes).write_bytes(0, tail_bytes);

@@ -237,7 +237,8 @@ impl Drop for RunnerProcess {
 
 /// Copies lines to this process's stderr, escaped so that an engine cannot control the terminal.
 fn forward_stderr(stderr: ChildStderr) {
-    let (mut reader, mut line) = (BufReader::new(stderr), Vec::new());
+    let mut reader = BufReader::new(stderr);
+    let mut line = Vec::new();
     while let Ok(1..) = (&mut reader)
         .take(MAX_LINE_BYTES)
         .read_until(b'\n', &mut line)

@@ -99,7 +99,8 @@ fn test_mechanisms(
     supervisor: &mut Supervisor,
     requested_level: Option<ContainmentLevel>,
 ) -> io::Result<Result<ContainmentReport, RunnerError>> {
-    let (mut mechanisms, mut failed_probes) = (Vec::new(), Vec::new());
+    let mut mechanisms = Vec::new();
+    let mut failed_probes = Vec::new();
     for probe in PORTABLE_PROBES.iter().chain(platform::PROBES) {
         let task = supervisor.run_task(&TaskSettings::default(), &probe.body, &mut |_| Ok(()))?;
         if let TerminationCause::Killed(message) = &task.cause

@@ -126,10 +126,8 @@ pub(super) fn enable_fault_point(
 ) {
     let is_replaced = |step: &Step| matches!(&step.action, Action::FaultPoint { name: other, .. } if *other == name);
     plan.steps.retain(|step| !is_replaced(step));
-    let (at, action) = (
-        VirtualTime::default(),
-        Action::FaultPoint { name, probability },
-    );
+    let at = VirtualTime::default();
+    let action = Action::FaultPoint { name, probability };
     plan.steps.insert(0, Step { id, at, action });
 }
 

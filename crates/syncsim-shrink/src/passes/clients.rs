@@ -32,7 +32,8 @@ pub(super) fn remove_clients(search: &mut Search<'_, '_>, max_chunk_count: usize
 /// Returns the clients that the violation does not name. The authors of the fewest edits come last,
 /// where removal begins.
 pub(super) fn list_other_clients(search: &Search<'_, '_>) -> Vec<ClientId> {
-    let (plan, witness_clients) = (search.get_plan(), list_witness_clients(search));
+    let plan = search.get_plan();
+    let witness_clients = list_witness_clients(search);
     let mut edit_counts = BTreeMap::<ClientId, u32>::new();
     for edit in plan.steps.iter().filter_map(|step| step.action.get_edit()) {
         *edit_counts.entry(edit.client).or_default() += 1;

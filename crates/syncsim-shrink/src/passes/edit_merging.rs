@@ -52,7 +52,8 @@ fn merge_run(plan: &mut Plan, ids: &BTreeSet<StepId>, overhead_bytes: u32) {
     let [first, _, .., last] = run[..] else {
         return;
     };
-    let (first, last) = (first.id, last.id);
+    let first = first.id;
+    let last = last.id;
     let sizes = run
         .iter()
         .filter_map(|step| step.action.get_edit())

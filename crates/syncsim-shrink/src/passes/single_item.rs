@@ -35,7 +35,8 @@ pub(super) fn reduce_to_single_item(search: &mut Search<'_, '_>) -> SearchResult
 
 /// Returns the plan of the item's creation, the witness edit and the item's updates, a second apart.
 fn slice_to_item(search: &Search<'_, '_>, includes_same_kind: bool) -> Option<Plan> {
-    let (item, witness) = (search.get_witness().item?, search.get_witness_step()?);
+    let item = search.get_witness().item?;
+    let witness = search.get_witness_step()?;
     let witness_edit = witness.action.get_edit()?;
     let is_related = |step: &Step| {
         step.action.get_edit().is_some_and(|edit| {

@@ -11,7 +11,8 @@ use crate::candidate::{retain_clients, retain_notebooks};
 use crate::search::{Search, SearchResult};
 
 pub(super) fn slice_to_witness(search: &mut Search<'_, '_>) -> SearchResult {
-    let (notebook, item) = (search.get_witness().notebook, search.get_witness().item);
+    let notebook = search.get_witness().notebook;
+    let item = search.get_witness().item;
     let clients = list_witness_clients(search);
     let clients_and_peer = add_peer(search.get_plan(), &clients, notebook);
     let item_authors = item.map(|item| &clients_and_peer | &list_authors(search.get_plan(), item));

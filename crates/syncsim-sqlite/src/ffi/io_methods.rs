@@ -75,7 +75,8 @@ unsafe extern "C" fn read_bytes(
     // SAFETY: `handle` is open. `buffer` has `length` bytes, which are zeroed here first, as
     // SQLite requires for a short read.
     let (file, buffer) = unsafe {
-        let (buffer, length) = (buffer.cast::<u8>(), length as usize);
+        let buffer = buffer.cast::<u8>();
+        let length = length as usize;
         buffer.write_bytes(0, length);
         (get_file(handle), slice::from_raw_parts_mut(buffer, length))
     };
@@ -165,7 +166,8 @@ unsafe extern "C" fn change_slot_locks(
 ) -> c_int {
     // SAFETY: `handle` is open.
     let file = unsafe { get_file(handle) };
-    let (handle, slots) = (file.handle, ((1 << slot_count) - 1) << first_slot);
+    let handle = file.handle;
+    let slots = ((1 << slot_count) - 1) << first_slot;
     let Some(SharedMemory { locks, .. }) = file.get_mapped_memory() else {
         return sqlite::SQLITE_IOERR_SHMLOCK;
     };

@@ -142,7 +142,8 @@ impl BuildFiles {
         index: u32,
         chunk: BuildChunk,
     ) -> Result<(), StoreError> {
-        let (file_lock, name) = (self.use_upload(upload), upload.get_file_name());
+        let file_lock = self.use_upload(upload);
+        let name = upload.get_file_name();
         let write = move |disk: &dyn Disk| {
             let guard = file_lock.lock().unwrap();
             let file = disk.create_file(&name)?;
@@ -162,11 +163,14 @@ impl BuildFiles {
         upload: &UploadId,
         manifest: &BuildManifest,
     ) -> Result<bool, StoreError> {
-        let (file_lock, upload) = (self.use_upload(upload), upload.clone());
-        let (inventory, manifest) = (self.inventory.clone(), manifest.clone());
+        let file_lock = self.use_upload(upload);
+        let upload = upload.clone();
+        let inventory = self.inventory.clone();
+        let manifest = manifest.clone();
         let finish = move |disk: &dyn Disk| {
             let _guard = file_lock.lock().unwrap();
-            let (name, build) = (upload.get_file_name(), manifest.digest);
+            let name = upload.get_file_name();
+            let build = manifest.digest;
             let file = match disk.open_file(&name)? {
                 Some(file) if file::verify_file(&*file, &manifest)? => file,
                 _ => return Ok(inventory.lock().unwrap().verified.get(&build) == Some(&manifest)),
@@ -198,7 +202,8 @@ impl BuildFiles {
                 None => {}
             }
         }
-        let (inventory, manifest) = (self.inventory.clone(), manifest.clone());
+        let inventory = self.inventory.clone();
+        let manifest = manifest.clone();
         let verify = move |disk: &dyn Disk| {
             let is_valid = match disk.open_file(&get_file_name(build))? {
                 Some(file) => file::verify_file(&*file, &manifest)?,
@@ -249,7 +254,8 @@ impl BuildFiles {
         listed_builds: BTreeSet<BuildDigest>,
         applied_index: u64,
     ) -> Result<(), StoreError> {
-        let (inventory, now) = (self.inventory.clone(), Instant::now());
+        let inventory = self.inventory.clone();
+        let now = Instant::now();
         let remove = move |disk: &dyn Disk| {
             let mut inventory = inventory.lock().unwrap();
             let is_idle = |_: &UploadId, upload: &mut Upload| {

@@ -54,7 +54,8 @@ pub(crate) struct Downloads(
 async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> DownloadOutcome {
     let build = manifest.digest;
     let start_download = || {
-        let (node_handle, manifest) = (node.clone(), manifest.clone());
+        let node_handle = node.clone();
+        let manifest = manifest.clone();
         let task = node.spawn_task(async move {
             let outcome = download_build(&node_handle, &manifest).await;
             node_handle.downloads.0.lock().unwrap().remove(&build);

@@ -123,7 +123,8 @@ fn check_identity(stored: NodeIdentity, configured: NodeIdentity) -> Result<(), 
         return Ok(());
     }
     let describe = |node: NodeIdentity| {
-        let (node_id, node_count) = (node.node_id, node.node_count);
+        let node_id = node.node_id;
+        let node_count = node.node_count;
         format!("node {node_id} of {node_count} in farm {}", node.cluster_id)
     };
     Err(StoreError::Config(format!(

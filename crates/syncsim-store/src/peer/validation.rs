@@ -284,7 +284,8 @@ mod tests {
 
     #[test]
     fn append_result_names_an_entry_of_its_request() {
-        let (previous, last) = (create_log_id(1, 5), create_log_id(1, 7));
+        let previous = create_log_id(1, 5);
+        let last = create_log_id(1, 7);
         for (result, is_valid) in [
             (Ok(Some(last)), true),
             (Ok(Some(create_log_id(1, 8))), false),

@@ -87,7 +87,8 @@ impl LogWriter {
                 _ => None,
             });
             if changes.is_empty() || !changes.iter().all(|change| matches!(change, Change::Flush)) {
-                let (database, confirmed_end) = (self.database.clone(), self.confirmed_end.clone());
+                let database = self.database.clone();
+                let confirmed_end = self.confirmed_end.clone();
                 let commit = move |_: &_| {
                     let has_purged_entries = commit_changes(&database, changes)?;
                     if let Some((confirmed_end, end_index)) = confirmed_end.zip(flushed_end) {

@@ -57,7 +57,8 @@ impl NetworkClient {
         &self,
         request: AppendEntriesRequest<TypeConfig>,
     ) -> Result<AppendResult<TypeConfig>, PeerError> {
-        let (own_vote, previous) = (request.vote, request.prev_log_id);
+        let own_vote = request.vote;
+        let previous = request.prev_log_id;
         let last = request
             .entries
             .last()
@@ -83,7 +84,8 @@ impl NetworkClient {
         request: VoteRequest<TypeConfig>,
         create_request: fn(VoteRequest<TypeConfig>) -> PeerRequest,
     ) -> Result<VoteResponse<TypeConfig>, PeerError> {
-        let (peers, own_vote) = (&self.node.peers, request.vote);
+        let peers = &self.node.peers;
+        let own_vote = request.vote;
         let response = peers.call(self.target, PeerChannel::Control, create_request(request));
         match response.await? {
             PeerResponse::Vote(mut response) => {

@@ -37,7 +37,8 @@ impl RequestContext<'_> {
         index: u32,
         chunk: BuildChunk,
     ) -> Result<Response, FarmError> {
-        let (team, chunk_bytes) = (self.get_team()?, chunk.0.len());
+        let team = self.get_team()?;
+        let chunk_bytes = chunk.0.len();
         if u64::from(index) >= MAX_CHUNK_COUNT || chunk_bytes > MAX_CHUNK_BYTES {
             return Err(FarmError::InvalidRequest(format!(
                 "chunk {index} has {chunk_bytes} bytes, but a build has at most {MAX_CHUNK_COUNT} \
@@ -70,7 +71,8 @@ impl RequestContext<'_> {
         manifest: BuildManifest,
     ) -> Result<Response, FarmError> {
         manifest.validate()?;
-        let (team, build) = (self.get_team()?, manifest.digest);
+        let team = self.get_team()?;
+        let build = manifest.digest;
         let upload = UploadId {
             team: Some(team.clone()),
             build,
@@ -98,7 +100,8 @@ impl RequestContext<'_> {
 
     /// Makes sure that a majority has a build whose manifest is committed.
     pub(super) async fn confirm_build(&self, manifest: &BuildManifest) -> Result<(), FarmError> {
-        let (confirmed_builds, build) = (&self.leadership.confirmed_builds, manifest.digest);
+        let confirmed_builds = &self.leadership.confirmed_builds;
+        let build = manifest.digest;
         if !confirmed_builds.lock().unwrap().contains(&build) || !self.node.builds.contains(build) {
             let applied_index = self.node.state.get_applied_log_id().index();
             self.require_majority(manifest, applied_index).await?;

@@ -56,7 +56,8 @@ impl RequestContext<'_> {
         spec: CampaignSpec,
     ) -> Result<Response, FarmError> {
         spec.validate()?;
-        let (key_bytes, build) = (idempotency_key.len(), spec.build);
+        let key_bytes = idempotency_key.len();
+        let build = spec.build;
         if !(1..=MAX_NAME_BYTES).contains(&key_bytes) {
             return Err(FarmError::InvalidRequest(format!(
                 "idempotency_key has {key_bytes} bytes, but must have 1 to {MAX_NAME_BYTES}"

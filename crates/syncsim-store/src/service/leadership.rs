@@ -171,7 +171,8 @@ impl Leadership {
             self.update_leasing(node);
             let attempts = self.scheduler.advance_time();
             if !attempts.is_empty() {
-                let (leadership, node_handle) = (self.clone(), node.clone());
+                let leadership = self.clone();
+                let node_handle = node.clone();
                 drop(node.spawn_task(async move {
                     let proposal =
                         leadership.propose(&node_handle, Operation::SaveRecords(attempts));
@@ -274,7 +275,8 @@ async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), Stor
     *node.leadership.leadership.lock().unwrap() = Some(leadership.clone());
     node.leadership.started.notify_waiters();
     node.metrics.leaderships.inc();
-    let (node_id, term) = (node.identity.node_id, vote.leader_id.term);
+    let node_id = node.identity.node_id;
+    let term = vote.leader_id.term;
     tracing::info!("store node {node_id} is the leader of term {term}");
     tokio::select! {
         biased;

@@ -32,7 +32,8 @@ impl Transaction<'_> {
         team: &TeamName,
         manifest: BuildManifest,
     ) -> Result<(), StoreError> {
-        let (digest, list_key) = (manifest.digest, key::encode_unused_builds(team));
+        let digest = manifest.digest;
+        let list_key = key::encode_unused_builds(team);
         let mut unused: Vec<BuildDigest> = self.rows.get(&list_key)?.unwrap_or_default();
         if unused.contains(&digest) {
             return Ok(());

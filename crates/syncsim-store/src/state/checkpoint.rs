@@ -91,7 +91,8 @@ impl Checkpoint {
         let mut total_bytes = 0;
         for row in table.range((Bound::Excluded(previous_key), Bound::<&[u8]>::Unbounded))? {
             let (key, value) = row?;
-            let (key, value) = (key.value(), value.value());
+            let key = key.value();
+            let value = value.value();
             verify_value(key, value)?;
             chunk.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
             total_bytes += key.len() + value.len();

@@ -121,7 +121,8 @@ impl Rows {
         let mut groups: Vec<Group> =
             self.list(&key::encode_data(campaign, CampaignData::Groups))?;
         groups.sort_by_key(|group| std::cmp::Reverse(group.member_count));
-        let (mut failure_groups, mut harness_error_groups) = (Vec::new(), Vec::new());
+        let mut failure_groups = Vec::new();
+        let mut harness_error_groups = Vec::new();
         for Group { key, member_count } in groups {
             if matches!(key, GroupKey::Failure(_)) && failure_groups.len() == MAX_LISTED_GROUP_COUNT
             {

@@ -177,7 +177,9 @@ impl Transaction<'_> {
         state: &mut SeedState,
         before: Contribution,
     ) -> Result<(), StoreError> {
-        let (id, seed, had_detail) = (campaign.get_id(), state.seed, state.slot.has_detail);
+        let id = campaign.get_id();
+        let seed = state.seed;
+        let had_detail = state.slot.has_detail;
         state.update_verdict(campaign.execution_count);
         let is_new_failure = matches!(
             (before.verdict, state.slot.verdict),
@@ -293,7 +295,8 @@ impl Transaction<'_> {
         campaign: &Campaign,
         evidence: &SeedState,
     ) -> Result<(), StoreError> {
-        let (seed, block_index) = (evidence.seed, get_block_index(evidence.seed));
+        let seed = evidence.seed;
+        let block_index = get_block_index(evidence.seed);
         let mut blocks = Vec::new();
         self.scan_other_blocks(campaign, block_index, |id, block| {
             let slot = block.get_slot(seed);

@@ -17,7 +17,8 @@ async fn roles_and_teams_are_enforced() {
         idempotency_key: "other".into(),
         spec: Box::new(farm.create_spec(0, 1).await),
     };
-    let (first, max_count) = (Seed(0), 1);
+    let first = Seed(0);
+    let max_count = 1;
     for (client, request) in [
         (&farm.worker, submission),
         (&farm.worker, Request::CancelCampaign { campaign }),

@@ -104,7 +104,8 @@ async fn an_export_lists_each_seed_once_up_to_the_last_seed() {
 #[tokio::test]
 async fn a_conflicting_result_revises_every_retained_campaign() {
     let farm = TestFarm::start(1);
-    let (mut campaigns, pass) = (Vec::new(), Some(Verdict::Pass));
+    let mut campaigns = Vec::new();
+    let pass = Some(Verdict::Pass);
     for key in ["deleted", "earlier", "later", "last"] {
         campaigns.push(farm.submit_campaign(key, 0, 2).await);
     }
@@ -201,7 +202,8 @@ async fn a_campaign_is_complete_only_after_its_shrink_tasks() {
     farm.save_records(campaign, |batch| batch.attempts.extend(attempts))
         .await;
     let export = farm.client.export_campaign(campaign).await.unwrap();
-    let (overview, group) = (&export.status.overview, &export.status.failure_groups[0]);
+    let overview = &export.status.overview;
+    let group = &export.status.failure_groups[0];
     assert_eq!(
         (overview.state, overview.revision),
         (CampaignState::Complete, 1)

@@ -95,7 +95,8 @@ impl ChunkPublisher {
 
     pub fn complete_download(mut self) {
         self.is_complete = true;
-        let (downloads, build) = (self.downloads.clone(), self.build);
+        let downloads = self.downloads.clone();
+        let build = self.build;
         tokio::spawn(async move {
             tokio::time::sleep(RETENTION).await;
             downloads.send_modify(|downloads| _ = downloads.remove(&build));

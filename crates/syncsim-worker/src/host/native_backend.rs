@@ -40,7 +40,8 @@ pub(super) struct ReadyBuild {
 impl NativeBackend {
     /// Returns the verified content, and whether it came from the cache.
     async fn fetch_content(&self, offer: &BuildOffer) -> Result<(Vec<u8>, bool), String> {
-        let (cache, manifest) = (self.cache.clone(), offer.manifest.clone());
+        let cache = self.cache.clone();
+        let manifest = offer.manifest.clone();
         match run_blocking(move || cache.load_build(&manifest)).await? {
             CacheLookup::Hit(content) => return Ok((content, true)),
             CacheLookup::Corrupt => _ = self.metrics.corrupt_cached_builds.inc(),

@@ -102,7 +102,9 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
             client: OnceCell::new(),
             waiting_edits: RefCell::default(),
         });
-        let (engine, config, task_slot) = (Rc::clone(&self.0), config.clone(), Rc::clone(&slot));
+        let engine = Rc::clone(&self.0);
+        let config = config.clone();
+        let task_slot = Rc::clone(&slot);
         let node = AsyncNode::new();
         node.run_task(context, async move {
             let client = Rc::new(engine.start_client(config).await?);
@@ -118,7 +120,9 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
         context: &mut Context<'_>,
         config: &BackendConfig,
     ) -> EngineResult<AsyncNode> {
-        let (engine, config, node) = (Rc::clone(&self.0), config.clone(), AsyncNode::new());
+        let engine = Rc::clone(&self.0);
+        let config = config.clone();
+        let node = AsyncNode::new();
         node.run_task(context, async move { engine.run_backend(config).await })?;
         Ok(node)
     }

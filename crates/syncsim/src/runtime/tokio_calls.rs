@@ -71,7 +71,8 @@ fn is_identifier_character(character: char) -> bool {
 
 /// Returns the path at the start of `code`, or all paths of the `use` group that starts there.
 fn expand_paths(code: &str) -> Vec<String> {
-    let (mut paths, mut path) = (Vec::new(), String::new());
+    let mut paths = Vec::new();
+    let mut path = String::new();
     // The length of `path` at each open brace.
     let mut prefix_lengths = Vec::new();
     let mut is_alias = false;

@@ -135,7 +135,8 @@ impl Disk for MemoryDisk {
     }
 
     fn run_blocking(&self, task: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        let (latency, process) = (self.draw_latency(), self.process.clone());
+        let latency = self.draw_latency();
+        let process = self.process.clone();
         // As on a thread, the task runs even if its caller is canceled.
         let thread = tokio::spawn(async move {
             if !latency.is_zero() {

@@ -76,9 +76,11 @@ impl Record {
     }
 
     fn check_status(&self, sent_at: EventNumber, status: &CampaignStatus) -> Result<(), String> {
-        let (id, counts) = (status.overview.id, status.overview.counts);
+        let id = status.overview.id;
+        let counts = status.overview.counts;
         let campaign = &self.campaigns[&id];
-        let (mut confirmed_count, mut sent_count) = (0, 0);
+        let mut confirmed_count = 0;
+        let mut sent_count = 0;
         for executions in self
             .results
             .get(&id)

@@ -15,8 +15,10 @@ const STEP_DELAY: Duration = Duration::from_millis(100);
 const ELECTION_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) async fn run_race(farm: &IdleFarm) -> Result<(), ClientError> {
-    let (leader, network) = (&farm.leader, &farm.world.network);
-    let (recovering, last_holder) = (&farm.followers[0], &farm.followers[1]);
+    let leader = &farm.leader;
+    let network = &farm.world.network;
+    let recovering = &farm.followers[0];
+    let last_holder = &farm.followers[1];
     let hold_requests = |sender: &Machine, receiver: &Machine, is_held| {
         let held_requests = &mut network.lock_state().held_requests;
         match is_held {

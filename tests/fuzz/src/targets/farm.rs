@@ -92,7 +92,8 @@ fn check_spec(spec: &CampaignSpec) {
 }
 
 pub fn list_json_inputs() -> Vec<Vec<u8>> {
-    let (requests, replies) = (list_requests(), list_replies());
+    let requests = list_requests();
+    let replies = list_replies();
     let requests = requests.iter().map(samples::encode_json);
     requests
         .chain(replies.iter().map(samples::encode_json))
@@ -100,7 +101,8 @@ pub fn list_json_inputs() -> Vec<Vec<u8>> {
 }
 
 pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
-    let (requests, replies) = (list_requests(), list_replies());
+    let requests = list_requests();
+    let replies = list_replies();
     requests
         .iter()
         .map(encode_value)
@@ -112,7 +114,8 @@ pub fn list_postcard_inputs() -> Vec<Vec<u8>> {
 pub fn list_requests() -> Vec<Request> {
     let content = &samples::FAILURE_FILE.as_bytes()[..256];
     let manifest = BuildManifest::from_content(content);
-    let (build, campaign) = (manifest.digest, CampaignId(1));
+    let build = manifest.digest;
+    let campaign = CampaignId(1);
     let worker = WorkerState {
         job_count: 1,
         ..WorkerState::default()

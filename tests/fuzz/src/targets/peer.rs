@@ -38,7 +38,8 @@ impl PeerTransport for ScriptedPeers {
 
 /// The node may reject a message or stop with an error.
 pub fn check_input(input: &[u8]) {
-    let (mut requests, mut responses) = (Vec::new(), BTreeMap::<_, VecDeque<_>>::new());
+    let mut requests = Vec::new();
+    let mut responses = BTreeMap::<_, VecDeque<_>>::new();
     for Frame { origin, message } in decode_frames(input) {
         match origin {
             Origin::Request(sender) => requests.push((sender, message)),

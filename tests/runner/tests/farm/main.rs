@@ -101,7 +101,8 @@ async fn scenario_that_the_build_cannot_read_is_an_invalid_plan() {
 async fn build_that_does_not_start_stays_pending_and_blocks_no_other_campaign() {
     let farm = TestFarm::start().await;
     let spec = farm.create_spec(&[]).await;
-    let (mut not_a_build, mut other_platform) = (spec.clone(), spec.clone());
+    let mut not_a_build = spec.clone();
+    let mut other_platform = spec.clone();
     not_a_build.build = farm.client.upload_build(b"not a build").await.unwrap();
     other_platform.environment.platform = "riscv64-plan9".to_owned();
     for rejected_spec in [not_a_build, other_platform] {

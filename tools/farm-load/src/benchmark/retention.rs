@@ -89,7 +89,8 @@ pub async fn run_benchmark(arguments: Arguments) -> Result<()> {
 
 async fn fill_store(cluster: &Cluster, verdict_count: u64) -> Result<Vec<(CampaignId, SeedRange)>> {
     let fleet = Fleet::start(cluster, FILL_WORKER_COUNT, FILL_EXECUTION_TIME).await?;
-    let (start, mut campaigns) = (Instant::now(), Vec::new());
+    let start = Instant::now();
+    let mut campaigns = Vec::new();
     for first_index in (0..verdict_count).step_by(MAX_SEED_COUNT as usize) {
         let seed_count = (verdict_count - first_index).min(MAX_SEED_COUNT);
         let campaign = submit_campaign(&cluster.client, seed_count).await?;
@@ -118,14 +119,12 @@ async fn look_up_seeds(
     for _ in 0..LOOKUP_COUNT {
         let (campaign, seeds) = campaigns[fastrand::usize(..campaigns.len())];
         let first = Seed(seeds.first.0 + fastrand::u64(..seeds.count));
-        let (request, start) = (
-            Request::ListVerdicts {
-                campaign,
-                first,
-                max_count: 1,
-            },
-            Instant::now(),
-        );
+        let request = Request::ListVerdicts {
+            campaign,
+            first,
+            max_count: 1,
+        };
+        let start = Instant::now();
         let Response::Verdicts(page) = cluster.client.call_leader(&request).await? else {
             bail!("the response is not a page of verdicts");
         };

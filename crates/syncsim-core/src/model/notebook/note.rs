@@ -167,7 +167,8 @@ pub struct TextOffset {
 impl TextOffset {
     /// Returns the offset at the end of `text`, if `text` starts at `self`.
     pub fn advance_over(self, text: &str) -> Self {
-        let (mut continuation_count, mut surrogate_pair_count) = (0, 0);
+        let mut continuation_count = 0;
+        let mut surrogate_pair_count = 0;
         // The 8-bit sums of one chunk cannot overflow, and they compile to vector instructions.
         for chunk in text.as_bytes().chunks(224) {
             let (continuations, pairs) = chunk.iter().fold((0_u8, 0_u8), |sums, &byte| {

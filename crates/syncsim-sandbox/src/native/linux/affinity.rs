@@ -14,7 +14,8 @@ impl CorePin {
         // SAFETY: all zeros is an empty set, the sizes are those of the sets, and `CPU_SET` checks
         // its index.
         unsafe {
-            let (mut allowed_cores, mut current_core) = (mem::zeroed(), mem::zeroed());
+            let mut allowed_cores = mem::zeroed();
+            let mut current_core = mem::zeroed();
             let core = usize::try_from(libc::sched_getcpu()).ok();
             libc::CPU_SET(
                 core.filter(|&core| core < libc::CPU_SETSIZE as usize)?,

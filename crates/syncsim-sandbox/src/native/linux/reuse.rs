@@ -254,7 +254,8 @@ fn serve_tasks(
     unsafe { snapshot.capture() }?;
     filter::install_filter(&filter)?;
 
-    let (mut lengths, mut stale_bytes) = (InputLengths::default(), [0; 2]);
+    let mut lengths = InputLengths::default();
+    let mut stale_bytes = [0; 2];
     while poll_descriptors([requests.as_raw_fd()], IDLE_TIMEOUT_MILLIS)? == [true] {
         requests.read_exact(lengths.as_flattened_mut())?;
         // SAFETY: the mapping has this size, and the server does not write to it during a task.
@@ -268,7 +269,8 @@ fn serve_tasks(
         };
         task::run_on_engine_stack(&stack, &task::create_body(run_task, task));
 
-        let (shared, heap_bytes) = (get_shared_state(), allocator::get_heap_bytes());
+        let shared = get_shared_state();
+        let heap_bytes = allocator::get_heap_bytes();
         shared.heap_bytes.store(heap_bytes.iter().sum(), Relaxed);
         shared.set_cause(&TerminationCause::Finished);
         stale_bytes = [0, 1].map(|index| heap_bytes[index].max(stale_bytes[index]));

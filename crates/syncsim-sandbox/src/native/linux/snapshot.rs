@@ -28,7 +28,8 @@ pub struct Snapshot<'a> {
 impl StaticMemory {
     /// Call it before the process maps any memory. Returns `None` if `/proc` is not mounted.
     pub fn find() -> Option<Self> {
-        let (mut ranges, mut heap_start) = (Vec::new(), None);
+        let mut ranges = Vec::new();
+        let mut heap_start = None;
         for line in String::from_utf8_lossy(&std::fs::read("/proc/self/maps").ok()?).lines() {
             let mut fields = line.split_ascii_whitespace();
             let (start, end) = fields.next()?.split_once('-')?;

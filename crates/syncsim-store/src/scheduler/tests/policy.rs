@@ -49,7 +49,8 @@ fn each_seed_runs_exactly_twice_on_different_machines() {
 fn preference_for_another_machine_expires() {
     let mut fixture = Fixture::new();
     let campaign = fixture.add_seeds(1);
-    let (mut worker, mut other) = (create_worker(1), create_worker(2));
+    let mut worker = create_worker(1);
+    let mut other = create_worker(2);
     fixture.run_round(std::slice::from_mut(&mut worker));
     let key = BuildKey::from(&fixture.definitions[&campaign].spec);
     other.builds.push(HeldBuild {
