@@ -24,13 +24,24 @@ pub enum OptionalEditKind {
     RewriteValue,
     /// Deletes a deleted note or row again, or removes a tag that the note lacks.
     DeleteAbsent,
+    /// Writes a title or column value that is empty, long or looks like another type, or any value
+    /// with line ends, quotes and separators.
+    WriteEdgeCase,
+    /// Increments a counter by the same amount as its latest increment.
+    RepeatIncrement,
 }
 
 impl OptionalEditKind {
     /// Those of the notebook model.
-    pub const NOTEBOOK_KINDS: [Self; 3] = [Self::ReaddTag, Self::RewriteValue, Self::DeleteAbsent];
+    pub const NOTEBOOK_KINDS: [Self; 5] = [
+        Self::ReaddTag,
+        Self::RewriteValue,
+        Self::DeleteAbsent,
+        Self::WriteEdgeCase,
+        Self::RepeatIncrement,
+    ];
     /// Those of the row model.
-    pub const ROW_KINDS: [Self; 2] = [Self::RewriteValue, Self::DeleteAbsent];
+    pub const ROW_KINDS: [Self; 3] = [Self::RewriteValue, Self::DeleteAbsent, Self::WriteEdgeCase];
 
     /// Returns the name in contracts, plans and a scenario's `custom_edit_weights`.
     pub const fn get_name(self) -> &'static str {
@@ -38,6 +49,8 @@ impl OptionalEditKind {
             Self::ReaddTag => "readd_tag",
             Self::RewriteValue => "rewrite_value",
             Self::DeleteAbsent => "delete_absent",
+            Self::WriteEdgeCase => "write_edge_case",
+            Self::RepeatIncrement => "repeat_increment",
         }
     }
 
@@ -50,6 +63,16 @@ impl OptionalEditKind {
                 8,
             ),
             Self::DeleteAbsent => (&[EditKind::DeleteNote, EditKind::DeleteRow], 2),
+            Self::WriteEdgeCase => (
+                &[
+                    EditKind::SetTitle,
+                    EditKind::SetTag,
+                    EditKind::InsertText,
+                    EditKind::UpdateRow,
+                ],
+                20,
+            ),
+            Self::RepeatIncrement => (&[EditKind::IncrementCounter], 4),
         }
     }
 

@@ -66,7 +66,7 @@ export interface NotebookEngine<OptionName extends string = string> extends Engi
 
 export interface RowEngine<OptionName extends string = string> extends EngineBase<
   OptionName,
-  RowEdit["kind"] | RedundantEditKind,
+  RowEdit["kind"] | "write_edge_case" | RedundantEditKind,
   RowClient
 > {
   model: "rows";

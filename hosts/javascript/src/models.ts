@@ -38,7 +38,12 @@ export type NoteEdit = { id: EditId; note: ItemId } & (
 
 /** The values of `Contract.editKinds`. `set_tag` stands for `add_tag` and `remove_tag`. */
 export type NoteEditKind =
-  Exclude<NoteEdit["kind"], "add_tag" | "remove_tag"> | "set_tag" | "readd_tag" | RedundantEditKind;
+  | Exclude<NoteEdit["kind"], "add_tag" | "remove_tag">
+  | "set_tag"
+  | "readd_tag"
+  | "write_edge_case"
+  | "repeat_increment"
+  | RedundantEditKind;
 
 /** Edits that change nothing in what their author sees. A contract must declare them. */
 export type RedundantEditKind = "rewrite_value" | "delete_absent";

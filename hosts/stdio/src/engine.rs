@@ -140,6 +140,7 @@ mod tests {
             "delete_row",
             "rewrite_value",
             "delete_absent",
+            "write_edge_case",
         ];
         let contract = parse(ModelName::Rows, json!({"edit_kinds": names})).unwrap();
         assert_eq!(contract.edit_kinds, EditKind::list_model_kinds("rows"));

@@ -80,6 +80,18 @@ pub enum Defect {
     /// A client answers every operation with another one after 20 ms.
     EchoOfEveryOperation,
     //
+    // Values.
+    /// An empty title counts as no change.
+    EmptyTitleSkipped,
+    /// A title is cut after 255 characters.
+    TitleTruncated,
+    /// A title is stored without its outer whitespace.
+    TitleTrimmed,
+    /// Tags are stored as one text with commas between them.
+    TagsSplitAtCommas,
+    /// An increment by an amount that the note has had before counts as a retry.
+    EqualIncrementDropped,
+    //
     // Connections.
     /// A client reconnects after 10 ms, also while it is offline.
     ReconnectWithoutBackoff,

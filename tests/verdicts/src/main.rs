@@ -62,6 +62,8 @@ impl Engine for NotesEngine {
                 OptionalEditKind::ReaddTag.into(),
                 OptionalEditKind::RewriteValue.into(),
                 OptionalEditKind::DeleteAbsent.into(),
+                OptionalEditKind::WriteEdgeCase.into(),
+                OptionalEditKind::RepeatIncrement.into(),
             ]
             .into(),
             rejects_edits: self.defect == Defect::EveryEditRejected,

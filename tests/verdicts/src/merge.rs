@@ -16,7 +16,7 @@ pub struct Notes {
     /// These tags are shown beside their note's.
     extra_tags: Vec<(ItemId, String)>,
     deleted_notes: BTreeMap<ItemId, Note>,
-    /// Titles or removed tags.
+    /// Titles, amounts or removed tags.
     past_values: BTreeSet<(ItemId, String)>,
     /// Each note with each of its parents so far.
     past_parents: BTreeSet<(ItemId, ItemId)>,
@@ -64,7 +64,7 @@ impl Notes {
     /// Applies `defect`, and returns true if `edit` has no further effect.
     fn intercept_edit(&mut self, edit: &NoteEdit, defect: Defect) -> bool {
         let id = edit.get_note_id();
-        let Some(note) = self.notes.get(&id) else {
+        let Some(note) = self.notes.get_mut(&id) else {
             return false;
         };
         match (defect, edit) {
@@ -106,6 +106,24 @@ impl Notes {
                     return true;
                 }
                 self.past_parents.insert((id, parent));
+            }
+            (Defect::EmptyTitleSkipped, NoteEdit::SetTitle { title, .. }) => {
+                return title.is_empty();
+            }
+            (Defect::TitleTruncated, NoteEdit::SetTitle { title, .. }) => {
+                note.title = title.chars().take(255).collect();
+                return true;
+            }
+            (Defect::TitleTrimmed, NoteEdit::SetTitle { title, .. }) => {
+                note.title = title.trim().into();
+                return true;
+            }
+            (Defect::TagsSplitAtCommas, NoteEdit::AddTag { tag, .. }) => {
+                note.tags.extend(tag.split(',').map(String::from));
+                return true;
+            }
+            (Defect::EqualIncrementDropped, NoteEdit::IncrementCounter { amount, .. }) => {
+                return !self.past_values.insert((id, amount.to_string()));
             }
             _ => {}
         }

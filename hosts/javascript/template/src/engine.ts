@@ -105,7 +105,14 @@ export default defineEngine({
   name: "PROJECT_NAME",
   model: "rows",
   contract: {
-    editKinds: ["insert_row", "update_row", "delete_row", "rewrite_value", "delete_absent"],
+    editKinds: [
+      "insert_row",
+      "update_row",
+      "delete_row",
+      "rewrite_value",
+      "delete_absent",
+      "write_edge_case",
+    ],
   },
   // Try `--engine-option bug=ack_before_sync` to see a failure.
   options: { bug: "" },

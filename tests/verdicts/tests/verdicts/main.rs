@@ -13,4 +13,6 @@ mod correct_engine;
 
 mod environment;
 
+mod values;
+
 mod view;

@@ -44,6 +44,8 @@ impl Engine for NotesEngine {
                 OptionalEditKind::ReaddTag.into(),
                 OptionalEditKind::RewriteValue.into(),
                 OptionalEditKind::DeleteAbsent.into(),
+                OptionalEditKind::WriteEdgeCase.into(),
+                OptionalEditKind::RepeatIncrement.into(),
             ]
             .into(),
             ..Contract::default()

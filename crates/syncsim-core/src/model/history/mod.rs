@@ -5,6 +5,7 @@
 //! so leaves the choice among concurrent edits to the engine.
 
 mod deletion;
+mod edge_case;
 mod element_set;
 mod happens_before;
 mod item;
@@ -17,6 +18,7 @@ mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(super) use self::edge_case::{format_special_value, select_edge_case};
 pub(super) use self::element_set::{ElementIndex, ElementSet};
 pub(super) use self::item::{Applicability, FieldHistory, ItemHistory};
 pub(super) use self::register::{ReadSemantics, Register, Write};

@@ -87,6 +87,10 @@ impl<V: Clone + Ord> Register<V> {
         });
     }
 
+    pub(super) fn get_read_semantics(&self, value: &V) -> ReadSemantics {
+        (self.read_semantics)(value)
+    }
+
     /// Returns the writes in execution order, beginning with the item's creation.
     pub fn get_writes(&self) -> &[Write<V>] {
         &self.writes
@@ -109,5 +113,15 @@ impl<V: Clone + Ord> Register<V> {
         value_index
             .into_iter()
             .flat_map(|index| self.log.list_readers(index))
+    }
+}
+
+impl Register<String> {
+    /// Creates a register of text. An engine may show no text while a write waits for an earlier one.
+    pub fn from_text(creation: EditId, text: String) -> Self {
+        Self::with_read_semantics(creation, text, |text| match text.is_empty() {
+            true => ReadSemantics::Uninformative,
+            false => ReadSemantics::Exact,
+        })
     }
 }

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use super::happens_before::HappensBefore;
-use super::{FailureKind, Register, Report, Write, quote_text};
+use super::{FailureKind, ReadSemantics, Register, Report, Write, quote_text};
 use crate::contract::ConflictScope;
 use crate::id::EditId;
 
@@ -160,6 +160,9 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
 
     /// Returns the edits of the required writes that a reader of `value` had certainly not seen.
     pub fn list_unseen_edits(&self, value: &V, report: &Report<'_>) -> Vec<EditId> {
+        if self.register.get_read_semantics(value) == ReadSemantics::Uninformative {
+            return Vec::new();
+        }
         let mut writes = self.list_unseen_writes(self.register.list_write_indexes(value), report);
         writes.retain(|write| (self.is_always_applied)(&write.value));
         writes.iter().map(|write| write.edit).collect()
@@ -261,9 +264,12 @@ impl Register<String> {
         // Without causal delivery, an update can outlive its item's optional creation.
         let creation = &self.writes[0];
         let is_unset = actual.is_empty() && !report.is_required(creation.edit);
-        let expected = if is_unset { &creation.value } else { actual };
         let order = WriteOrder::new(self);
-        let resolution = order.resolve_value(expected, report);
+        let resolution = match order.resolve_value(actual, report) {
+            Resolution::Valid => Resolution::Valid,
+            _ if is_unset => order.resolve_value(&creation.value, report),
+            resolution => resolution,
+        };
         order.report_resolution(resolution, report, field, actual, |text| quote_text(text));
     }
 }

@@ -1,21 +1,39 @@
 //! Atoms: the unique tokens of which a body consists.
 //!
 //! An atom is the number of its edit, its offset in the edit's run as letters, an optional
-//! non-ASCII suffix and a space: `12a 12b `. So a reader sees which edit wrote any part of a body,
+//! suffix and a space: `12a 12b `. So a reader sees which edit wrote any part of a body,
 //! and the model finds the boundary nearest to any offset without parsing the body.
 
 use crate::id::EditId;
 
 /// Characters of 2, 3 and 4 UTF-8 bytes, and one that combines with the letter before it.
 const NON_ASCII_SUFFIXES: [&str; 5] = ["😀", "é", "\u{301}", "𝄞", "世"];
+/// Line ends, quotes, separators and metacharacters.
+const SPECIAL_SUFFIXES: [&str; 9] = ["\n", "\"", "\r\n", "\\", "\t", "'", ",", "<&", "%"];
 const TERMINATOR: u8 = b' ';
 const LETTER_COUNT: u32 = 26;
+
+/// The suffixes of the atoms of one insertion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Alphabet {
+    Plain,
+    NonAscii,
+    Special,
+}
+
+impl Alphabet {
+    /// Returns the alphabet of the inserted `text`.
+    pub fn from_text(text: &str) -> Self {
+        let first_atom = split_tokens(text).next().and_then(Atom::parse);
+        first_atom.map_or(Self::Plain, |atom| atom.alphabet)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Atom {
     pub edit: EditId,
     pub offset: u32,
-    pub non_ascii: bool,
+    pub alphabet: Alphabet,
 }
 
 impl Atom {
@@ -38,9 +56,13 @@ impl Atom {
         let atom = Self {
             edit: EditId(edit),
             offset: ordinal.checked_sub(1)?,
-            non_ascii: !rest.is_empty(),
+            alphabet: match rest.first() {
+                None => Alphabet::Plain,
+                Some(0..0x80) => Alphabet::Special,
+                Some(_) => Alphabet::NonAscii,
+            },
         };
-        (!atom.non_ascii || rest == atom.get_suffix().as_bytes()).then_some(atom)
+        (rest.is_empty() || rest == atom.get_suffix().as_bytes()).then_some(atom)
     }
 
     pub fn append_to(self, text: &mut String) {
@@ -51,11 +73,12 @@ impl Atom {
     }
 
     fn get_suffix(self) -> &'static str {
-        if !self.non_ascii {
-            return "";
+        let index = self.edit.0.wrapping_add(self.offset) as usize;
+        match self.alphabet {
+            Alphabet::Plain => "",
+            Alphabet::NonAscii => NON_ASCII_SUFFIXES[index % NON_ASCII_SUFFIXES.len()],
+            Alphabet::Special => SPECIAL_SUFFIXES[index % SPECIAL_SUFFIXES.len()],
         }
-        let index = self.edit.0.wrapping_add(self.offset) as usize % NON_ASCII_SUFFIXES.len();
-        NON_ASCII_SUFFIXES[index]
     }
 }
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::atom::{Atom, find_next_boundary, find_previous_boundary, split_tokens};
+use super::atom::{Alphabet, Atom, find_next_boundary, find_previous_boundary, split_tokens};
 use crate::id::EditId;
 use crate::model::history::{
     ElementIndex, ElementSet, FailureKind, Report, parse_edit_id, quote_text,
@@ -22,7 +22,7 @@ const WINDOW_BYTES: usize = 96;
 struct Run {
     first_element: ElementIndex,
     atom_count: u32,
-    non_ascii: bool,
+    alphabet: Alphabet,
 }
 
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl BodyHistory {
         body: &str,
         offset: usize,
         size_bytes: usize,
-        non_ascii: bool,
+        alphabet: Alphabet,
     ) -> String {
         let mut text = String::with_capacity(size_bytes + 16);
         let mut atom_count = 0;
@@ -51,7 +51,7 @@ impl BodyHistory {
             let atom = Atom {
                 edit,
                 offset: atom_count,
-                non_ascii,
+                alphabet,
             };
             atom.append_to(&mut text);
             atom_count += 1;
@@ -63,7 +63,7 @@ impl BodyHistory {
         let run = Run {
             first_element,
             atom_count,
-            non_ascii,
+            alphabet,
         };
         self.runs.insert(edit, run);
         text
@@ -189,7 +189,7 @@ impl BodyHistory {
         let atom = Atom {
             edit,
             offset,
-            non_ascii: self.runs[&edit].non_ascii,
+            alphabet: self.runs[&edit].alphabet,
         };
         let mut text = String::new();
         atom.append_to(&mut text);
@@ -210,7 +210,7 @@ fn resolve_tokens<'a>(
                 Some((edit, run)) if edit == atom.edit => run,
                 _ => last_run.insert((atom.edit, *runs.get(&atom.edit)?)).1,
             };
-            (atom.offset < run.atom_count && atom.non_ascii == run.non_ascii)
+            (atom.offset < run.atom_count && atom.alphabet == run.alphabet)
                 .then(|| run.first_element + atom.offset)
         });
         (token, element)

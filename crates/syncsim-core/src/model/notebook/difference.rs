@@ -35,8 +35,11 @@ pub(super) fn describe_notes(
         difference.add_field("extra tags", first_only, second_only, parse_edit_id(tag));
     }
     if first.counter != second.counter {
-        let edit = fields
-            .and_then(|fields| fields.find_differing_increment(first.counter, second.counter));
+        let edit = fields.and_then(|fields| {
+            fields
+                .counter
+                .find_differing_increment(first.counter, second.counter)
+        });
         difference.add_field("counter", first.counter, second.counter, edit);
     }
     if first.parent != second.parent {

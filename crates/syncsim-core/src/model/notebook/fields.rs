@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Note;
 use super::body::BodyHistory;
+use super::counter::CounterHistory;
 use super::moves::create_parent_order;
 use super::shared_tag::{self, SHARED_TAG};
 use crate::id::{EditId, ItemId};
@@ -12,19 +13,15 @@ use crate::model::history::{
     WriteOrder, hash_value, parse_edit_id, quote_text,
 };
 
-/// Increment `n` of a counter is 4^n, so base-4 digit `n` of the sum tells how often it was
-/// applied, and the sum stays below 2^53.
-const MAX_INCREMENT_COUNT: usize = 26;
-
 pub(super) struct NoteFields {
     pub title: Register<String>,
     pub parent: Register<Option<ItemId>>,
     pub body: BodyHistory,
+    pub counter: CounterHistory,
     pub shared_tag: Register<bool>,
     /// The tags other than [`SHARED_TAG`].
     tags: ElementSet,
     tag_elements: BTreeMap<String, ElementIndex>,
-    increments: ElementSet,
 }
 
 impl NoteFields {
@@ -38,71 +35,9 @@ impl NoteFields {
         self.tags.record_removal(edit, elements);
     }
 
-    /// Returns the amount of the increment, or `None` if the counter has no digit left.
-    pub fn record_increment(&mut self, edit: EditId) -> Option<u64> {
-        (self.increments.get_element_count() < MAX_INCREMENT_COUNT)
-            .then(|| compute_amount(self.increments.record_insertion(edit, 1, [None; 2]).start))
-    }
-
-    /// Returns the first increment that two values of the counter apply a different number of times.
-    pub fn find_differing_increment(&self, first: u64, second: u64) -> Option<EditId> {
-        let element = (first ^ second).trailing_zeros() / 2;
-        ((element as usize) < self.increments.get_element_count())
-            .then(|| self.increments.get_origin(element).0)
-    }
-
     fn count_tags(&self, tags: &BTreeSet<String>) -> Vec<u32> {
         let elements = (tags.iter()).filter_map(|tag| self.tag_elements.get(tag).copied());
         self.tags.count_occurrences(elements)
-    }
-
-    fn count_increments(&self, counter: u64) -> Vec<u32> {
-        (0..self.increments.get_element_count())
-            .map(|index| (counter >> (2 * index)) as u32 % 4)
-            .collect()
-    }
-
-    fn check_counter(&self, counter: u64, report: &mut Report<'_>) {
-        let mut counts = self.count_increments(counter);
-        if counter >> (2 * counts.len()) != 0 {
-            // The digits of such a sum, which may be negative, do not identify increments.
-            return report.add(FailureKind::UnknownValue, &[], || {
-                format!("its counter is {counter}, which is more than all of its increments")
-            });
-        }
-        // An increment that is applied four times carries into the next digit and leaves a 0.
-        if let Some(index) = counts.iter().rposition(|&count| count > 1) {
-            for (element, count) in (0..).zip(&mut counts[..index]) {
-                if report.is_required(self.increments.get_origin(element).0) {
-                    *count = (*count).max(1);
-                }
-            }
-        }
-        self.report_possible_carry(counter, &counts, report);
-        self.increments
-            .check_occurrences(&counts, report, &|element| {
-                format!(
-                    "the increment by {} (counter: {counter})",
-                    compute_amount(element)
-                )
-            });
-    }
-
-    /// A carry into the digit of an absent optional increment looks like a loss, so name both causes.
-    fn report_possible_carry(&self, counter: u64, counts: &[u32], report: &mut Report<'_>) {
-        for (element, digits) in (0..).zip(counts.windows(2)) {
-            let edit = self.increments.get_origin(element).0;
-            let next_edit = self.increments.get_origin(element + 1).0;
-            if digits == [0, 1] && report.is_required(edit) && !report.is_required(next_edit) {
-                report.add(FailureKind::MissingEdit, &[edit, next_edit], || {
-                    format!(
-                        "its counter is {counter}, so the increment by {} of {edit} is absent, or \
-                         was applied 4 times while {next_edit} is absent",
-                        compute_amount(element)
-                    )
-                });
-            }
-        }
     }
 
     fn check_tags(&self, tags: &BTreeSet<String>, report: &mut Report<'_>) {
@@ -130,17 +65,13 @@ impl NoteFields {
     }
 }
 
-fn compute_amount(element: ElementIndex) -> u64 {
-    1 << (2 * element)
-}
-
 impl FieldHistory for NoteFields {
     type Item = Note;
     const ITEM_NOUN: &'static str = "note";
 
     fn new(creation: EditId, note: &Note) -> Self {
         Self {
-            title: Register::new(creation, note.title.clone()),
+            title: Register::from_text(creation, note.title.clone()),
             parent: Register::with_read_semantics(creation, note.parent, |parent| match parent {
                 Some(_) => ReadSemantics::Exact,
                 // An engine shows no parent for one that it lacks, or that is in a cycle.
@@ -150,7 +81,7 @@ impl FieldHistory for NoteFields {
             body: BodyHistory::default(),
             tags: ElementSet::with_timestamps(),
             tag_elements: BTreeMap::new(),
-            increments: ElementSet::default(),
+            counter: CounterHistory::default(),
         }
     }
 
@@ -174,8 +105,7 @@ impl FieldHistory for NoteFields {
             self.body.list_known_edits(reader, &note.body, report),
             self.tags
                 .list_known_edits(reader, &self.count_tags(&note.tags), report),
-            self.increments
-                .list_known_edits(reader, &self.count_increments(note.counter), report),
+            self.counter.list_known_edits(reader, note.counter, report),
         ];
         edits.into_iter().flatten().collect()
     }
@@ -193,8 +123,7 @@ impl FieldHistory for NoteFields {
             self.body.list_unseen_edits(reader, &note.body, report),
             self.tags
                 .list_unseen_edits(reader, &self.count_tags(&note.tags), report),
-            self.increments
-                .list_unseen_edits(reader, &self.count_increments(note.counter), report),
+            self.counter.list_unseen_edits(reader, note.counter, report),
         ];
         edits.into_iter().flatten().collect()
     }
@@ -212,7 +141,7 @@ impl FieldHistory for NoteFields {
     fn check_fields(&self, note: &Note, report: &mut Report<'_>) {
         self.title.check_text("title", &note.title, report);
         self.check_tags(&note.tags, report);
-        self.check_counter(note.counter, report);
+        self.counter.check_counter(note.counter, report);
         self.body.check_body(&note.body, report);
     }
 

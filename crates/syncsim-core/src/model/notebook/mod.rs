@@ -6,7 +6,9 @@
 
 mod atom;
 mod body;
+mod counter;
 mod difference;
+mod edge_cases;
 mod fields;
 mod moves;
 mod note;
@@ -82,7 +84,12 @@ impl Model for NotebookModel {
         let is_default_kind = EditKind::NOTEBOOK_KINDS.contains(kind);
         let actual_kind = match edit {
             NoteEdit::CreateNote { .. } => EditKind::CreateNote,
-            NoteEdit::InsertText { .. } => EditKind::InsertText,
+            NoteEdit::InsertText { .. }
+                if OptionalEditKind::from_edit_kind(kind)
+                    != Some(OptionalEditKind::WriteEdgeCase) =>
+            {
+                EditKind::InsertText
+            }
             NoteEdit::SetTitle { .. } if is_default_kind => EditKind::SetTitle,
             NoteEdit::AddTag { .. } | NoteEdit::RemoveTag { .. } if is_default_kind => {
                 EditKind::SetTag

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::atom::{find_next_boundary, find_previous_boundary};
+use super::atom::{Alphabet, find_next_boundary, find_previous_boundary};
 use super::{Note, NoteEdit, NotebookModel, SHARED_TAG, TextOffset};
 use crate::contract::{EditKind, OptionalEditKind};
 use crate::engine::EngineResult;
@@ -93,10 +93,17 @@ impl NotebookModel {
                 Some(NoteEdit::SetTitle { note, title })
             }
             EditKind::SetTag => Some(self.prepare_tag_edit(request)),
-            EditKind::IncrementCounter => (self.history.get_item_mut(note).fields)
+            EditKind::IncrementCounter => (self.history.get_item_mut(note).fields.counter)
                 .record_increment(edit)
                 .map(|amount| NoteEdit::IncrementCounter { note, amount }),
-            EditKind::InsertText => Some(self.prepare_text_insertion(request)),
+            EditKind::InsertText => {
+                let alphabet = if request.intent.non_ascii {
+                    Alphabet::NonAscii
+                } else {
+                    Alphabet::Plain
+                };
+                Some(self.prepare_text_insertion(request, alphabet))
+            }
             EditKind::DeleteText => self.prepare_text_deletion(request),
             _ => match OptionalEditKind::from_edit_kind(kind) {
                 Some(OptionalEditKind::ReaddTag) => {
@@ -104,6 +111,8 @@ impl NotebookModel {
                 }
                 Some(OptionalEditKind::RewriteValue) => self.prepare_rewrite(request, reader)?,
                 Some(OptionalEditKind::DeleteAbsent) => self.prepare_absent_tag_removal(request),
+                Some(OptionalEditKind::WriteEdgeCase) => self.prepare_edge_case(request),
+                Some(OptionalEditKind::RepeatIncrement) => self.prepare_repeated_increment(request),
                 None => None,
             },
         })
@@ -145,7 +154,11 @@ impl NotebookModel {
         NoteEdit::AddTag { note, tag }
     }
 
-    fn prepare_text_insertion(&mut self, request: &Request<'_>) -> NoteEdit {
+    pub(super) fn prepare_text_insertion(
+        &mut self,
+        request: &Request<'_>,
+        alphabet: Alphabet,
+    ) -> NoteEdit {
         let (intent, body) = (request.intent, &request.seen.body);
         let offset = select_offset(body, intent.selector);
         let history = &mut self.history.get_item_mut(request.id).fields.body;
@@ -153,13 +166,7 @@ impl NotebookModel {
         NoteEdit::InsertText {
             note: request.id,
             offset: TextOffset::default().advance_over(&body[..offset]),
-            text: history.record_insertion(
-                request.edit,
-                body,
-                offset,
-                size_bytes,
-                intent.non_ascii,
-            ),
+            text: history.record_insertion(request.edit, body, offset, size_bytes, alphabet),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::atom::{Atom, find_previous_boundary, split_tokens};
+use super::atom::{Alphabet, Atom, find_previous_boundary, split_tokens};
 use super::{Note, NoteEdit, NotebookModel};
 use crate::id::EditId;
 use crate::model::history::quote_text;
@@ -34,14 +34,14 @@ struct Run {
     cell: usize,
     first_atom: usize,
     atom_count: usize,
-    non_ascii: bool,
+    alphabet: Alphabet,
 }
 
 /// Where the tags, increments and atoms of one note have their cells.
 #[derive(Default)]
 pub(in crate::model) struct NoteCells {
     tag_cells: BTreeMap<String, usize>,
-    /// The amount and the cell of each increment. Each amount is another power of 4.
+    /// The amount and the cell of each increment. Each amount is a power of 4, and equal ones are adjacent.
     increments: Vec<(u64, usize)>,
     runs: BTreeMap<EditId, Run>,
     /// For each atom, whether any edit deleted it.
@@ -65,7 +65,7 @@ impl NoteCells {
                     _ => last_run.insert((atom.edit, *self.runs.get(&atom.edit)?)).1,
                 };
                 let offset = atom.offset as usize;
-                (offset < run.atom_count && atom.non_ascii == run.non_ascii)
+                (offset < run.atom_count && atom.alphabet == run.alphabet)
                     .then_some((run, run.first_atom + offset))
             });
             (token, entry)
@@ -132,7 +132,7 @@ fn record_text_insertion(item: &mut ItemCells, body: &str, offset: usize, text: 
         cell: item.add_cell(CellKind::TextInsertion, Value::PRESENT, dependencies),
         first_atom: item.note_cells.is_atom_deleted.len(),
         atom_count: split_tokens(text).count(),
-        non_ascii: !text.is_ascii(),
+        alphabet: Alphabet::from_text(text),
     };
     let edit = item.get_origin().edit;
     let note_cells = &mut item.note_cells;
@@ -195,16 +195,22 @@ fn read_counter(item: &ItemCells, counter: u64, values: &mut [Value]) -> Result<
     if counter & !digit_mask != 0 {
         return Err(InvalidValue::Unknown(format!("the counter {counter}")));
     }
-    for &(amount, cell) in increments {
-        let count = counter / amount % 4;
-        if count > 1 {
-            let description = format!("the increment by {amount} (counter: {counter})");
-            return Err(InvalidValue::Duplicated(
-                description,
-                item.cells[cell].writes[0].origin.edit,
-            ));
+    for equal_increments in increments.chunk_by(|first, second| first.0 == second.0) {
+        let (amount, first_cell) = equal_increments[0];
+        let count = (counter / amount % 4) as usize;
+        let value = match count {
+            0 => Value::ABSENT,
+            _ if count < equal_increments.len() => Value::UNDETERMINED,
+            _ if count == equal_increments.len() => Value::PRESENT,
+            _ => {
+                let description = format!("the increment by {amount} (counter: {counter})");
+                let edit = item.cells[first_cell].writes[0].origin.edit;
+                return Err(InvalidValue::Duplicated(description, edit));
+            }
+        };
+        for &(_, cell) in equal_increments {
+            values[cell] = value;
         }
-        values[cell] = Value::from_flag(count == 1);
     }
     Ok(())
 }

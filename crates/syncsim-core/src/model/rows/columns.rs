@@ -8,14 +8,14 @@ use crate::id::{EditId, ItemId};
 use crate::model::Difference;
 use crate::model::history::{
     FailureKind, FieldHistory, Register, Report, WriteOrder, format_value, hash_value, quote_text,
-    select_repeated_value,
+    select_edge_case, select_repeated_value,
 };
 use crate::plan::EditIntent;
 
 /// One register for each of [`COLUMN_NAMES`].
 pub(super) struct ColumnHistory([Register<String>; COLUMN_NAMES.len()]);
 
-/// A missing column reads as empty text, which no edit writes.
+/// A missing column reads as empty text.
 fn get_value<'a>(row: &'a Row, column: &str) -> &'a String {
     static EMPTY: String = String::new();
     row.columns.get(column).unwrap_or(&EMPTY)
@@ -34,15 +34,19 @@ impl ColumnHistory {
         let index = (intent.selector % column_count) as usize;
         let column = COLUMN_NAMES[index];
         let seen_value = get_value(seen, column);
-        // To write a value that no edit wrote would excuse it.
-        let is_rewrite = OptionalEditKind::from_edit_kind(&intent.kind)
-            == Some(OptionalEditKind::RewriteValue)
-            && !self.0[index].list_write_indexes(seen_value).is_empty();
-        let value = if is_rewrite {
-            seen_value.clone()
-        } else {
-            select_repeated_value(id, seen_value, intent.selector / column_count)
-                .unwrap_or_else(|| format_value(column, edit, intent.non_ascii))
+        let selector = intent.selector / column_count;
+        let value = match OptionalEditKind::from_edit_kind(&intent.kind) {
+            // To write a value that no edit wrote would excuse it.
+            Some(OptionalEditKind::RewriteValue)
+                if !self.0[index].list_write_indexes(seen_value).is_empty() =>
+            {
+                seen_value.clone()
+            }
+            Some(OptionalEditKind::WriteEdgeCase) => {
+                select_edge_case(column, edit, seen_value, selector)
+            }
+            _ => select_repeated_value(id, seen_value, selector)
+                .unwrap_or_else(|| format_value(column, edit, intent.non_ascii)),
         };
         self.0[index].record_write(edit, seen_value, value.clone());
         (column.into(), value)
@@ -54,7 +58,10 @@ impl FieldHistory for ColumnHistory {
     const ITEM_NOUN: &'static str = "row";
 
     fn new(creation: EditId, row: &Row) -> Self {
-        Self(COLUMN_NAMES.map(|column| Register::new(creation, get_value(row, column).clone())))
+        Self(
+            COLUMN_NAMES
+                .map(|column| Register::from_text(creation, get_value(row, column).clone())),
+        )
     }
 
     fn record_read(&mut self, edit: EditId, row: &Row) {

@@ -1,0 +1,66 @@
+//! The edit kinds `write_edge_case` and `repeat_increment`.
+//!
+//! Each uses only the operations that the contract's other edit kinds use.
+
+use super::atom::Alphabet;
+use super::prepare::Request;
+use super::{NoteEdit, NotebookModel};
+use crate::contract::EditKind;
+use crate::model::history::{format_special_value, select_edge_case};
+
+/// The kinds whose operations carry text. Titles have the most edge cases, so they appear twice.
+const TEXT_KINDS: [EditKind; 4] = [
+    EditKind::SetTitle,
+    EditKind::InsertText,
+    EditKind::SetTag,
+    EditKind::SetTitle,
+];
+
+impl NotebookModel {
+    /// Sets the title, inserts text or adds a tag, as the selector chooses.
+    pub(super) fn prepare_edge_case(&mut self, request: &Request<'_>) -> Option<NoteEdit> {
+        let selector = request.intent.selector;
+        let kind = (TEXT_KINDS.into_iter().cycle())
+            .skip(selector as usize % TEXT_KINDS.len())
+            .take(TEXT_KINDS.len())
+            .find(|kind| self.edit_kinds.contains(kind))?;
+        let Request {
+            edit,
+            id: note,
+            seen,
+            ..
+        } = *request;
+        let fields = &mut self.history.get_item_mut(note).fields;
+        Some(match kind {
+            EditKind::SetTitle => {
+                let title = select_edge_case(
+                    "title",
+                    edit,
+                    &seen.title,
+                    selector / TEXT_KINDS.len() as u32,
+                );
+                fields.title.record_write(edit, &seen.title, title.clone());
+                NoteEdit::SetTitle { note, title }
+            }
+            EditKind::SetTag => {
+                let tag = format_special_value("tag", edit);
+                fields.record_tag_addition(edit, tag.clone());
+                NoteEdit::AddTag { note, tag }
+            }
+            _ => self.prepare_text_insertion(request, Alphabet::Special),
+        })
+    }
+
+    /// Increments the counter by the same amount as its latest increment.
+    pub(super) fn prepare_repeated_increment(&mut self, request: &Request<'_>) -> Option<NoteEdit> {
+        if !self.edit_kinds.contains(&EditKind::IncrementCounter) {
+            return None;
+        }
+        let counter = &mut self.history.get_item_mut(request.id).fields.counter;
+        let amount = counter.record_repeated_increment(request.edit)?;
+        Some(NoteEdit::IncrementCounter {
+            note: request.id,
+            amount,
+        })
+    }
+}

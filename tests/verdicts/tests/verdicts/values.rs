@@ -1,0 +1,45 @@
+//! Defects that only particular values reveal.
+
+use syncsim_core::result::Oracle;
+
+use crate::harness::{QUICK, assert_defect_is_reported};
+
+#[test]
+fn skipping_an_empty_title_fails() {
+    assert_defect_is_reported(
+        "empty_title_skipped",
+        QUICK,
+        Oracle::Durability,
+        "missing_edit",
+    );
+}
+
+#[test]
+fn truncating_a_long_title_fails() {
+    assert_defect_is_reported("title_truncated", QUICK, Oracle::Model, "unknown_value");
+}
+
+#[test]
+fn trimming_a_title_fails() {
+    assert_defect_is_reported("title_trimmed", QUICK, Oracle::Model, "unknown_value");
+}
+
+#[test]
+fn splitting_a_tag_at_a_comma_fails() {
+    assert_defect_is_reported(
+        "tags_split_at_commas",
+        QUICK,
+        Oracle::Durability,
+        "missing_edit",
+    );
+}
+
+#[test]
+fn dropping_an_equal_increment_fails() {
+    assert_defect_is_reported(
+        "equal_increment_dropped",
+        QUICK,
+        Oracle::Durability,
+        "missing_edit",
+    );
+}
