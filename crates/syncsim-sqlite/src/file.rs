@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use libsqlite3_sys::{
-    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_LOCK, SQLITE_IOERR_SHORT_READ,
-    SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE,
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSTAT, SQLITE_IOERR_FSYNC,
+    SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_SHORT_READ, SQLITE_IOERR_TRUNCATE,
+    SQLITE_IOERR_WRITE,
 };
 use syncsim::ambient::{try_get_node_local, try_with_context};
+use syncsim::file_system::{Access, FileHandle, StorageResult};
 use syncsim::{Context, FileId, SyncScope};
 
-use crate::lock::{FileLock, HandleId, LockLevel};
+use crate::lock::{FileLock, LockLevel};
 use crate::shared_memory::SharedMemory;
 
 /// The error is a SQLite result code.
@@ -23,25 +25,30 @@ pub fn access_node<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> VfsResult
     try_with_context(function).ok_or(SQLITE_IOERR)
 }
 
+/// Like [`access_node`], and turns any error of `function` into `error_code`.
+fn call_storage<T>(
+    error_code: i32,
+    function: impl FnOnce(&mut Context<'_>) -> StorageResult<T>,
+) -> VfsResult<T> {
+    access_node(function)?.map_err(|_| error_code)
+}
+
 /// What the handles of one file share.
 #[derive(Default)]
 pub struct SharedFile {
     pub lock: FileLock,
     memory: RefCell<Weak<SharedMemory>>,
-    /// As on Unix, a deleted file stays usable through its open handles. No crash can keep it.
-    deleted_content: RefCell<Option<Vec<u8>>>,
 }
 
 /// The open files of one start of a node.
 #[derive(Default)]
 struct FileTable {
     files: RefCell<BTreeMap<FileId, Weak<SharedFile>>>,
-    next_handle: Cell<HandleId>,
+    opened_count: Cell<u64>,
 }
 
 pub struct OpenFile {
-    file: FileId,
-    pub handle: HandleId,
+    pub handle: FileHandle,
     pub shared: Rc<SharedFile>,
     memory: Option<Rc<SharedMemory>>,
     name_to_delete: Option<String>,
@@ -59,8 +66,8 @@ impl OpenFile {
     /// Without a `name` it opens an empty temporary file.
     pub fn open(name: Option<&str>, options: OpenOptions) -> VfsResult<Self> {
         let table = try_get_node_local::<FileTable>().ok_or(SQLITE_CANTOPEN)?;
-        let handle = table.next_handle.replace(table.next_handle.get() + 1);
-        let path = name.map_or_else(|| format!("sqlite-{handle}.tmp"), String::from);
+        let number = table.opened_count.replace(table.opened_count.get() + 1);
+        let path = name.map_or_else(|| format!("sqlite-{number}.tmp"), String::from);
         let file = access_node(|context| {
             if name.is_none() {
                 // A crash may have left one behind.
@@ -72,10 +79,14 @@ impl OpenFile {
             }
         })?;
         let file = file.ok_or(SQLITE_CANTOPEN)?;
+        let access = match options.is_writable {
+            true => Access::ReadWrite,
+            false => Access::Read,
+        };
+        let handle = call_storage(SQLITE_CANTOPEN, |context| context.open_handle(file, access))?;
         let mut files = table.files.borrow_mut();
         files.retain(|_, shared| shared.strong_count() > 0);
         Ok(Self {
-            file,
             handle,
             shared: upgrade_or_create(files.entry(file).or_default()),
             memory: None,
@@ -84,62 +95,41 @@ impl OpenFile {
         })
     }
 
-    fn read_content<T>(&self, function: impl FnOnce(&[u8]) -> T) -> VfsResult<T> {
-        let deleted_content = self.shared.deleted_content.borrow();
-        access_node(|context| match deleted_content.as_deref() {
-            Some(content) => function(content),
-            None => function(context.read_file(self.file)),
-        })
-    }
-
     /// Leaves the part of `buffer` beyond the end of the file unchanged.
     pub fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> VfsResult<()> {
-        self.read_content(|content| {
-            let available = content.get(offset as usize..).unwrap_or_default();
-            let (filled, unfilled) = buffer.split_at_mut(available.len().min(buffer.len()));
-            filled.copy_from_slice(&available[..filled.len()]);
-            unfilled
-                .is_empty()
-                .then_some(())
-                .ok_or(SQLITE_IOERR_SHORT_READ)
-        })?
+        let length = call_storage(SQLITE_IOERR_READ, |context| {
+            let bytes = context.read_handle(self.handle, offset, buffer.len())?;
+            buffer[..bytes.len()].copy_from_slice(bytes);
+            Ok(bytes.len())
+        })?;
+        (length == buffer.len())
+            .then_some(())
+            .ok_or(SQLITE_IOERR_SHORT_READ)
     }
 
     pub fn write_bytes(&self, offset: u64, data: &[u8]) -> VfsResult<()> {
-        self.check_writable(SQLITE_IOERR_WRITE)?;
-        access_node(
-            |context| match &mut *self.shared.deleted_content.borrow_mut() {
-                Some(content) => {
-                    let range = offset as usize..offset as usize + data.len();
-                    content.resize(content.len().max(range.end), 0);
-                    content[range].copy_from_slice(data);
-                }
-                None => context.write_file(self.file, offset, data),
-            },
-        )
+        call_storage(SQLITE_IOERR_WRITE, |context| {
+            context.write_handle(self.handle, offset, data)
+        })
     }
 
     pub fn get_length(&self) -> VfsResult<u64> {
-        self.read_content(|content| content.len() as u64)
+        call_storage(SQLITE_IOERR_FSTAT, |context| {
+            Ok(context.get_handle_metadata(self.handle)?.length)
+        })
     }
 
     pub fn set_length(&self, length: u64) -> VfsResult<()> {
-        self.check_writable(SQLITE_IOERR_TRUNCATE)?;
-        access_node(
-            |context| match &mut *self.shared.deleted_content.borrow_mut() {
-                Some(content) => content.resize(length as usize, 0),
-                None => context.set_file_length(self.file, length),
-            },
-        )
+        call_storage(SQLITE_IOERR_TRUNCATE, |context| {
+            context.set_handle_length(self.handle, length)
+        })
     }
 
     /// Returns at once, but the node's later effects wait for the sync, as they would for `fsync`.
     pub fn sync_data(&self) -> VfsResult<()> {
-        let scope = match *self.shared.deleted_content.borrow() {
-            Some(_) => SyncScope::Directory,
-            None => SyncScope::File(self.file),
-        };
-        access_node(|context| context.sync_blocking(scope))
+        call_storage(SQLITE_IOERR_FSYNC, |context| {
+            context.sync_handle_blocking(self.handle)
+        })
     }
 
     /// As with `fcntl`, a file that is open for reading only can have no lock above `Shared`.
@@ -153,10 +143,6 @@ impl OpenFile {
             return Err(SQLITE_IOERR_LOCK);
         }
         Ok(())
-    }
-
-    fn check_writable(&self, error_code: i32) -> VfsResult<()> {
-        self.is_writable.then_some(()).ok_or(error_code)
     }
 
     /// Returns the file's WAL index, which is created if no handle has it mapped.
@@ -180,6 +166,7 @@ impl Drop for OpenFile {
     fn drop(&mut self) {
         self.unmap_memory();
         self.shared.lock.release(self.handle, LockLevel::Unlocked);
+        try_with_context(|context| context.close_handle(self.handle));
         if let Some(name) = &self.name_to_delete {
             try_with_context(|context| context.delete_file(name));
         }
@@ -187,13 +174,7 @@ impl Drop for OpenFile {
 }
 
 pub fn delete_file(name: &str, should_sync_directory: bool) -> VfsResult<()> {
-    let table = try_get_node_local::<FileTable>().ok_or(SQLITE_IOERR)?;
     access_node(|context| {
-        if let Some(file) = context.find_file(name)
-            && let Some(shared) = table.files.borrow().get(&file).and_then(Weak::upgrade)
-        {
-            (shared.deleted_content).replace(Some(context.read_file(file).to_vec()));
-        }
         context.delete_file(name);
         if should_sync_directory {
             context.sync_blocking(SyncScope::Directory);

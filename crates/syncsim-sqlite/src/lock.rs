@@ -3,8 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-/// Identifies an open file among those of its node.
-pub type HandleId = u64;
+use syncsim::file_system::FileHandle;
 
 /// SQLite's file lock levels, in the order of its constants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,11 +29,11 @@ impl LockLevel {
 
 /// The holders of the lock on one database file.
 #[derive(Default)]
-pub struct FileLock(RefCell<BTreeMap<HandleId, LockLevel>>);
+pub struct FileLock(RefCell<BTreeMap<FileHandle, LockLevel>>);
 
 impl FileLock {
     /// Raises the lock of `handle` to `level`. Returns false if another handle prevents it.
-    pub fn acquire(&self, handle: HandleId, level: LockLevel) -> bool {
+    pub fn acquire(&self, handle: FileHandle, level: LockLevel) -> bool {
         let mut levels = self.0.borrow_mut();
         let others = levels.iter().filter(|(other, _)| **other != handle);
         let highest = others.map(|(_, &level)| level).max();
@@ -56,7 +55,7 @@ impl FileLock {
     }
 
     /// Lowers the lock of `handle` to `level`.
-    pub fn release(&self, handle: HandleId, level: LockLevel) {
+    pub fn release(&self, handle: FileHandle, level: LockLevel) {
         self.0.borrow_mut().retain(|&other, held| {
             if other == handle {
                 *held = level.min(*held);
@@ -79,11 +78,11 @@ struct HeldSlots {
 
 /// The lock slots of one WAL index.
 #[derive(Default)]
-pub struct SlotLocks(RefCell<BTreeMap<HandleId, HeldSlots>>);
+pub struct SlotLocks(RefCell<BTreeMap<FileHandle, HeldSlots>>);
 
 impl SlotLocks {
     /// Locks all slots in the mask `slots`, or returns false and locks none.
-    pub fn acquire(&self, handle: HandleId, slots: u32, is_exclusive: bool) -> bool {
+    pub fn acquire(&self, handle: FileHandle, slots: u32, is_exclusive: bool) -> bool {
         let mut holders = self.0.borrow_mut();
         let has_conflict = holders.iter().any(|(&other, held)| {
             let blocking_slots = match (is_exclusive, other == handle) {
@@ -105,14 +104,14 @@ impl SlotLocks {
         !has_conflict
     }
 
-    pub fn release(&self, handle: HandleId, slots: u32) {
+    pub fn release(&self, handle: FileHandle, slots: u32) {
         if let Some(held) = self.0.borrow_mut().get_mut(&handle) {
             held.shared &= !slots;
             held.exclusive &= !slots;
         }
     }
 
-    pub fn remove_handle(&self, handle: HandleId) {
+    pub fn remove_handle(&self, handle: FileHandle) {
         self.0.borrow_mut().remove(&handle);
     }
 }

@@ -12,7 +12,7 @@ pub struct ConnectionId(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TimerId(pub u64);
 
-/// A sync that was started with `Context::start_sync`. A node's syncs complete in order.
+/// A sync that was started. A node's syncs from `Context::start_sync` complete in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SyncId(pub u64);
 

@@ -6,6 +6,7 @@
 
 mod error;
 mod event;
+pub mod file_system;
 mod read;
 
 use std::collections::BTreeMap;

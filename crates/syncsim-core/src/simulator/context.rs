@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::device::Device;
 use super::network::EndState;
-use super::pending::{Effect, Input, StorageEffect, StorageOperation};
-use super::storage::{Disk, FileId, KEY_VALUE_FILE, SyncScope};
+use super::pending::{Effect, Input, StorageEffect, StorageOperation, SyncCompletion};
+use super::storage::{Disk, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope};
 use super::timers::Timer;
 use super::world::{Choice, World};
 use crate::contract::AcknowledgementLevel;
@@ -21,12 +21,12 @@ use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
 /// The largest simulated file.
-const MAX_FILE_BYTES: u64 = 1 << 30;
+pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// A handler's access to time, randomness, timers, connections, storage and the oracles.
 ///
-/// No call fails. A misuse, such as a write to a deleted file, fails the `engine_error` oracle once
-/// the handler has returned.
+/// A misuse of a call that returns no `Result`, such as a write to a deleted file, fails the
+/// `engine_error` oracle once the handler has returned.
 pub struct Context<'a> {
     pub(super) world: &'a mut World,
 }
@@ -189,18 +189,15 @@ impl Context<'_> {
 impl Context<'_> {
     /// Opens the file, and creates it if it does not exist.
     pub fn open_file(&mut self, name: &str) -> FileId {
-        self.find_file(name).unwrap_or_else(|| {
-            let file = self.get_disk_mut().create_file(name);
-            self.emit_directory_change(StorageOperation::Create, file, name);
-            file
-        })
+        let entry = self.get_disk().resolve_name(name);
+        (self.get_disk().find_entry(entry)).unwrap_or_else(|| self.create_entry(entry, name))
     }
 
     pub fn find_file(&self, name: &str) -> Option<FileId> {
-        self.get_device().disk.find_file(name)
+        self.find_named_file(name).map(|(_, file)| file)
     }
 
-    /// Ascending by name.
+    /// The files of all directories, ascending by path.
     pub fn list_files(&self) -> Vec<String> {
         self.read_disk().list_files()
     }
@@ -215,14 +212,7 @@ impl Context<'_> {
     #[inline]
     pub fn write_file(&mut self, file: FileId, offset: u64, data: &[u8]) {
         if self.check_file(file, offset.saturating_add(data.len() as u64)) {
-            self.get_disk_mut().write_file(file, offset as usize, data);
-            self.emit_storage_change(
-                StorageOperation::Write,
-                file,
-                offset as u32,
-                data.len(),
-                xxh3_64(data),
-            );
+            self.write_inode(file, offset, data);
         }
     }
 
@@ -234,29 +224,38 @@ impl Context<'_> {
 
     pub fn set_file_length(&mut self, file: FileId, length: u64) {
         if self.check_file(file, length) {
-            self.get_disk_mut().set_file_length(file, length as usize);
-            self.emit_storage_change(StorageOperation::Truncate, file, length as u32, 0, 0);
+            self.set_inode_length(file, length);
         }
     }
 
     /// Does nothing if there is no such file.
     pub fn delete_file(&mut self, name: &str) {
-        if let Some(file) = self.find_file(name) {
-            self.get_disk_mut().delete_file(name);
-            self.emit_directory_change(StorageOperation::Delete, file, name);
+        if let Some((entry, file)) = self.find_named_file(name) {
+            self.remove_entry(entry, file, name);
         }
     }
 
     /// Atomically replaces `to`.
     pub fn rename_file(&mut self, from: &str, to: &str) {
-        let Some(file) = self.find_file(from) else {
+        let Some((source, file)) = self.find_named_file(from) else {
             return self.report_misuse(
                 "missing_file",
                 format_args!("renamed {from:?}, which does not exist"),
             );
         };
-        self.get_disk_mut().rename_file(from, to);
-        self.emit_directory_change(StorageOperation::Rename, file, to);
+        let disk = self.get_disk();
+        let rename = Rename {
+            file,
+            from: source,
+            to: disk.resolve_name(to),
+        };
+        if (disk.find_entry(rename.to)).is_some_and(|target| disk.is_directory(target)) {
+            return self.report_misuse(
+                "is_a_directory",
+                format_args!("renamed the file {from:?} to the directory {to:?}"),
+            );
+        }
+        self.rename_entry(rename, to);
     }
 
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
@@ -299,31 +298,91 @@ impl Context<'_> {
 
     /// Starts a sync of the writes so far. `SyncCompleted` follows.
     pub fn start_sync(&mut self, scope: SyncScope) -> SyncId {
-        let process = &mut self.world.processes[self.world.handler.process];
-        process.sync_count += 1;
-        let sync_number = process.sync_count;
-        self.emit_sync(scope, Some(sync_number));
+        let sync_number = self.allocate_sync_number();
+        if self.check_scope(scope) {
+            self.emit_sync(scope, SyncCompletion::Ordered(sync_number));
+        }
         SyncId(sync_number.into())
     }
 
     /// Syncs like `fsync`: the process's later effects, and the events of every process of its
     /// device, wait until the sync completes.
     pub fn sync_blocking(&mut self, scope: SyncScope) {
-        self.emit_sync(scope, None);
+        if self.check_scope(scope) {
+            self.emit_sync(scope, SyncCompletion::Blocking);
+        }
     }
 
-    fn emit_sync(&mut self, scope: SyncScope, sync_number: Option<u32>) {
-        if !matches!(scope, SyncScope::File(file) if !self.check_file(file, 0)) {
-            self.world.handler.output.has_used_disk |= self.get_disk_mut().take_has_new_changes();
-            let cause = self.world.derive_choice(Choice::Sync);
-            self.world
-                .emit_effect(Effect::StartSync { scope, sync_number }, cause);
-        }
+    fn find_named_file<'n>(&self, name: &'n str) -> Option<(EntryName<'n>, FileId)> {
+        let disk = self.get_disk();
+        let entry = disk.resolve_name(name);
+        let file = disk.find_entry(entry)?;
+        disk.is_linked_file(file).then_some((entry, file))
+    }
+
+    #[inline]
+    fn check_scope(&mut self, scope: SyncScope) -> bool {
+        !matches!(scope, SyncScope::File(file) if !self.check_file(file, 0))
+    }
+}
+
+/// The changes of the disk, with their effects. The caller has validated the arguments.
+impl Context<'_> {
+    pub(super) fn create_entry(&mut self, entry: EntryName<'_>, path: &str) -> FileId {
+        let file = self.get_disk_mut().create_file(entry);
+        self.emit_directory_change(StorageOperation::Create, file, path);
+        file
+    }
+
+    pub(super) fn remove_entry(&mut self, entry: EntryName<'_>, file: FileId, path: &str) {
+        self.get_disk_mut().remove_entry(entry);
+        self.emit_directory_change(StorageOperation::Delete, file, path);
+    }
+
+    pub(super) fn rename_entry(&mut self, rename: Rename<'_>, new_path: &str) {
+        self.get_disk_mut().rename_entry(rename.from, rename.to);
+        self.emit_directory_change(StorageOperation::Rename, rename.file, new_path);
+    }
+
+    #[inline]
+    pub(super) fn write_inode(&mut self, file: FileId, offset: u64, data: &[u8]) {
+        self.get_disk_mut().write_file(file, offset as usize, data);
+        self.emit_storage_change(
+            StorageOperation::Write,
+            file,
+            offset as u32,
+            data.len(),
+            xxh3_64(data),
+        );
+    }
+
+    pub(super) fn set_inode_length(&mut self, file: FileId, length: u64) {
+        self.get_disk_mut().set_file_length(file, length as usize);
+        self.emit_storage_change(StorageOperation::Truncate, file, length as u32, 0, 0);
+    }
+
+    #[inline]
+    pub(super) fn allocate_sync_number(&mut self) -> u32 {
+        let process = &mut self.world.processes[self.world.handler.process];
+        process.sync_count += 1;
+        process.sync_count
+    }
+
+    pub(super) fn emit_sync(&mut self, scope: SyncScope, completion: SyncCompletion) {
+        self.world.handler.output.has_used_disk |= self.get_disk_mut().take_has_new_changes();
+        let cause = self.world.derive_choice(Choice::Sync);
+        self.world
+            .emit_effect(Effect::StartSync { scope, completion }, cause);
+    }
+
+    #[inline]
+    pub(super) fn get_disk(&self) -> &Disk {
+        &self.get_device().disk
     }
 
     /// Returns the disk for a call that hands stored data to the engine.
     #[inline]
-    fn read_disk(&self) -> &Disk {
+    pub(super) fn read_disk(&self) -> &Disk {
         self.world
             .activity
             .record_storage_read(self.world.handler.process);
@@ -331,14 +390,14 @@ impl Context<'_> {
     }
 
     #[inline]
-    fn get_disk_mut(&mut self) -> &mut Disk {
+    pub(super) fn get_disk_mut(&mut self) -> &mut Disk {
         &mut self.world.get_device_mut(self.world.handler.process).disk
     }
 
     /// Returns whether `file` exists and may be `length` bytes long.
     #[inline]
     fn check_file(&mut self, file: FileId, length: u64) -> bool {
-        if !self.get_device().disk.is_linked(file) {
+        if !self.get_device().disk.is_linked_file(file) {
             self.report_misuse(
                 "missing_file",
                 format_args!("used {file:?}, which is deleted or was never opened"),
@@ -354,7 +413,12 @@ impl Context<'_> {
         false
     }
 
-    fn emit_directory_change(&mut self, operation: StorageOperation, file: FileId, name: &str) {
+    pub(super) fn emit_directory_change(
+        &mut self,
+        operation: StorageOperation,
+        file: FileId,
+        name: &str,
+    ) {
         self.emit_storage_change(operation, file, 0, 0, xxh3_64(name.as_bytes()));
     }
 
@@ -382,7 +446,7 @@ impl Context<'_> {
 
 #[inline]
 fn read_linked_file(disk: &Disk, file: FileId) -> &[u8] {
-    if disk.is_linked(file) {
+    if disk.is_linked_file(file) {
         disk.read_file(file)
     } else {
         &[]

@@ -5,7 +5,9 @@
 
 use std::borrow::Cow;
 
-use super::pending::{Cause, Effect, Input, Internal, StorageEffect, StorageOperation};
+use super::pending::{
+    Cause, Effect, Input, Internal, StorageEffect, StorageOperation, SyncCompletion,
+};
 use super::process::RunningSync;
 use super::storage::{KEY_VALUE_FILE, SyncScope, describe_batch};
 use super::world::World;
@@ -40,8 +42,8 @@ impl World {
     fn apply_effect(&mut self, process: ProcessIndex, effect: Effect, cause: Cause) {
         let kind = match effect {
             Effect::Storage(effect) => self.issue_storage_change(process, effect),
-            Effect::StartSync { scope, sync_number } => {
-                self.start_sync(process, scope, sync_number, cause);
+            Effect::StartSync { scope, completion } => {
+                self.start_sync(process, scope, completion, cause);
                 EffectKind::SyncStart
             }
             Effect::Connect(connection) => {
@@ -80,15 +82,16 @@ impl World {
         }
     }
 
-    /// Completes the oldest sync of `process`, and applies the effects that waited for it.
+    /// Completes the oldest sync of `process` that is due, and applies the effects that waited for it.
     pub(super) fn complete_sync(&mut self, process: ProcessIndex, cause: Cause) {
         let state = &mut self.processes[process];
-        let sync = state.running_syncs.pop_front();
+        let index = (state.running_syncs.iter()).position(|sync| sync.completion_time <= self.now);
+        let sync = index.and_then(|index| state.running_syncs.remove(index));
         let sync = sync.expect("each completion of a running process has its sync");
         let disk = &mut self.devices[state.get_device()].disk;
         disk.commit(sync.scope, sync.end_sequence);
-        match sync.sync_number {
-            Some(sync_number) => {
+        match sync.completion {
+            SyncCompletion::Ordered(sync_number) | SyncCompletion::Unordered(sync_number) => {
                 let start_count = state.get_start_count();
                 state.inbox.push_back((
                     Input::SyncCompleted {
@@ -98,7 +101,7 @@ impl World {
                     cause,
                 ));
             }
-            None => self.set_device_blocked(process, false),
+            SyncCompletion::Blocking => self.set_device_blocked(process, false),
         }
         self.record_trace(process, || TraceEvent::SyncCompleted);
         self.advance_crash_triggers(process, EffectKind::SyncCompletion);
@@ -194,7 +197,7 @@ impl World {
         &mut self,
         process: ProcessIndex,
         scope: SyncScope,
-        sync_number: Option<u32>,
+        completion: SyncCompletion,
         cause: Cause,
     ) {
         let latency = self
@@ -203,17 +206,22 @@ impl World {
             .as_ref()
             .map_or(PROMPT_SYNC_LATENCY, |sampler| sampler.sample(cause.key));
         let state = &mut self.processes[process];
-        let previous_completion = state.running_syncs.back().map(|sync| sync.completion_time);
+        let previous_completion = (state.running_syncs.iter())
+            .rfind(|earlier| match (earlier.completion, completion) {
+                (_, SyncCompletion::Unordered(_)) => earlier.scope == scope,
+                (earlier, _) => !matches!(earlier, SyncCompletion::Unordered(_)),
+            })
+            .map(|sync| sync.completion_time);
         let completion_time = previous_completion
             .unwrap_or_default()
             .max(self.now + latency);
         let end_sequence = self.devices[state.get_device()].disk.issued_count;
         let start_count = state.get_start_count();
-        let is_blocking = sync_number.is_none();
+        let is_blocking = completion == SyncCompletion::Blocking;
         state.running_syncs.push_back(RunningSync {
             scope,
             end_sequence,
-            sync_number,
+            completion,
             completion_time,
         });
         if is_blocking {

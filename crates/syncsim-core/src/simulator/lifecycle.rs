@@ -130,6 +130,9 @@ impl World {
         self.activity.record_stop(process, self.now);
         self.discard_deferred_effects(process);
         self.close_connections(process, cause);
+        self.get_device_mut(process)
+            .disk
+            .close_process_handles(process);
         if self.get_device(process).get_blocking_process() == Some(process) {
             self.set_device_blocked(process, false);
         }

@@ -12,6 +12,7 @@ mod edits;
 mod effect;
 mod evaluation;
 mod faults;
+mod file_system;
 mod idle;
 mod instance;
 mod lifecycle;

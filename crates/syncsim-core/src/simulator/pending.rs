@@ -141,7 +141,7 @@ pub(super) enum Internal {
     EndDowntime,
     ResumeBackend,
     Accept(ConnectionId),
-    /// The process's oldest running sync completes.
+    /// One of the process's running syncs completes.
     CompleteSync {
         start_count: u32,
     },
@@ -151,16 +151,26 @@ pub(super) enum Internal {
 #[derive(Clone, Copy)]
 pub(super) enum Effect {
     Storage(StorageEffect),
-    /// `sync_number` is `None` for a blocking sync.
     StartSync {
         scope: SyncScope,
-        sync_number: Option<u32>,
+        completion: SyncCompletion,
     },
     Connect(ConnectionId),
     Send(ConnectionId, PayloadId),
     Close(ConnectionId),
     Acknowledge(EditId, AcknowledgementLevel),
     Reject(EditId),
+}
+
+/// How a process learns that a sync has completed. Each number is that of a `SyncId`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SyncCompletion {
+    /// The process is blocked until then, and until its earlier ordered syncs have completed.
+    Blocking,
+    /// By an event, after its earlier ordered syncs.
+    Ordered(u32),
+    /// By an event, after its latest sync of the same scope.
+    Unordered(u32),
 }
 
 /// One change of the disk, which reads already see.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::idle::ReconnectMeter;
-use super::pending::{Cause, Effect, Input};
+use super::pending::{Cause, Effect, Input, SyncCompletion};
 use super::storage::SyncScope;
 use crate::engine::ConnectionId;
 use crate::id::NodeId;
@@ -23,8 +23,7 @@ pub(super) struct RunningSync {
     pub(super) scope: SyncScope,
     /// The sync covers the disk's changes before this sequence number.
     pub(super) end_sequence: u64,
-    /// `None` for a blocking sync.
-    pub(super) sync_number: Option<u32>,
+    pub(super) completion: SyncCompletion,
     pub(super) completion_time: VirtualTime,
 }
 

@@ -2,7 +2,10 @@
 
 mod crashes;
 mod devices;
+mod file_system;
 mod idle;
+#[cfg(target_os = "linux")]
+mod linux_file_system;
 mod network;
 mod oracles;
 mod plans;

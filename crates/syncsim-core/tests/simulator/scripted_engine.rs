@@ -360,6 +360,15 @@ pub fn execute_script(
     execute_with_contract(plan, create_contract(TransportMode::Ordered), script)
 }
 
+/// Executes `plan` only once, for a script that has state of its own.
+pub fn execute_unobserved(
+    plan: &Plan,
+    script: impl Fn(&mut State, &mut Context<'_>, Call<'_>) + 'static,
+) -> ExecutionResult {
+    let engine = ScriptedEngine(Rc::new(script), create_contract(TransportMode::Ordered));
+    execute_plan(&engine, plan, Box::new(syncsim_core::trace::NullObserver))
+}
+
 /// Also checks that observing an execution does not change its result.
 pub fn execute_with_contract(
     plan: &Plan,

@@ -118,7 +118,7 @@ unsafe extern "C" fn check_access(
     unsafe { write_output(output, file::has_content(&read_name(name)).map(c_int::from)) }
 }
 
-/// The simulated disk has no directories, so every name is its own full path.
+/// There is no working directory, so every name is its own full path.
 unsafe extern "C" fn copy_path(
     _: *mut sqlite3_vfs,
     name: *const c_char,

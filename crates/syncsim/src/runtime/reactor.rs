@@ -1,7 +1,7 @@
 //! Records a node's events and wakes the tasks that wait for them.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
@@ -43,7 +43,8 @@ pub(super) struct Reactor {
     pub(super) connections: RefCell<BTreeMap<ConnectionId, ConnectionState>>,
     pub(super) incoming_connections: RefCell<VecDeque<(ConnectionId, NodeId)>>,
     pub(super) accept_waiters: Waiters,
-    pub(super) completed_sync: Cell<Option<SyncId>>,
+    /// The syncs that a task has started and that have not completed.
+    pub(super) running_syncs: RefCell<BTreeSet<SyncId>>,
     pub(super) sync_waiters: Waiters,
     pub(super) connectivity_waiters: Waiters,
 }
@@ -77,7 +78,7 @@ impl Reactor {
                 }
             }
             Event::SyncCompleted { sync } => {
-                self.completed_sync.set(Some(sync));
+                self.running_syncs.borrow_mut().remove(&sync);
                 self.sync_waiters.wake_all();
             }
             Event::ConnectivityChanged { .. } => self.connectivity_waiters.wake_all(),

@@ -3,9 +3,10 @@
 //! Reads and writes complete at their first poll, as they do from a page cache. Only a sync takes
 //! virtual time, and other tasks run meanwhile. Only synced data is sure to survive a crash.
 
-use super::reactor::poll_reactor;
-use crate::SyncScope;
-use crate::ambient::with_context;
+use super::reactor::{Reactor, poll_reactor};
+use crate::ambient::{get_node_local, with_context};
+use crate::file_system::{FileHandle, StorageResult};
+use crate::{SyncId, SyncScope};
 
 /// Returns `None` if there is no such file.
 pub async fn read_file(name: &str) -> Option<Vec<u8>> {
@@ -92,10 +93,21 @@ pub async fn sync_all() {
     sync_scope(SyncScope::All).await;
 }
 
+/// Makes the earlier writes to the file of `handle` durable, and all earlier changes of directories.
+/// It may complete before an earlier sync of another file.
+pub async fn sync_handle(handle: FileHandle) -> StorageResult<()> {
+    wait_for_sync(with_context(|context| context.start_handle_sync(handle))?).await;
+    Ok(())
+}
+
 async fn sync_scope(scope: SyncScope) {
-    let sync = with_context(|context| context.start_sync(scope));
+    wait_for_sync(with_context(|context| context.start_sync(scope))).await;
+}
+
+async fn wait_for_sync(sync: SyncId) {
+    (get_node_local::<Reactor>().running_syncs.borrow_mut()).insert(sync);
     poll_reactor(|reactor, waker| {
-        let is_completed = reactor.completed_sync.get() >= Some(sync);
+        let is_completed = !reactor.running_syncs.borrow().contains(&sync);
         (reactor.sync_waiters).register_unless_ready(is_completed.then_some(()), waker)
     })
     .await;

@@ -1,22 +1,26 @@
-//! A node's disk: named files and a key-value store. Only synced changes are sure to survive.
+//! A device's disk: directories, files and a key-value store. Only synced changes are sure to survive.
 //!
 //! Every change has a sequence number and applies at once, so that reads see it. A power loss
-//! undoes unsynced changes, and a process crash leaves them as they are. Creations, renames and
-//! deletions are journaled: a power loss keeps a prefix of them, and any sync makes the earlier ones
-//! durable.
+//! undoes unsynced changes, and a process crash leaves them as they are.
 
+mod directory;
 mod file;
+mod handles;
 mod key_value;
+mod path;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::directory::EntryName;
+use self::directory::{DirectoryChange, Entries};
 use self::file::File;
+use self::handles::Handles;
+pub(super) use self::handles::OpenFile;
 use self::key_value::KeyValueIndex;
 pub(super) use self::key_value::describe_batch;
+pub(super) use self::path::{OpenTarget, Rename};
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
 
@@ -40,32 +44,39 @@ pub(super) const KEY_VALUE_FILE: FileId = FileId(0);
 #[derive(Clone)]
 struct Inode {
     file: File,
-    /// The latest name, for traces.
+    /// `None` unless this is a directory.
+    entries: Option<Box<Entries>>,
+    /// The path that it had when it got its latest name, for traces.
     name: String,
-    is_linked: bool,
+    /// The directory in which it has its name.
+    parent: Option<FileId>,
+    handle_count: u32,
+    /// Whether the removal of its name is durable.
+    is_orphan: bool,
     /// Whether `Disk::dirty_files` holds this file.
     is_listed_as_dirty: bool,
 }
 
-/// An unsynced creation, deletion or rename.
-#[derive(Clone)]
-struct DirectoryChange {
-    sequence: u64,
-    name: String,
-    /// The file that `name` referred to before.
-    replaced_file: Option<FileId>,
-    /// For a rename, the file's previous name.
-    previous_name: Option<String>,
+impl Inode {
+    /// Frees content that neither a handle nor a crash can make readable again.
+    fn free_if_unreachable(&mut self) {
+        if self.is_orphan && self.handle_count == 0 {
+            self.file = File::default();
+        }
+    }
 }
 
 #[derive(Clone)]
 pub(super) struct Disk {
     inodes: Vec<Inode>,
-    directory: BTreeMap<String, FileId>,
+    root: Entries,
+    /// Whether a directory has ever been created.
+    has_subdirectories: bool,
     directory_changes: Vec<DirectoryChange>,
     /// A superset of the files with unsynced changes.
     dirty_files: Vec<FileId>,
     key_value_index: KeyValueIndex,
+    handles: Handles,
     /// `change_count` at the latest call of [`Disk::take_has_new_changes`].
     reported_change_count: u64,
     /// The number of changes made.
@@ -79,7 +90,9 @@ impl Disk {
     pub(super) fn new() -> Self {
         let mut disk = Self {
             inodes: Vec::new(),
-            directory: BTreeMap::new(),
+            root: Entries::new(),
+            has_subdirectories: false,
+            handles: Handles::default(),
             directory_changes: Vec::new(),
             dirty_files: Vec::new(),
             key_value_index: KeyValueIndex::default(),
@@ -87,23 +100,15 @@ impl Disk {
             change_count: 0,
             issued_count: 0,
         };
-        disk.add_inode("(key-value store)").is_linked = false;
+        disk.add_inode(None);
         disk
     }
 
-    pub(super) fn find_file(&self, name: &str) -> Option<FileId> {
-        self.directory.get(name).copied()
-    }
-
-    pub(super) fn list_files(&self) -> Vec<String> {
-        self.directory.keys().cloned().collect()
-    }
-
     #[inline]
-    pub(super) fn is_linked(&self, file: FileId) -> bool {
+    pub(super) fn is_linked_file(&self, file: FileId) -> bool {
         self.inodes
             .get(file.0 as usize)
-            .is_some_and(|inode| inode.is_linked)
+            .is_some_and(|inode| inode.parent.is_some() && inode.entries.is_none())
     }
 
     pub(super) fn get_name(&self, file: FileId) -> &str {
@@ -115,22 +120,6 @@ impl Disk {
         self.inodes
             .get(file.0 as usize)
             .map_or(&[], |inode| &inode.file.content)
-    }
-
-    pub(super) fn create_file(&mut self, name: &str) -> FileId {
-        let file = FileId(self.inodes.len() as u32);
-        self.add_inode(name);
-        self.bind_name(name, Some(file), None);
-        file
-    }
-
-    pub(super) fn delete_file(&mut self, name: &str) {
-        self.bind_name(name, None, None);
-    }
-
-    pub(super) fn rename_file(&mut self, from: &str, to: &str) {
-        let file = self.directory.remove(from);
-        self.bind_name(to, file, Some(from.to_owned()));
     }
 
     #[inline]
@@ -186,16 +175,7 @@ impl Disk {
                 inode.is_listed_as_dirty
             }),
         }
-        let count = self
-            .directory_changes
-            .partition_point(|change| change.sequence < end_sequence);
-        for file in self
-            .directory_changes
-            .drain(..count)
-            .filter_map(|change| change.replaced_file)
-        {
-            self.inodes[file.0 as usize].file = File::default();
-        }
+        self.commit_directories(end_sequence);
         let log = &mut self.inodes[KEY_VALUE_FILE.0 as usize].file;
         if log.is_synced() {
             self.key_value_index.compact_if_sparse(&mut log.content);
@@ -220,7 +200,7 @@ impl Disk {
                 first_unsynced + key.draw_below(unsynced_count + 1)
             }
         };
-        self.roll_back_directory(first_lost);
+        self.roll_back_directories(first_lost);
         for file in &self.dirty_files {
             let content = &mut self.inodes[file.0 as usize].file;
             if unsynced_writes == UnsyncedWrites::Tear {
@@ -236,20 +216,24 @@ impl Disk {
             self.change_count = self.issued_count;
         } else {
             self.issued_count = self.change_count;
+            self.close_matching_handles(|_| true);
             self.commit(SyncScope::All, self.change_count);
         }
         unsynced_count > 0
     }
 
-    fn add_inode(&mut self, name: &str) -> &mut Inode {
-        let index = self.inodes.len();
+    fn add_inode(&mut self, entries: Option<Box<Entries>>) -> FileId {
+        self.has_subdirectories |= entries.is_some();
         self.inodes.push(Inode {
             file: File::default(),
-            name: name.to_owned(),
-            is_linked: true,
+            entries,
+            name: String::new(),
+            parent: None,
+            handle_count: 0,
+            is_orphan: false,
             is_listed_as_dirty: false,
         });
-        &mut self.inodes[index]
+        FileId(self.inodes.len() as u32 - 1)
     }
 
     #[inline]
@@ -260,47 +244,5 @@ impl Disk {
         }
         self.change_count += 1;
         (self.change_count - 1, &mut inode.file)
-    }
-
-    fn bind_name(&mut self, name: &str, file: Option<FileId>, previous_name: Option<String>) {
-        let replaced_file = self.replace_directory_entry(name, file);
-        let sequence = self.change_count;
-        self.directory_changes.push(DirectoryChange {
-            sequence,
-            name: name.to_owned(),
-            replaced_file,
-            previous_name,
-        });
-        self.change_count += 1;
-    }
-
-    fn replace_directory_entry(&mut self, name: &str, file: Option<FileId>) -> Option<FileId> {
-        let replaced_file = self.directory.remove(name);
-        if let Some(replaced_file) = replaced_file {
-            self.inodes[replaced_file.0 as usize].is_linked = false;
-        }
-        if let Some(file) = file {
-            let inode = &mut self.inodes[file.0 as usize];
-            inode.is_linked = true;
-            name.clone_into(&mut inode.name);
-            self.directory.insert(name.to_owned(), file);
-        }
-        replaced_file
-    }
-
-    fn roll_back_directory(&mut self, first_sequence: u64) {
-        while let Some(change) = self
-            .directory_changes
-            .pop_if(|change| change.sequence >= first_sequence)
-        {
-            let file = self.replace_directory_entry(&change.name, change.replaced_file);
-            match (change.previous_name, file) {
-                (Some(previous_name), _) => _ = self.replace_directory_entry(&previous_name, file),
-                (None, Some(created_file)) => {
-                    self.inodes[created_file.0 as usize].file = File::default()
-                }
-                (None, None) => {}
-            }
-        }
     }
 }

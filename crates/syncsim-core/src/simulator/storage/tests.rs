@@ -1,14 +1,16 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
+use crate::engine::file_system::Access;
+use crate::index::ProcessIndex;
 
 type Image = (BTreeMap<String, Vec<u8>>, Vec<(Vec<u8>, Vec<u8>)>);
 
 fn read_image(disk: &Disk) -> Image {
-    let files = disk
-        .directory
-        .iter()
-        .map(|(name, &file)| (name.clone(), disk.read_file(file).to_vec()));
+    let files = disk.list_files().into_iter().map(|name| {
+        let content = disk.read_file(disk.find_path(&name).unwrap()).to_vec();
+        (name, content)
+    });
     (
         files.collect(),
         disk.scan_prefix(&[])
@@ -17,11 +19,26 @@ fn read_image(disk: &Disk) -> Image {
     )
 }
 
+/// Creates the directory `x`, or moves it with its content.
+fn change_directory(disk: &mut Disk) {
+    if let Ok(entry) = disk.check_directory_creation("x") {
+        disk.create_directory(entry);
+        return;
+    }
+    let nested_path = format!("y/{}", disk.change_count);
+    let rename = (disk.check_rename("x", "y")).or_else(|_| disk.check_rename("x", &nested_path));
+    let rename = rename.unwrap().unwrap();
+    disk.rename_entry(rename.from, rename.to);
+}
+
 fn apply_random_change(disk: &mut Disk, key: RandomKey) {
     let draw = |id, bound| key.derive(id).draw_below(bound) as usize;
-    let (name, other_name) = (["a", "b", "c"][draw(0, 3)], ["d", "a"][draw(1, 2)]);
+    let (name, other_name) = (["a", "b", "x/c"][draw(0, 3)], ["y/d", "a"][draw(1, 2)]);
+    let entry = disk.resolve_name(name);
+    let other_entry = disk.resolve_name(other_name);
     let data = vec![draw(2, 255) as u8 + 1; 1 + draw(3, 900)];
-    match (disk.find_file(name), draw(4, 10)) {
+    match (disk.find_entry(entry), draw(4, 11)) {
+        (_, 10) => change_directory(disk),
         (_, 0..4) => {
             let batch: [(&[u8], _); 2] = [
                 (name.as_bytes(), Some(&data[..])),
@@ -29,9 +46,12 @@ fn apply_random_change(disk: &mut Disk, key: RandomKey) {
             ];
             disk.write_batch(&batch, &mut Vec::new());
         }
-        (None, _) => _ = disk.create_file(name),
-        (Some(_), 4) => disk.delete_file(name),
-        (Some(_), 5) if name != other_name => disk.rename_file(name, other_name),
+        (None, _) if disk.find_path("x").is_err() => change_directory(disk),
+        (None, _) => _ = disk.create_file(entry),
+        (Some(_), 4) => disk.remove_entry(entry),
+        (Some(_), 5) if name != other_name && disk.find_path("y").is_ok() => {
+            disk.rename_entry(entry, other_entry);
+        }
         (Some(file), 6) => disk.set_file_length(file, draw(5, 2_000)),
         (Some(file), _) => disk.write_file(file, draw(5, 2_000), &data),
     }
@@ -85,7 +105,8 @@ fn crash_keeps_what_its_mode_says() {
 #[test]
 fn sync_covers_only_its_scope_and_earlier_writes() {
     let mut disk = Disk::new();
-    let (first, second) = (disk.create_file("first"), disk.create_file("second"));
+    let first = disk.create_file(disk.resolve_name("first"));
+    let second = disk.create_file(disk.resolve_name("second"));
     disk.write_file(first, 0, b"synced");
     disk.write_file(second, 0, b"other file");
     let end_sequence = disk.change_count;
@@ -106,7 +127,7 @@ fn sync_covers_only_its_scope_and_earlier_writes() {
 #[test]
 fn torn_write_changes_only_its_own_range() {
     let mut disk = Disk::new();
-    let file = disk.create_file("file");
+    let file = disk.create_file(disk.resolve_name("file"));
     disk.write_file(file, 0, b"aaaa");
     disk.commit(SyncScope::All, disk.change_count);
     disk.write_file(file, 1, b"bb");
@@ -142,5 +163,26 @@ fn process_crash_leaves_writes_unsynced_and_power_loss_does_not() {
             crash_copy(&disk, UnsyncedWrites::Lose, seed),
             read_image(&disk)
         );
+    }
+}
+
+#[test]
+fn removed_file_is_freed_once_it_is_closed_and_the_removal_is_durable() {
+    for is_closed_first in [false, true] {
+        let mut disk = Disk::new();
+        let entry = disk.resolve_name("file");
+        let file = disk.create_file(entry);
+        let handle = disk.open_handle(ProcessIndex(0), file, Access::Read);
+        disk.write_file(file, 0, b"content");
+        disk.remove_entry(entry);
+        for should_close in [is_closed_first, !is_closed_first] {
+            assert_eq!(disk.read_file(file), b"content");
+            if should_close {
+                disk.close_handle(handle);
+            } else {
+                disk.commit(SyncScope::Directory, disk.change_count);
+            }
+        }
+        assert_eq!(disk.read_file(file), b"");
     }
 }

@@ -1,0 +1,113 @@
+//! The types of the calls on paths and handles, which behave as their Linux counterparts do.
+
+use std::io;
+
+use super::FileId;
+
+/// The result of a call on a path or a handle.
+pub type StorageResult<T> = Result<T, StorageError>;
+
+/// An open file or directory. It stays valid after its name is removed, until it is closed or its
+/// process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileHandle(pub(crate) u64);
+
+/// What a handle may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+    ReadWrite,
+}
+
+/// What opening does with a file that exists or is missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Fails if the path is missing. Only this mode opens a directory, with [`Access::Read`].
+    Existing,
+    /// Creates a missing file, like `O_CREAT`.
+    Create,
+    /// Fails if the path exists, like `O_CREAT | O_EXCL`.
+    CreateNew,
+    /// Creates a missing file and empties an existing one, like `O_CREAT | O_TRUNC`.
+    CreateOrTruncate,
+}
+
+/// The kind of an advisory lock on a range of bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    /// Conflicts with exclusive locks. It needs a readable handle.
+    Shared,
+    /// Conflicts with every lock. It needs a writable handle.
+    Exclusive,
+}
+
+/// What `stat` reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Metadata {
+    /// The inode number. For a file that has a name, the calls that take a [`FileId`] accept it.
+    pub file: FileId,
+    pub is_directory: bool,
+    /// False once the name has been removed or replaced.
+    pub is_linked: bool,
+    /// In bytes, and 0 for a directory.
+    pub length: u64,
+}
+
+/// Why a call on a path or a handle failed. A failed call changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[non_exhaustive]
+pub enum StorageError {
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the handle is closed, or was not opened with this access")]
+    BadHandle,
+    #[error("another handle holds a conflicting lock")]
+    Locked,
+    #[error("the root, `.` and `..` cannot be renamed or replaced, nor the root removed")]
+    Busy,
+    #[error("the path exists")]
+    AlreadyExists,
+    #[error("a component of the path is not a directory")]
+    NotADirectory,
+    #[error("the path is a directory")]
+    IsADirectory,
+    #[error("invalid path, range or handle for this call")]
+    InvalidArgument,
+    #[error("a file holds at most 1 GiB")]
+    FileTooLarge,
+    #[error("a name has at most 255 bytes, and a path at most 4,095")]
+    NameTooLong,
+    #[error("the directory is not empty")]
+    DirectoryNotEmpty,
+}
+
+impl StorageError {
+    /// Returns the error number of Linux on x86_64, whichever platform runs the simulator.
+    pub fn get_linux_errno(self) -> i32 {
+        self.get_equivalents().0
+    }
+
+    fn get_equivalents(self) -> (i32, io::ErrorKind) {
+        match self {
+            Self::NotFound => (2, io::ErrorKind::NotFound),
+            Self::BadHandle => (9, io::ErrorKind::InvalidInput),
+            Self::Locked => (11, io::ErrorKind::WouldBlock),
+            Self::Busy => (16, io::ErrorKind::ResourceBusy),
+            Self::AlreadyExists => (17, io::ErrorKind::AlreadyExists),
+            Self::NotADirectory => (20, io::ErrorKind::NotADirectory),
+            Self::IsADirectory => (21, io::ErrorKind::IsADirectory),
+            Self::InvalidArgument => (22, io::ErrorKind::InvalidInput),
+            Self::FileTooLarge => (27, io::ErrorKind::FileTooLarge),
+            Self::NameTooLong => (36, io::ErrorKind::InvalidFilename),
+            Self::DirectoryNotEmpty => (39, io::ErrorKind::DirectoryNotEmpty),
+        }
+    }
+}
+
+impl From<StorageError> for io::Error {
+    fn from(error: StorageError) -> Self {
+        Self::new(error.get_equivalents().1, error)
+    }
+}

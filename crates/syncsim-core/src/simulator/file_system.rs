@@ -1,0 +1,204 @@
+//! The calls of [`Context`] on paths and handles.
+
+use std::ops::Range;
+
+use super::context::{Context, MAX_FILE_BYTES};
+use super::pending::{StorageOperation, SyncCompletion};
+use super::storage::{FileId, OpenFile, OpenTarget, SyncScope};
+use crate::engine::SyncId;
+use crate::engine::file_system::{
+    Access, FileHandle, LockMode, Metadata, OpenMode, StorageError, StorageResult,
+};
+
+/// Paths. All of them start at the root of the device's disk, with or without a leading slash. Each
+/// call fails as the Linux call that it names does.
+impl Context<'_> {
+    /// Like `mkdir`.
+    pub fn create_directory(&mut self, path: &str) -> StorageResult<()> {
+        let entry = self.get_disk().check_directory_creation(path)?;
+        let directory = self.get_disk_mut().create_directory(entry);
+        self.emit_directory_change(StorageOperation::Create, directory, path);
+        Ok(())
+    }
+
+    /// Like `rmdir`.
+    pub fn remove_directory(&mut self, path: &str) -> StorageResult<()> {
+        let (entry, directory) = self.get_disk().check_directory_removal(path)?;
+        self.remove_entry(entry, directory, path);
+        Ok(())
+    }
+
+    /// Like `unlink`. Open handles can still read and write the file.
+    pub fn remove_file(&mut self, path: &str) -> StorageResult<()> {
+        let (entry, file) = self.get_disk().check_file_removal(path)?;
+        self.remove_entry(entry, file, path);
+        Ok(())
+    }
+
+    /// Like `rename`: atomically replaces a file or an empty directory at `to`.
+    pub fn rename_path(&mut self, from: &str, to: &str) -> StorageResult<()> {
+        if let Some(rename) = self.get_disk().check_rename(from, to)? {
+            self.rename_entry(rename, to);
+        }
+        Ok(())
+    }
+
+    /// Like `readdir`, but ascending and without `.` and `..`.
+    pub fn list_directory(&self, path: &str) -> StorageResult<Vec<String>> {
+        let disk = self.read_disk();
+        let entries = disk.get_entries(disk.find_path(path)?);
+        let names = entries.ok_or(StorageError::NotADirectory)?.keys();
+        Ok(names.cloned().collect())
+    }
+
+    /// Like `stat`.
+    pub fn get_path_metadata(&self, path: &str) -> StorageResult<Metadata> {
+        let disk = self.read_disk();
+        Ok(disk.get_metadata(disk.find_path(path)?))
+    }
+
+    /// Like `open`.
+    pub fn open_path(
+        &mut self,
+        path: &str,
+        access: Access,
+        mode: OpenMode,
+    ) -> StorageResult<FileHandle> {
+        let file = match self.get_disk().check_open(path, access, mode)? {
+            OpenTarget::Missing(entry) => self.create_entry(entry, path),
+            OpenTarget::Existing(file) if mode == OpenMode::CreateOrTruncate => {
+                self.set_inode_length(file, 0);
+                file
+            }
+            OpenTarget::Existing(file) => file,
+        };
+        let owner = self.world.handler.process;
+        Ok(self.get_disk_mut().open_handle(owner, file, access))
+    }
+}
+
+/// Handles.
+impl Context<'_> {
+    /// Opens a handle of a file that [`Context::open_file`] or [`Context::find_file`] returned.
+    pub fn open_handle(&mut self, file: FileId, access: Access) -> StorageResult<FileHandle> {
+        if !self.get_disk().is_linked_file(file) {
+            return Err(StorageError::NotFound);
+        }
+        let owner = self.world.handler.process;
+        Ok(self.get_disk_mut().open_handle(owner, file, access))
+    }
+
+    /// Like `close`. It releases the handle's locks, and syncs nothing.
+    pub fn close_handle(&mut self, handle: FileHandle) -> StorageResult<()> {
+        self.get_open_file(handle)?;
+        self.get_disk_mut().close_handle(handle);
+        Ok(())
+    }
+
+    /// Like `fstat`.
+    pub fn get_handle_metadata(&self, handle: FileHandle) -> StorageResult<Metadata> {
+        let file = self.get_open_file(handle)?.file;
+        Ok(self.read_disk().get_metadata(file))
+    }
+
+    /// Like `pread`. It returns fewer than `max_length` bytes only at the end of the file.
+    pub fn read_handle(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        max_length: usize,
+    ) -> StorageResult<&[u8]> {
+        let open_file = self.get_open_file(handle)?;
+        if open_file.access == Access::Write {
+            return Err(StorageError::BadHandle);
+        } else if self.get_disk().is_directory(open_file.file) {
+            return Err(StorageError::IsADirectory);
+        }
+        let content = self.read_disk().read_file(open_file.file);
+        let available = &content[offset.min(content.len() as u64) as usize..];
+        Ok(&available[..available.len().min(max_length)])
+    }
+
+    /// Like `pwrite`. It writes all of `data`, and fills a gap before `offset` with zeros.
+    pub fn write_handle(
+        &mut self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> StorageResult<()> {
+        let open_file = self.get_open_file(handle)?;
+        if open_file.access == Access::Read {
+            return Err(StorageError::BadHandle);
+        }
+        if !data.is_empty() {
+            check_length(offset.saturating_add(data.len() as u64))?;
+            self.write_inode(open_file.file, offset, data);
+        }
+        Ok(())
+    }
+
+    /// Like `ftruncate`.
+    pub fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()> {
+        let open_file = self.get_open_file(handle)?;
+        if open_file.access == Access::Read {
+            return Err(StorageError::InvalidArgument);
+        }
+        check_length(length)?;
+        self.set_inode_length(open_file.file, length);
+        Ok(())
+    }
+
+    /// Starts a sync of the file's writes so far, and of all changes of directories so far.
+    /// `SyncCompleted` follows: after the earlier syncs of this file, but possibly before those of
+    /// others.
+    pub fn start_handle_sync(&mut self, handle: FileHandle) -> StorageResult<SyncId> {
+        let scope = self.get_sync_scope(handle)?;
+        let sync_number = self.allocate_sync_number();
+        self.emit_sync(scope, SyncCompletion::Unordered(sync_number));
+        Ok(SyncId(sync_number.into()))
+    }
+
+    /// Like `fsync`: it blocks as [`Context::sync_blocking`] does.
+    pub fn sync_handle_blocking(&mut self, handle: FileHandle) -> StorageResult<()> {
+        let scope = self.get_sync_scope(handle)?;
+        self.emit_sync(scope, SyncCompletion::Blocking);
+        Ok(())
+    }
+
+    /// Like `fcntl` with `F_OFD_SETLK`: replaces the handle's own locks on `range`, or fails with
+    /// [`StorageError::Locked`]. `0..u64::MAX` is the whole file. Locks do not prevent any access.
+    pub fn try_lock_range(
+        &mut self,
+        handle: FileHandle,
+        range: Range<u64>,
+        mode: LockMode,
+    ) -> StorageResult<()> {
+        let owner = self.world.handler.process;
+        (self.get_disk_mut()).set_lock(owner, handle, range, Some(mode))
+    }
+
+    /// Releases the parts of the handle's locks that are within `range`.
+    pub fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()> {
+        let owner = self.world.handler.process;
+        self.get_disk_mut().set_lock(owner, handle, range, None)
+    }
+
+    fn get_open_file(&self, handle: FileHandle) -> StorageResult<&OpenFile> {
+        (self.get_disk()).get_open_file(self.world.handler.process, handle)
+    }
+
+    fn get_sync_scope(&self, handle: FileHandle) -> StorageResult<SyncScope> {
+        let file = self.get_open_file(handle)?.file;
+        Ok(if self.get_disk().is_directory(file) {
+            SyncScope::Directory
+        } else {
+            SyncScope::File(file)
+        })
+    }
+}
+
+fn check_length(length: u64) -> StorageResult<()> {
+    (length <= MAX_FILE_BYTES)
+        .then_some(())
+        .ok_or(StorageError::FileTooLarge)
+}

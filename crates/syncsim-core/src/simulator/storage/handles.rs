@@ -1,0 +1,141 @@
+//! The open handles of a device and their locks. Neither is stored, so no crash restores them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::directory::ROOT;
+use super::{Disk, FileId};
+use crate::engine::file_system::{
+    Access, FileHandle, LockMode, Metadata, StorageError, StorageResult,
+};
+use crate::index::ProcessIndex;
+
+#[derive(Clone)]
+pub(in crate::simulator) struct OpenFile {
+    pub(in crate::simulator) file: FileId,
+    pub(in crate::simulator) access: Access,
+    /// The process that opened it.
+    owner: ProcessIndex,
+    /// No two of the ranges overlap.
+    locks: Vec<(Range<u64>, LockMode)>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Handles {
+    open_files: BTreeMap<FileHandle, OpenFile>,
+    opened_count: u64,
+}
+
+impl Disk {
+    pub(in crate::simulator) fn open_handle(
+        &mut self,
+        owner: ProcessIndex,
+        file: FileId,
+        access: Access,
+    ) -> FileHandle {
+        let handle = FileHandle(self.handles.opened_count);
+        self.handles.opened_count += 1;
+        let open_file = OpenFile {
+            file,
+            access,
+            owner,
+            locks: Vec::new(),
+        };
+        self.handles.open_files.insert(handle, open_file);
+        if file != ROOT {
+            self.inodes[file.0 as usize].handle_count += 1;
+        }
+        handle
+    }
+
+    pub(in crate::simulator) fn get_open_file(
+        &self,
+        owner: ProcessIndex,
+        handle: FileHandle,
+    ) -> StorageResult<&OpenFile> {
+        (self.handles.open_files.get(&handle))
+            .filter(|open_file| open_file.owner == owner)
+            .ok_or(StorageError::BadHandle)
+    }
+
+    pub(in crate::simulator) fn close_handle(&mut self, handle: FileHandle) {
+        if let Some(open_file) = self.handles.open_files.remove(&handle)
+            && open_file.file != ROOT
+        {
+            let inode = &mut self.inodes[open_file.file.0 as usize];
+            inode.handle_count -= 1;
+            inode.free_if_unreachable();
+        }
+    }
+
+    /// Closes the handles of a process that has ended, which releases its locks.
+    pub(in crate::simulator) fn close_process_handles(&mut self, owner: ProcessIndex) {
+        self.close_matching_handles(|open_file| open_file.owner == owner);
+    }
+
+    pub(super) fn close_matching_handles(&mut self, is_match: impl Fn(&OpenFile) -> bool) {
+        let handles: Vec<_> = (self.handles.open_files.iter())
+            .filter_map(|(&handle, open_file)| is_match(open_file).then_some(handle))
+            .collect();
+        for handle in handles {
+            self.close_handle(handle);
+        }
+    }
+
+    pub(in crate::simulator) fn get_metadata(&self, file: FileId) -> Metadata {
+        Metadata {
+            file,
+            is_directory: self.is_directory(file),
+            is_linked: file == ROOT || self.get_parent(file).is_some(),
+            length: self.read_file(file).len() as u64,
+        }
+    }
+
+    /// Replaces the locks of `handle` on `range` by one of `mode`, or by none.
+    pub(in crate::simulator) fn set_lock(
+        &mut self,
+        owner: ProcessIndex,
+        handle: FileHandle,
+        range: Range<u64>,
+        mode: Option<LockMode>,
+    ) -> StorageResult<()> {
+        let open_file = self.get_open_file(owner, handle)?;
+        if range.is_empty() {
+            return Err(StorageError::InvalidArgument);
+        }
+        match (mode, open_file.access) {
+            (Some(LockMode::Shared), Access::Write) | (Some(LockMode::Exclusive), Access::Read) => {
+                return Err(StorageError::BadHandle);
+            }
+            (Some(mode), _) if self.has_conflicting_lock(handle, open_file.file, &range, mode) => {
+                return Err(StorageError::Locked);
+            }
+            _ => {}
+        }
+        let remaining_locks = open_file.locks.iter().flat_map(|(held, mode)| {
+            let before = held.start..held.end.min(range.start);
+            let after = held.start.max(range.end)..held.end;
+            [(before, *mode), (after, *mode)]
+        });
+        let locks = remaining_locks
+            .filter(|(held, _)| !held.is_empty())
+            .chain(mode.map(|mode| (range.clone(), mode)))
+            .collect();
+        (self.handles.open_files.entry(handle)).and_modify(|open_file| open_file.locks = locks);
+        Ok(())
+    }
+
+    fn has_conflicting_lock(
+        &self,
+        handle: FileHandle,
+        file: FileId,
+        range: &Range<u64>,
+        mode: LockMode,
+    ) -> bool {
+        (self.handles.open_files.iter())
+            .filter(|&(&other, open_file)| other != handle && open_file.file == file)
+            .flat_map(|(_, open_file)| &open_file.locks)
+            .filter(|(held, _)| held.start < range.end && range.start < held.end)
+            .any(|&(_, held_mode)| mode == LockMode::Exclusive || held_mode == LockMode::Exclusive)
+    }
+}
