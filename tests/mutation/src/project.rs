@@ -105,6 +105,7 @@ impl Project {
             .and_then(|package| package.manifest_path.parent())
             .with_context(|| format!("the workspace has no package {REFERENCE_PACKAGE}"))?;
         copy_directory(package_directory, &self.get_directory())?;
+        disable_assertions(&self.get_directory().join("src"))?;
 
         let source_root = &metadata.workspace_root;
         let mut manifest: Table = fs::read_to_string(source_root.join("Cargo.toml"))?.parse()?;
@@ -122,6 +123,23 @@ impl Project {
         fs::copy(source_root.join("Cargo.lock"), root.join("Cargo.lock"))?;
         Ok(())
     }
+}
+
+/// An engine's own assertion would catch a mutant before the oracles, which are under test.
+fn disable_assertions(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            disable_assertions(&path)?;
+        } else {
+            let source = fs::read_to_string(&path)?;
+            fs::write(
+                path,
+                source.replace(".assert_always(", ".assert_sometimes("),
+            )?;
+        }
+    }
+    Ok(())
 }
 
 /// Keeps modification times, by which Cargo decides what to recompile.

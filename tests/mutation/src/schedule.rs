@@ -1,11 +1,12 @@
 //! Distributes mutants and seeds over threads.
 //!
-//! A thread builds a mutant and runs `quick` on it alone, because most mutants fail one of the first
-//! seeds. All threads then share the `release` seeds of the few that remain.
+//! A thread builds a mutant and runs its first seeds alone, because most mutants fail one of them.
+//! All threads then share the other seeds of the few that remain.
 
+use std::ops::Range;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use anyhow::{Context, Result};
 use syncsim_executor::Build;
@@ -14,6 +15,9 @@ use crate::execution::{Preset, Subject};
 use crate::mutant::Mutant;
 use crate::project::Project;
 use crate::record::{Detection, Status};
+
+/// The number of `quick` seeds that the thread which built a mutant executes.
+const INITIAL_SEED_COUNT: u64 = 20;
 
 pub struct Settings {
     pub thread_count: usize,
@@ -25,7 +29,7 @@ pub struct Settings {
 /// Receives the final status of each mutant, from any thread.
 pub type Reporter<'a> = &'a (dyn Fn(&Mutant, Status) -> Result<()> + Sync);
 
-/// A mutant that has passed `quick`.
+/// A mutant that has passed its initial seeds.
 struct Candidate<'a> {
     mutant: &'a Mutant,
     build: Build,
@@ -40,8 +44,19 @@ pub fn test_mutants(
     report: Reporter<'_>,
 ) -> Result<()> {
     let original = project.build_engine()?;
-    let candidates = run_quick_seeds(project, &original, mutants, settings, report)?;
-    run_release_seeds(&original, &candidates, settings)?;
+    let quick = Preset::load("quick")?;
+    let initial_count = settings.quick_seed_count.min(INITIAL_SEED_COUNT);
+    let create_stage = |preset, start, end| Stage {
+        preset,
+        seeds: settings.first_seed + start..settings.first_seed + end,
+        original: &original,
+        thread_count: settings.thread_count,
+    };
+    let release = Preset::load("release")?;
+    let candidates =
+        create_stage(&quick, 0, initial_count).build_mutants(project, mutants, report)?;
+    create_stage(&quick, initial_count, settings.quick_seed_count).share_seeds(&candidates)?;
+    create_stage(&release, 0, settings.release_seed_count).share_seeds(&candidates)?;
     for candidate in candidates {
         let detection = candidate.detection.into_inner()?;
         let status = detection.map_or(Status::Survived, Status::Caught);
@@ -50,70 +65,80 @@ pub fn test_mutants(
     Ok(())
 }
 
-fn run_quick_seeds<'a>(
-    project: &Project,
-    original: &Build,
-    mutants: &'a [Mutant],
-    settings: &Settings,
-    report: Reporter<'_>,
-) -> Result<Vec<Candidate<'a>>> {
-    let preset = Preset::load("quick")?;
-    let find_detection = |build: &Build| {
-        let mut subject = Subject::start(build, original)?;
-        (0..settings.quick_seed_count)
-            .map(|index| subject.test_seed(&preset, settings.first_seed + index))
-            .find_map(Result::transpose)
-            .transpose()
-    };
-    let next_index = AtomicUsize::new(0);
-    let candidates = run_threads(settings.thread_count.min(mutants.len()), || {
-        let project = project.copy()?;
-        let mut candidates = Vec::new();
-        while let Some(mutant) = mutants.get(next_index.fetch_add(1, Relaxed)) {
-            let Some(build) = project.build_mutant(mutant)? else {
-                report(mutant, Status::Unviable)?;
-                continue;
-            };
-            match find_detection(&build).with_context(|| mutant.key.clone())? {
-                Some(detection) => report(mutant, Status::Caught(detection))?,
-                None => candidates.push(Candidate {
+/// A range of seeds of one preset.
+struct Stage<'a> {
+    preset: &'a Preset,
+    seeds: Range<u64>,
+    original: &'a Build,
+    thread_count: usize,
+}
+
+impl Stage<'_> {
+    /// Returns the mutants that compile and pass, and reports the others.
+    fn build_mutants<'a>(
+        &self,
+        project: &Project,
+        mutants: &'a [Mutant],
+        report: Reporter<'_>,
+    ) -> Result<Vec<Candidate<'a>>> {
+        let next_index = AtomicUsize::new(0);
+        let candidates = run_threads(self.thread_count.min(mutants.len()), || {
+            let project = project.copy()?;
+            let mut candidates = Vec::new();
+            while let Some(mutant) = mutants.get(next_index.fetch_add(1, Relaxed)) {
+                let Some(build) = project.build_mutant(mutant)? else {
+                    report(mutant, Status::Unviable)?;
+                    continue;
+                };
+                let mut candidate = Candidate {
                     mutant,
                     build,
                     detection: Mutex::default(),
-                }),
+                };
+                self.test_candidate(&candidate, &AtomicU64::new(self.seeds.start))?;
+                match candidate
+                    .detection
+                    .get_mut()
+                    .expect("no holder panics")
+                    .take()
+                {
+                    Some(detection) => report(mutant, Status::Caught(detection))?,
+                    None => candidates.push(candidate),
+                }
             }
-        }
-        Ok(candidates)
-    })?;
-    Ok(candidates.into_iter().flatten().collect())
-}
+            Ok(candidates)
+        })?;
+        Ok(candidates.into_iter().flatten().collect())
+    }
 
-/// Seeds start in ascending order, so the lowest failing seed of a candidate is always executed.
-fn run_release_seeds(
-    original: &Build,
-    candidates: &[Candidate<'_>],
-    settings: &Settings,
-) -> Result<()> {
-    let preset = Preset::load("release")?;
-    let next_indexes: Vec<_> = candidates.iter().map(|_| AtomicUsize::new(0)).collect();
-    run_threads(settings.thread_count, || {
-        for (candidate, next_index) in candidates.iter().zip(&next_indexes) {
-            let lock_detection = || candidate.detection.lock().expect("no holder panics");
-            let mut subject = Subject::start(&candidate.build, original)?;
-            while lock_detection().is_none()
-                && let index = next_index.fetch_add(1, Relaxed) as u64
-                && index < settings.release_seed_count
-            {
-                let result = subject.test_seed(&preset, settings.first_seed + index);
-                let found = result.with_context(|| candidate.mutant.key.clone())?;
-                let mut detection = lock_detection();
-                let detections = detection.take().into_iter().chain(found);
-                *detection = detections.min_by_key(|detection| detection.seed);
-            }
+    fn share_seeds(&self, candidates: &[Candidate<'_>]) -> Result<()> {
+        let next_seeds: Vec<_> = (candidates.iter())
+            .map(|_| AtomicU64::new(self.seeds.start))
+            .collect();
+        run_threads(self.thread_count, || {
+            (candidates.iter().zip(&next_seeds))
+                .try_for_each(|(candidate, next_seed)| self.test_candidate(candidate, next_seed))
+        })?;
+        Ok(())
+    }
+
+    /// Seeds start in ascending order, so the lowest failing one is always executed.
+    fn test_candidate(&self, candidate: &Candidate<'_>, next_seed: &AtomicU64) -> Result<()> {
+        let Mutant { engine, key, .. } = candidate.mutant;
+        let lock_detection = || candidate.detection.lock().expect("no holder panics");
+        let mut subject = Subject::start(*engine, &candidate.build, self.original)?;
+        while lock_detection().is_none()
+            && let seed = next_seed.fetch_add(1, Relaxed)
+            && seed < self.seeds.end
+        {
+            let result = subject.test_seed(self.preset, seed);
+            let found = result.with_context(|| key.clone())?;
+            let mut detection = lock_detection();
+            let detections = detection.take().into_iter().chain(found);
+            *detection = detections.min_by_key(|detection| detection.seed);
         }
         Ok(())
-    })?;
-    Ok(())
+    }
 }
 
 fn run_threads<T: Send>(thread_count: usize, run: impl Fn() -> Result<T> + Sync) -> Result<Vec<T>> {

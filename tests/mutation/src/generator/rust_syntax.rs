@@ -10,12 +10,7 @@ use syn::{Block, Expr, ExprIf, ExprMethodCall, Ident, ImplItemFn, ItemFn, ItemMo
 use crate::mutant::Mutation;
 
 /// Calls that report to the simulator or inject a leak.
-const EXCLUDED_METHODS: [&str; 4] = [
-    "log",
-    "assert_always",
-    "assert_sometimes",
-    "leak_into_commit",
-];
+const EXCLUDED_METHODS: [&str; 3] = ["log", "assert_sometimes", "leak_into_commit"];
 /// Only injected bugs call these.
 const EXCLUDED_FUNCTIONS: [&str; 4] = [
     "get_name",
