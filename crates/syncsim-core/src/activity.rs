@@ -13,6 +13,7 @@ use crate::id::{ClientId, EditId, NodeId};
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::plan::UnsyncedWrites;
 use crate::process_table::ProcessTable;
+use crate::stall_log::StallLog;
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// Every timeout is extended by this many of the execution's longest sync.
@@ -61,8 +62,7 @@ struct DeviceLog {
     writes: WriteCounts,
     /// The starts of all its processes. The start `start_count` has the index `start_count - 1`.
     starts: Vec<ProcessStart>,
-    /// The times at which suspensions begin and end, alternately.
-    suspension_times: Vec<VirtualTime>,
+    stalls: StallLog,
 }
 
 /// What had not happened to an edit when it was acknowledged.
@@ -186,8 +186,8 @@ impl ActivityLog {
     /// Records the beginning or the end of the union of a device's suspensions.
     pub fn record_suspension_change(&mut self, process: ProcessIndex, now: VirtualTime) {
         self.devices[self.table.get_device(process)]
-            .suspension_times
-            .push(now);
+            .stalls
+            .toggle_suspension(now);
     }
 
     #[inline]
@@ -213,10 +213,11 @@ impl ActivityLog {
     }
 
     #[inline]
-    pub fn record_sync(&mut self, process: ProcessIndex, duration: VirtualDuration) {
-        let counts = &mut self.devices[self.table.get_device(process)].writes;
-        counts.synced = counts.stored;
-        self.longest_sync = self.longest_sync.max(duration);
+    pub fn record_sync(&mut self, process: ProcessIndex, now: VirtualTime, end: VirtualTime) {
+        let device = &mut self.devices[self.table.get_device(process)];
+        device.writes.synced = device.writes.stored;
+        device.stalls.record_sync(now, end);
+        self.longest_sync = self.longest_sync.max(end - now);
     }
 
     #[inline]
@@ -304,8 +305,8 @@ impl ActivityLog {
         &self.list_starts(client)[start_count as usize - 1]
     }
 
-    /// Returns true if `client` was not suspended for at least `timeout` between `start` and `end`,
-    /// and had time for its syncs besides.
+    /// Returns true if `client` was neither suspended nor syncing for at least `timeout` between
+    /// `start` and `end`, and had time for a few more syncs besides.
     pub fn has_run_for(
         &self,
         client: ClientId,
@@ -316,60 +317,13 @@ impl ActivityLog {
         let required = timeout
             .0
             .saturating_add(TIMEOUT_SYNC_COUNT * self.longest_sync.0);
-        let elapsed = end.0.saturating_sub(start.0);
-        if elapsed < required {
-            return false;
-        }
-        let times = &self.get_device(client).suspension_times;
-        let first_index = times.partition_point(|&time| time <= start) / 2 * 2;
-        let suspended: u64 = (times[first_index..].chunks(2))
-            .take_while(|period| period[0] < end)
-            .map(|period| {
-                let period_end = period.get(1).map_or(end, |&time| time.min(end));
-                period_end.0 - period[0].max(start).0
-            })
-            .sum();
-        elapsed - suspended >= required
+        let stalls = &self.get_device(client).stalls;
+        end.0.saturating_sub(start.0) >= required
+            && stalls.measure_running_time(start, end).0 >= required
     }
 
     fn get_device(&self, client: ClientId) -> &DeviceLog {
         let process = self.table.get_main_process(client.into());
         &self.devices[self.table.get_device(process)]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::plan::Topology;
-    use crate::random::RandomKey;
-
-    #[test]
-    fn running_time_equals_the_count_of_instants_outside_suspensions() {
-        for seed in 0..2_000 {
-            let draw = |index, bound| RandomKey(seed).derive(index).draw_below(bound);
-            let mut times: Vec<_> = (0..draw(0, 8)).map(|index| draw(10 + index, 40)).collect();
-            times.sort_unstable();
-            let table = ProcessTable::new(Topology::create_default([ClientId(0)]));
-            let process = table.get_main_process(ClientId(0).into());
-            let mut log = ActivityLog::new(Rc::new(table));
-            for &time in &times {
-                log.record_suspension_change(process, VirtualTime(time));
-            }
-            let start = draw(1, 40);
-            let end = start + draw(2, 20);
-            let is_running = |instant: &u64| times.partition_point(|time| time <= instant) % 2 == 0;
-            let expected = (start..end).filter(is_running).count() as u64;
-            let has_run_for = |timeout| {
-                log.has_run_for(
-                    ClientId(0),
-                    VirtualTime(start),
-                    VirtualTime(end),
-                    VirtualDuration(timeout),
-                )
-            };
-            assert!(has_run_for(expected), "seed {seed}");
-            assert!(!has_run_for(expected + 1), "seed {seed}");
-        }
     }
 }

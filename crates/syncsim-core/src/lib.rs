@@ -18,6 +18,7 @@ mod process_table;
 pub mod random;
 pub mod result;
 pub mod simulator;
+mod stall_log;
 mod text_serde;
 pub mod time;
 pub mod trace;

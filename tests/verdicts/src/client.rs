@@ -221,6 +221,14 @@ impl Node for NotesClient {
                 }
             }
             Event::Timer {
+                name: "acknowledge",
+                token,
+                ..
+            } => {
+                let id = EditId(u32::try_from(token)?);
+                context.acknowledge_edit(id, AcknowledgementLevel::Local);
+            }
+            Event::Timer {
                 name: "reject",
                 token,
                 ..
@@ -289,6 +297,9 @@ impl Client<NotebookModel> for NotesClient {
         // From here on, syncsim requires the edit to survive a crash of this device.
         match self.defect {
             Defect::LocalNeverAcknowledged => {}
+            Defect::AcknowledgedAfterBurst => {
+                context.set_timer("acknowledge", id.0.into(), Duration::ZERO);
+            }
             Defect::LocalNeedsConnection
                 if !matches!(self.connection, ConnectionState::Connected(_)) => {}
             Defect::BackendAcknowledgedEarly => {

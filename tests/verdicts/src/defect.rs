@@ -45,6 +45,8 @@ pub enum Defect {
     LocalNeverAcknowledged,
     /// An edit is acknowledged `local` only if the client is connected.
     LocalNeedsConnection,
+    /// No defect: an edit is synced, and acknowledged `local` after the edits that wait behind it.
+    AcknowledgedAfterBurst,
     /// Each edit is shown at first, and rejected a second later.
     EveryEditRejected,
     /// An edit is acknowledged `backend` as soon as it is in the outbox.

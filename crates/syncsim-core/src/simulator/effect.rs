@@ -228,7 +228,7 @@ impl World {
             self.set_device_blocked(process, true);
         }
         self.activity
-            .record_sync(process, completion_time - self.now);
+            .record_sync(process, self.now, completion_time);
         self.tracer
             .hasher
             .update(Tag::Sync, is_blocking.into(), end_sequence);

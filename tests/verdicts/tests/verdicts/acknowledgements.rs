@@ -3,7 +3,9 @@
 use syncsim_core::contract::FaultKind;
 use syncsim_core::result::{Coverage, HarnessErrorReason, Oracle, Outcome};
 
-use crate::harness::{QUICK, Seeds, WITHOUT_FAULTS, assert_defect_is_reported, execute_seeds};
+use crate::harness::{
+    QUICK, Seeds, WITHOUT_FAULTS, assert_defect_is_reported, assert_seeds_pass, execute_seeds,
+};
 
 const TEMPLATE_SCENARIOS: [&str; 2] = [
     include_str!("../../../../crates/syncsim-cli/templates/rust/scenario.toml"),
@@ -20,6 +22,30 @@ fn declared_local_level_must_be_reached() {
             "late_acknowledgement",
         );
     }
+}
+
+#[test]
+fn time_in_syncs_of_a_slow_disk_does_not_make_an_acknowledgement_late() {
+    let scenario = r#"
+        version = 1
+        client_count = 2
+        edit_count = 100
+        duration = "1h"
+        notebooks = [{ notebook_count = 1 }]
+        workload = { burst_length = 50, burst_gap = "10ms" }
+        storage = { sync_latency = "10s" }
+    "#;
+    let seeds = Seeds {
+        scenario,
+        seed_count: 10,
+    };
+    assert_seeds_pass("acknowledged_after_burst", seeds);
+    assert_defect_is_reported(
+        "local_never_acknowledged",
+        seeds,
+        Oracle::Acknowledgement,
+        "late_acknowledgement",
+    );
 }
 
 #[test]

@@ -1,0 +1,106 @@
+//! The time in which the simulator holds a device back: its suspensions and its running syncs.
+//!
+//! An engine may sync its edits one after another, so on a slow disk a burst of edits delays the last
+//! one without bound. The oracles' timeouts therefore do not count this time.
+
+use crate::time::{VirtualDuration, VirtualTime};
+
+struct Period {
+    start: u64,
+    end: u64,
+    /// The total length of all earlier periods.
+    previous_length: u64,
+}
+
+/// The times of its calls must not decrease.
+#[derive(Default)]
+pub(crate) struct StallLog {
+    /// Ascending and disjoint.
+    periods: Vec<Period>,
+    is_suspended: bool,
+    last_sync_end: VirtualTime,
+}
+
+impl StallLog {
+    /// Records the beginning or the end of a suspension.
+    pub fn toggle_suspension(&mut self, now: VirtualTime) {
+        self.is_suspended = !self.is_suspended;
+        self.update_period(now);
+    }
+
+    #[inline]
+    pub fn record_sync(&mut self, now: VirtualTime, end: VirtualTime) {
+        self.last_sync_end = self.last_sync_end.max(end);
+        self.update_period(now);
+    }
+
+    /// Returns the time between `start` and `end` that is outside every stall.
+    pub fn measure_running_time(&self, start: VirtualTime, end: VirtualTime) -> VirtualDuration {
+        let measure_until = |time: VirtualTime| time.0 - self.measure_stalls_until(time.0);
+        VirtualDuration(measure_until(end).saturating_sub(measure_until(start)))
+    }
+
+    fn measure_stalls_until(&self, time: u64) -> u64 {
+        let count = self.periods.partition_point(|period| period.start < time);
+        (self.periods[..count].last()).map_or(0, |period| {
+            period.previous_length + (period.end.min(time) - period.start)
+        })
+    }
+
+    fn update_period(&mut self, now: VirtualTime) {
+        let end = match self.is_suspended {
+            true => u64::MAX,
+            false => self.last_sync_end.max(now).0,
+        };
+        match self.periods.last_mut() {
+            Some(period) if period.end >= now.0 => period.end = end,
+            last => {
+                let previous_length = last.map_or(0, |period| {
+                    period.previous_length + (period.end - period.start)
+                });
+                self.periods.push(Period {
+                    start: now.0,
+                    end,
+                    previous_length,
+                });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::RandomKey;
+
+    #[test]
+    fn running_time_equals_the_count_of_instants_outside_suspensions_and_syncs() {
+        for seed in 0..2_000 {
+            let draw = |index, bound| RandomKey(seed).derive(index).draw_below(bound);
+            let mut log = StallLog::default();
+            let mut suspension_times = Vec::new();
+            let mut syncs = Vec::new();
+            let mut now = 0;
+            for index in 0..draw(0, 12) {
+                now += draw(100 + index, 8);
+                if draw(200 + index, 2) == 0 {
+                    suspension_times.push(now);
+                    log.toggle_suspension(VirtualTime(now));
+                } else {
+                    let end = now + draw(300 + index, 8);
+                    syncs.push(now..end);
+                    log.record_sync(VirtualTime(now), VirtualTime(end));
+                }
+            }
+            let start = draw(1, 40);
+            let end = draw(2, 60);
+            let is_running = |instant: &u64| {
+                suspension_times.partition_point(|time| time <= instant) % 2 == 0
+                    && !syncs.iter().any(|sync| sync.contains(instant))
+            };
+            let expected = (start..end).filter(is_running).count() as u64;
+            let actual = log.measure_running_time(VirtualTime(start), VirtualTime(end));
+            assert_eq!(actual.0, expected, "seed {seed}");
+        }
+    }
+}
