@@ -29,5 +29,6 @@ if [[ -z "${SYNCSIM_RELEASED_PROGRAM:-}" ]]; then
     [[ -d "$program_directory" ]] || build_released_programs
     export SYNCSIM_RELEASED_PROGRAM="$program_directory/syncsim"
 fi
-cargo nextest run --workspace --locked --no-fail-fast --run-ignored only \
+# conformance.sh runs at the same time. With other features it would replace the programs under test.
+cargo nextest run --workspace --locked --features syncsim-cli/conformance --no-fail-fast --run-ignored only \
     --filterset 'binary(end_to_end) & test(/^upgrade::/)'

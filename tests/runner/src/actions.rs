@@ -13,6 +13,7 @@ pub fn perform_action(action: &str) -> String {
         return format!("{:?}", std::fs::read(path).map_err(|error| error.kind()));
     }
     match action {
+        #[cfg(target_os = "linux")]
         "report_startup_write" => format!("{:?}", crate::startup::WRITE_RESULT.get()),
         "panic" => panic!("requested panic with value {}", black_box(7)),
         "abort" => std::process::abort(),

@@ -178,6 +178,7 @@ fn create_spec() -> CampaignSpec {
         contract: samples::get_contract(),
         platform: "wasm32".into(),
         containment_level: ContainmentLevel::Wasm,
+        unknown_members: Default::default(),
     };
     CampaignSpec {
         name: "campaign".into(),
