@@ -56,6 +56,14 @@ pub enum NodeId {
 }
 
 impl NodeId {
+    /// Returns the client's ID, or `None` for the backend.
+    pub fn get_client_mut(&mut self) -> Option<&mut ClientId> {
+        match self {
+            Self::Backend => None,
+            Self::Client(client) => Some(client),
+        }
+    }
+
     /// Returns 0 for the backend and the client's ID plus 1 otherwise.
     #[inline]
     pub fn to_number(self) -> u32 {

@@ -29,6 +29,9 @@ impl ProcessTable {
     /// `plan` must be valid. Without a topology, each client ID up to the highest has a device, and
     /// those that the plan does not use never start.
     pub fn from_plan(plan: &Plan) -> Self {
+        if let Some(topology) = &plan.topology {
+            return Self::new(topology.clone());
+        }
         let last_member = plan.clients.last().map(|client| client.id);
         let last_client = plan.find_implicit_member().or(last_member);
         let id_count = last_client.map_or(0, |client| client.0 + 1);

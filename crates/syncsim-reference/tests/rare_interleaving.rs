@@ -90,6 +90,7 @@ fn create_plan() -> Plan {
             id: StepId(id),
             at: to_duration(seconds).into(),
             action,
+            process: None,
         });
     let notebooks = vec![NotebookId(0)];
     let scenario = Scenario::get_preset("quick").unwrap();

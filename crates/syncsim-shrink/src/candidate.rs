@@ -33,6 +33,7 @@ pub(super) fn retain_clients(plan: &mut Plan, is_retained: impl Fn(&ClientPlan) 
             .list_clients()
             .all(|client| clients.contains(&client))
     });
+    plan.remove_unused_devices();
 }
 
 /// Removes the other notebooks, their edits, and the clients that have no notebook left.

@@ -325,6 +325,7 @@ fn create_plan_with_faults(edit_count: usize, faults: impl IntoIterator<Item = A
         id: StepId(id),
         at,
         action,
+        process: None,
     });
     plan.steps.splice(0..0, faults);
     assert_eq!(count_edits(&plan), edit_count);

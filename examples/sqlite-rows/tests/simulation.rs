@@ -67,6 +67,7 @@ fn execute_actions(engine: &AsyncAdapter<SqliteRows>, actions: Vec<Action>) -> E
         id: StepId(id),
         at: VirtualDuration::from_secs(10 * u64::from(id)).into(),
         action,
+        process: None,
     });
     let notebooks = vec![NotebookId(0)];
     let plan = Plan {
@@ -85,6 +86,7 @@ fn execute_actions(engine: &AsyncAdapter<SqliteRows>, actions: Vec<Action>) -> E
             quiescence_period: VirtualDuration::from_secs(600),
         },
         event_limit: 100_000,
+        topology: None,
     };
     execute_exclusively(engine, &plan)
 }

@@ -169,6 +169,7 @@ fn create_plan(workload: Workload, seed: u64) -> Plan {
         id: StepId(workload.edit_count),
         at: VirtualTime(0),
         action,
+        process: None,
     }];
     steps.extend((0..workload.edit_count).map(|edit| Step {
         id: StepId(edit),
@@ -182,6 +183,7 @@ fn create_plan(workload: Workload, seed: u64) -> Plan {
             size_bytes: PAYLOAD.len() as u32,
             non_ascii: false,
         }),
+        process: None,
     }));
     Plan {
         version: PLAN_VERSION,
@@ -199,6 +201,7 @@ fn create_plan(workload: Workload, seed: u64) -> Plan {
             quiescence_period: MARGIN.into(),
         },
         event_limit: 100_000_000,
+        topology: None,
     }
 }
 

@@ -101,6 +101,28 @@ impl Action {
         }
     }
 
+    /// Returns the node whose state the action changes.
+    pub fn find_node(&self) -> Option<NodeId> {
+        match *self {
+            Action::Edit(ref intent) => Some(intent.client.into()),
+            Action::Offline { client, .. }
+            | Action::ResetConnections { client }
+            | Action::HalfOpenConnections { client, .. }
+            | Action::Suspend { client, .. }
+            | Action::JoinLate { client }
+            | Action::Read { client, .. }
+            | Action::Wipe { client, .. }
+            | Action::Restore { client, .. } => Some(client.into()),
+            Action::Crash { node, .. }
+            | Action::ShiftClock { node, .. }
+            | Action::DriftClock { node, .. } => Some(node),
+            Action::Network { .. }
+            | Action::MessageFault(_)
+            | Action::SyncLatency { .. }
+            | Action::FaultPoint { .. } => None,
+        }
+    }
+
     pub fn get_edit(&self) -> Option<&EditIntent> {
         match self {
             Self::Edit(edit) => Some(edit),

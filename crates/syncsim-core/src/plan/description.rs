@@ -13,15 +13,21 @@ use crate::random::Probability;
 impl Step {
     /// Returns one line that says what the step does, without its time.
     pub fn describe_action(&self) -> String {
-        fmt::from_fn(|formatter| write_action(formatter, self.id, &self.action)).to_string()
+        fmt::from_fn(|formatter| write_step(formatter, self)).to_string()
     }
 }
 
 impl Display for Step {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "at {}: ", self.at)?;
-        write_action(formatter, self.id, &self.action)
+        write_step(formatter, self)
     }
+}
+
+fn write_step(output: &mut Formatter<'_>, step: &Step) -> fmt::Result {
+    write_action(output, step.id, &step.action)?;
+    step.process
+        .map_or(Ok(()), |process| write!(output, " ({process})"))
 }
 
 fn write_action(output: &mut Formatter<'_>, id: StepId, action: &Action) -> fmt::Result {

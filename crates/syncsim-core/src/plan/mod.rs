@@ -13,9 +13,12 @@ mod validation;
 use serde::{Deserialize, Serialize};
 
 pub use self::step::*;
-pub use self::topology::{DevicePlan, ProcessPlan, Topology};
+pub use self::topology::{
+    DevicePlan, MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES, ProcessPlan, Topology,
+    TopologyError,
+};
 pub use self::validation::*;
-use crate::id::{ClientId, NotebookId, Seed, StepId};
+use crate::id::{ClientId, NodeId, NotebookId, Seed, StepId};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The version of generated plans. A plan of version 1 has one more member in every notebook than
@@ -36,6 +39,9 @@ pub struct Plan {
     pub settlement: SettlementPlan,
     /// The number of events beyond which the execution is a harness error.
     pub event_limit: u64,
+    /// `None` means one device with one process for the backend and for each client.
+    #[serde(default)]
+    pub topology: Option<Topology>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +67,26 @@ pub struct SettlementPlan {
 pub struct PlanError(pub String);
 
 impl Plan {
+    /// Removes the devices of the clients that have left `clients`, with their processes and the
+    /// steps that select those, and renumbers the rest.
+    pub fn remove_unused_devices(&mut self) {
+        let Some(mut topology) = self.topology.take() else {
+            return;
+        };
+        let new_indexes = topology.retain_nodes(|node| match node {
+            NodeId::Backend => true,
+            NodeId::Client(client) => self.find_client(client).is_some(),
+        });
+        self.topology = Some(topology);
+        self.steps.retain_mut(|step| {
+            let Some(process) = step.process else {
+                return true;
+            };
+            step.process = new_indexes.get(&process).copied();
+            step.process.is_some()
+        });
+    }
+
     pub fn find_client(&self, client: ClientId) -> Option<&ClientPlan> {
         let index = self.clients.binary_search_by_key(&client, |plan| plan.id);
         index.ok().map(|index| &self.clients[index])

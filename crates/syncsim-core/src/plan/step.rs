@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::contract::EditKind;
 use crate::distribution::Distribution;
 use crate::id::{ClientId, ItemId, MessageKey, NodeId, NotebookId, StepId};
+use crate::index::ProcessIndex;
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration, VirtualTime};
 
@@ -14,6 +15,10 @@ pub struct Step {
     pub id: StepId,
     pub at: VirtualTime,
     pub action: Action,
+    /// A process of the node that `action` names. It makes the edit or the read, or crashes, and any
+    /// other fault applies to its device. `None` means the node's main process.
+    #[serde(default)]
+    pub process: Option<ProcessIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

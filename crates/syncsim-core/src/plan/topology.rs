@@ -1,9 +1,16 @@
 //! The table of a plan's devices and processes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ClientId, NodeId};
-use crate::index::DeviceIndex;
+use crate::index::{DeviceIndex, ProcessIndex, TableIndex};
+
+/// The limit of a client's processes, and of the backend's services.
+pub const MAX_NODE_PROCESS_COUNT: usize = 256;
+/// The limit of the name of a process, which is that of a host name.
+pub const MAX_PROCESS_NAME_BYTES: usize = 255;
 
 /// The devices of an execution, and the processes that run on them.
 ///
@@ -14,7 +21,7 @@ use crate::index::DeviceIndex;
 pub struct Topology {
     /// Indexed by [`DeviceIndex`].
     pub devices: Vec<DevicePlan>,
-    /// Indexed by [`ProcessIndex`](crate::index::ProcessIndex).
+    /// Indexed by [`ProcessIndex`].
     pub processes: Vec<ProcessPlan>,
 }
 
@@ -38,7 +45,103 @@ pub struct ProcessPlan {
     pub engine_version: u32,
 }
 
+/// Why a topology does not fit its plan.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message documents its variant")]
+pub enum TopologyError {
+    #[error("{0} belongs to {1}, which is not in the plan")]
+    UnknownClient(DeviceIndex, ClientId),
+    #[error("{0} has more than one device")]
+    SeveralDevices(ClientId),
+    #[error("{0} has no device")]
+    MissingDevice(NodeId),
+    #[error("{0} runs on {1}, which is not in `devices`")]
+    UnknownDevice(ProcessIndex, DeviceIndex),
+    #[error("{0} runs no process")]
+    EmptyDevice(DeviceIndex),
+    #[error("{0} has more than {MAX_NODE_PROCESS_COUNT} processes")]
+    TooManyProcesses(NodeId),
+    #[error("the name of {0} is longer than {MAX_PROCESS_NAME_BYTES} bytes")]
+    LongName(ProcessIndex),
+    #[error("{0} has two processes with the name {1:?}")]
+    RepeatedName(NodeId, String),
+}
+
 impl Topology {
+    /// Returns the node of `process`, or `None` if the table lacks that process or its device.
+    pub fn find_node(&self, process: ProcessIndex) -> Option<NodeId> {
+        let device = self.processes.get(process.to_usize())?.device;
+        Some(self.devices.get(device.to_usize())?.node)
+    }
+
+    /// Checks that the table has the backend and exactly the `clients` of a plan.
+    pub(super) fn validate(&self, clients: &BTreeSet<ClientId>) -> Result<(), TopologyError> {
+        let mut names = BTreeMap::<NodeId, BTreeSet<&str>>::new();
+        for (device, plan) in (0..).map(DeviceIndex).zip(&self.devices) {
+            let is_repeated = names.insert(plan.node, BTreeSet::new()).is_some();
+            match plan.node {
+                NodeId::Client(client) if !clients.contains(&client) => {
+                    return Err(TopologyError::UnknownClient(device, client));
+                }
+                NodeId::Client(client) if is_repeated => {
+                    return Err(TopologyError::SeveralDevices(client));
+                }
+                NodeId::Client(_) | NodeId::Backend => {}
+            }
+        }
+        let mut nodes =
+            std::iter::once(NodeId::Backend).chain(clients.iter().copied().map(NodeId::Client));
+        if let Some(node) = nodes.find(|node| !names.contains_key(node)) {
+            return Err(TopologyError::MissingDevice(node));
+        }
+        let mut empty_devices: BTreeSet<_> = (0..self.devices.len())
+            .map(DeviceIndex::from_usize)
+            .collect();
+        for (process, plan) in (0..).map(ProcessIndex).zip(&self.processes) {
+            let node = self.find_node(process);
+            let node = node.ok_or(TopologyError::UnknownDevice(process, plan.device))?;
+            empty_devices.remove(&plan.device);
+            let node_names = names.entry(node).or_default();
+            if plan.name.len() > MAX_PROCESS_NAME_BYTES {
+                return Err(TopologyError::LongName(process));
+            } else if !node_names.insert(&plan.name) {
+                return Err(TopologyError::RepeatedName(node, plan.name.clone()));
+            } else if node_names.len() > MAX_NODE_PROCESS_COUNT {
+                return Err(TopologyError::TooManyProcesses(node));
+            }
+        }
+        (empty_devices.first()).map_or(Ok(()), |&device| Err(TopologyError::EmptyDevice(device)))
+    }
+
+    /// Removes the devices and processes of the other nodes. Returns the new index of each process
+    /// that remains.
+    pub(super) fn retain_nodes(
+        &mut self,
+        is_retained: impl Fn(NodeId) -> bool,
+    ) -> BTreeMap<ProcessIndex, ProcessIndex> {
+        let mut device_indexes = BTreeMap::new();
+        for (index, plan) in (0..)
+            .map(DeviceIndex)
+            .zip(std::mem::take(&mut self.devices))
+        {
+            if is_retained(plan.node) {
+                device_indexes.insert(index, DeviceIndex::from_usize(self.devices.len()));
+                self.devices.push(plan);
+            }
+        }
+        let mut process_indexes = BTreeMap::new();
+        for (index, plan) in (0..)
+            .map(ProcessIndex)
+            .zip(std::mem::take(&mut self.processes))
+        {
+            if let Some(&device) = device_indexes.get(&plan.device) {
+                process_indexes.insert(index, ProcessIndex::from_usize(self.processes.len()));
+                self.processes.push(ProcessPlan { device, ..plan });
+            }
+        }
+        process_indexes
+    }
+
     /// Returns one device with one unnamed process for the backend, then for each of `clients`.
     pub fn create_default(clients: impl IntoIterator<Item = ClientId>) -> Self {
         let nodes = std::iter::once(NodeId::Backend).chain(clients.into_iter().map(NodeId::Client));

@@ -35,6 +35,7 @@ impl Plan {
     pub fn validate(&self) -> Result<(), PlanError> {
         self.check_header()
             .and_then(|()| self.check_clients())
+            .and_then(|()| self.check_topology())
             .and_then(|()| self.check_steps())
             .map_err(|problem| PlanError(format!("invalid plan: {problem}")))
     }
@@ -90,6 +91,17 @@ impl Plan {
         Ok(())
     }
 
+    fn check_topology(&self) -> Result<(), String> {
+        let Some(topology) = &self.topology else {
+            return Ok(());
+        };
+        require!(self.version > 1, "a plan of version 1 has no topology");
+        let clients = self.clients.iter().map(|client| client.id).collect();
+        topology
+            .validate(&clients)
+            .map_err(|error| format!("in `topology`: {error}"))
+    }
+
     fn check_steps(&self) -> Result<(), String> {
         let highest_id = self
             .steps
@@ -103,7 +115,13 @@ impl Plan {
         );
         let mut used_id_bits = vec![0_u64; highest_id.0 as usize / 64 + 1];
         let mut previous_time = Default::default();
-        for Step { id, at, action } in &self.steps {
+        for Step {
+            id,
+            at,
+            action,
+            process,
+        } in &self.steps
+        {
             let word = &mut used_id_bits[id.0 as usize / 64];
             let bit = 1 << (id.0 % 64);
             require!(*word & bit == 0, "{id} occurs twice");
@@ -118,6 +136,16 @@ impl Plan {
                 self.barrier
             );
             previous_time = *at;
+            if let &Some(process) = process {
+                let node = self
+                    .topology
+                    .as_ref()
+                    .and_then(|topology| topology.find_node(process));
+                require!(
+                    node.is_some() && node == action.find_node(),
+                    "{id}: `topology` has no {process} of the node that the action names"
+                );
+            }
             self.check_action(action)
                 .map_err(|problem| format!("{id}: {problem}"))?;
         }

@@ -16,6 +16,7 @@ use crate::contract::AcknowledgementLevel;
 use crate::engine::{ConnectionId, SyncId, TimerId};
 use crate::id::{EditId, NodeId};
 use crate::index::ProcessIndex;
+use crate::plan::ProcessPlan;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
@@ -42,6 +43,11 @@ impl Context<'_> {
     #[inline]
     pub fn get_node_id(&self) -> NodeId {
         self.world.get_node_id(self.world.handler.process)
+    }
+
+    /// Returns the row of the plan's topology that describes the running process.
+    pub fn get_process_plan(&self) -> &ProcessPlan {
+        &self.world.table.rows[self.world.handler.process].plan
     }
 
     /// The monotonic clock. It does not advance inside a handler.
@@ -122,10 +128,18 @@ impl Context<'_> {
 
 /// The network.
 impl Context<'_> {
-    /// Either `ConnectionOpened` or `ConnectionClosed` follows.
+    /// Connects to the main process of `peer`. Either `ConnectionOpened` or `ConnectionClosed` follows.
     pub fn connect(&mut self, peer: NodeId) -> ConnectionId {
         let peer_process = self.world.table.list_node_processes(peer).first().copied();
         self.connect_to_process(peer_process, format_args!("{peer}"))
+    }
+
+    /// Like [`Context::connect`], for the backend's service `name` in the plan's topology.
+    pub fn connect_to_service(&mut self, name: &str) -> ConnectionId {
+        let table = &self.world.table;
+        let mut services = table.list_node_processes(NodeId::Backend).iter().copied();
+        let service = services.find(|&service| table.rows[service].plan.name == name);
+        self.connect_to_process(service, format_args!("the service {name:?}"))
     }
 
     fn connect_to_process(

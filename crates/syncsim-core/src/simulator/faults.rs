@@ -12,28 +12,6 @@ use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
-/// Returns the node whose state `action` changes.
-fn find_node(action: &Action) -> Option<NodeId> {
-    match *action {
-        Action::Edit(ref intent) => Some(intent.client.into()),
-        Action::Offline { client, .. }
-        | Action::ResetConnections { client }
-        | Action::HalfOpenConnections { client, .. }
-        | Action::Suspend { client, .. }
-        | Action::JoinLate { client }
-        | Action::Read { client, .. }
-        | Action::Wipe { client, .. }
-        | Action::Restore { client, .. } => Some(client.into()),
-        Action::Crash { node, .. }
-        | Action::ShiftClock { node, .. }
-        | Action::DriftClock { node, .. } => Some(node),
-        Action::Network { .. }
-        | Action::MessageFault(_)
-        | Action::SyncLatency { .. }
-        | Action::FaultPoint { .. } => None,
-    }
-}
-
 impl World {
     /// Queues the first step and the first start of every process.
     pub(super) fn schedule_plan(&mut self, plan: &Plan) {
@@ -57,7 +35,8 @@ impl World {
 
     /// Returns the process whose state or device `step` changes.
     fn find_step_process(&self, step: &Step) -> Option<ProcessIndex> {
-        find_node(&step.action).map(|node| self.table.get_main_process(node))
+        let main_process = || Some(self.table.get_main_process(step.action.find_node()?));
+        step.process.or_else(main_process)
     }
 
     /// Steps precede other events of the same time, whichever steps came before.

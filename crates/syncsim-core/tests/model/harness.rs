@@ -80,6 +80,7 @@ impl<M: LocalEdits> Harness<M> {
             id: StepId(id),
             at: VirtualTime(0),
             action: Action::Edit(intent.clone()),
+            process: None,
         });
         let plan = Plan {
             version: PLAN_VERSION,
@@ -92,6 +93,7 @@ impl<M: LocalEdits> Harness<M> {
                 quiescence_period: VirtualDuration::ZERO,
             },
             event_limit: 0,
+            topology: None,
         };
         let contract = Contract {
             conflict_policy,

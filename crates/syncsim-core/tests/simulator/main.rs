@@ -12,3 +12,4 @@ mod plans;
 mod random_keys;
 mod scripted_engine;
 mod settlement;
+mod topology;

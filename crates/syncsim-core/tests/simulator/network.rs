@@ -169,6 +169,7 @@ fn fired_faults_as_explicit_steps_reproduce_the_deliveries() {
                 id: StepId(id),
                 at: fired.time,
                 action,
+                process: None,
             });
         }
         assert_eq!(

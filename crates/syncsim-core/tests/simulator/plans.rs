@@ -21,6 +21,7 @@ pub fn create_plan(steps: impl IntoIterator<Item = (u64, Action)>) -> Plan {
         id: StepId(id),
         at: VirtualTime::from(to_duration(at)),
         action,
+        process: None,
     };
     let ten_minutes = VirtualDuration::from_secs(600);
     Plan {
@@ -39,6 +40,7 @@ pub fn create_plan(steps: impl IntoIterator<Item = (u64, Action)>) -> Plan {
             quiescence_period: ten_minutes,
         },
         event_limit: 10_000_000,
+        topology: None,
     }
 }
 

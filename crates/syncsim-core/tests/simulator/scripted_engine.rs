@@ -108,6 +108,8 @@ pub struct State {
     /// One byte an item.
     pub items: BTreeSet<u8>,
     pub connections: BTreeSet<ConnectionId>,
+    /// The connection of a forwarding service to the next one.
+    pub upstream: Option<ConnectionId>,
 }
 
 type Script = Rc<dyn Fn(&mut State, &mut Context<'_>, Call<'_>)>;

@@ -96,6 +96,7 @@ pub fn generate_plan(
         steps: generator.sort_steps()?,
         settlement,
         event_limit: scenario.event_limit,
+        topology: None,
     })
 }
 
@@ -147,7 +148,12 @@ impl Generator<'_> {
             *duration = (*duration).min(self.end - at);
         }
         let id = StepId(self.steps.len() as u32 + 1);
-        self.steps.push(Step { id, at, action });
+        self.steps.push(Step {
+            id,
+            at,
+            action,
+            process: None,
+        });
     }
 
     /// Returns one key for each fault of the feature `name`, and none if the feature is off.

@@ -65,6 +65,7 @@ pub(super) fn generate_edits(
         id: StepId(id),
         at: edit.at,
         action: Action::Edit(chooser.choose_intent(ItemId(id), edit, key.derive(id.into()))),
+        process: None,
     };
     let mut steps: Vec<_> = (1..).zip(&schedule).map(create_step).collect();
     if features.is_selected("large_inserts") {

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, StepId, TraceHash};
-use syncsim_core::plan::{Action, ClientPlan, Plan, SettlementPlan, Step};
+use syncsim_core::index::ProcessIndex;
+use syncsim_core::plan::{Action, ClientPlan, Plan, SettlementPlan, Step, Topology};
 use syncsim_core::result::Violation;
 use syncsim_core::time::VirtualTime;
 use syncsim_generator::scenario::Scenario;
@@ -46,6 +47,8 @@ struct ShrunkRecord {
     barrier: VirtualTime,
     settlement: SettlementPlan,
     event_limit: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    topology: Option<Topology>,
     plan_version: u32,
     plan_seed: Seed,
     execution_count: u32,
@@ -61,6 +64,8 @@ struct StepRecord {
     id: StepId,
     at: VirtualTime,
     action: Action,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    process: Option<ProcessIndex>,
 }
 
 impl Failure {
@@ -132,6 +137,7 @@ impl From<ShrunkFailure> for ShrunkRecord {
             id: step.id,
             at: step.at,
             action: step.action,
+            process: step.process,
         };
         Self {
             status: shrunk.status,
@@ -142,6 +148,7 @@ impl From<ShrunkFailure> for ShrunkRecord {
             barrier: shrunk.plan.barrier,
             settlement: shrunk.plan.settlement,
             event_limit: shrunk.plan.event_limit,
+            topology: shrunk.plan.topology,
             plan_version: shrunk.plan.version,
             plan_seed: shrunk.plan.seed,
             execution_count: shrunk.execution_count,
@@ -152,7 +159,12 @@ impl From<ShrunkFailure> for ShrunkRecord {
 
 impl From<ShrunkRecord> for ShrunkFailure {
     fn from(record: ShrunkRecord) -> Self {
-        let convert_step = |StepRecord { id, at, action, .. }| Step { id, at, action };
+        let convert_step = |step: StepRecord| Step {
+            id: step.id,
+            at: step.at,
+            action: step.action,
+            process: step.process,
+        };
         Self {
             status: record.status,
             plan: Plan {
@@ -163,6 +175,7 @@ impl From<ShrunkRecord> for ShrunkFailure {
                 barrier: record.barrier,
                 settlement: record.settlement,
                 event_limit: record.event_limit,
+                topology: record.topology,
             },
             violation: record.violation,
             trace_hash: record.trace_hash,

@@ -80,6 +80,7 @@ fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
         id: search.allocate_step_id(),
         at: end.min(barrier),
         action: create_backend_restart(),
+        process: None,
     };
     let restarts: Vec<_> = periods
         .iter()
@@ -128,7 +129,15 @@ pub(super) fn enable_fault_point(
     plan.steps.retain(|step| !is_replaced(step));
     let at = VirtualTime::default();
     let action = Action::FaultPoint { name, probability };
-    plan.steps.insert(0, Step { id, at, action });
+    plan.steps.insert(
+        0,
+        Step {
+            id,
+            at,
+            action,
+            process: None,
+        },
+    );
 }
 
 fn enlarge_edits(search: &mut Search<'_, '_>) -> SearchResult {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use syncsim_core::id::ClientId;
+use syncsim_core::id::{ClientId, NodeId};
 use syncsim_core::plan::{Action, Plan};
 
 use super::clients::list_other_clients;
@@ -70,6 +70,10 @@ pub(super) fn transfer_steps(
         .iter_mut()
         .filter(|step| is_transferred(&step.action))
     {
+        let node = step.action.find_node();
+        if matches!(node, Some(NodeId::Client(client)) if removed.contains(&client)) {
+            step.process = None;
+        }
         for client in step
             .action
             .list_clients_mut()

@@ -39,6 +39,7 @@ pub(super) fn create_fault_step(search: &mut Search<'_, '_>, fired: &FiredFault)
             message: MessageSelector::Key(fired.key),
             fault: fired.fault,
         }),
+        process: None,
     }
 }
 

@@ -25,7 +25,15 @@ fn renumber_clients(plan: &mut Plan) {
         .steps
         .iter_mut()
         .flat_map(|step| step.action.list_clients_mut());
-    for client in step_clients.chain(plan.clients.iter_mut().map(|client| &mut client.id)) {
+    let devices = plan
+        .topology
+        .iter_mut()
+        .flat_map(|topology| &mut topology.devices);
+    let device_clients = devices.filter_map(|device| device.node.get_client_mut());
+    for client in step_clients
+        .chain(device_clients)
+        .chain(plan.clients.iter_mut().map(|client| &mut client.id))
+    {
         *client = ClientId(ids.partition_point(|other| other < client) as u32);
     }
 }

@@ -59,6 +59,7 @@ pub(super) fn try_single_faults(
             id: search.allocate_step_id(),
             at: VirtualTime::default(),
             action,
+            process: None,
         },
     );
     let messages = search.list_fired_faults(observed_plan)?;

@@ -93,6 +93,7 @@ pub fn run_script(
         id: StepId(id),
         at: VirtualDuration::from_millis(at).into(),
         action,
+        process: None,
     });
     let plan = Plan {
         version: PLAN_VERSION,
@@ -108,6 +109,7 @@ pub fn run_script(
             quiescence_period: VirtualDuration::from_secs(600),
         },
         event_limit: 100_000,
+        topology: None,
     };
     let engine = AsyncAdapter::new(Script(start_client, run_backend));
     let outcome = execute_plan(&engine, &plan, Box::new(NullObserver)).outcome;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::{DISPLAY_TIMEOUT, Evidence};
 use crate::contract::{AcknowledgementLevel, Check};
 use crate::id::ClientId;
+use crate::index::ProcessIndex;
 use crate::ledger::EditRecord;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -63,10 +64,10 @@ impl Evidence<'_> {
             return vec![0; records.len()];
         }
         let is_optimistic = self.promises_optimistic_reads();
-        let mut pending_indexes = BTreeMap::<ClientId, VecDeque<u32>>::new();
+        let mut pending_indexes = BTreeMap::<ProcessIndex, VecDeque<u32>>::new();
         let mut counts = Vec::with_capacity(records.len());
         for (index, reader) in (0..).zip(records) {
-            let pending = pending_indexes.entry(reader.client).or_default();
+            let pending = pending_indexes.entry(reader.process).or_default();
             let mut count = 0;
             if self.is_loaded(reader.client, reader.start_count, reader.time) {
                 let is_settled = |earlier: &EditRecord| {

@@ -95,7 +95,15 @@ impl Sample<'_, '_, '_> {
     /// The step precedes the other steps of its time.
     fn insert_step(&mut self, at: VirtualTime, action: Action) {
         let id = self.allocate_step_id();
-        self.plan.steps.insert(0, Step { id, at, action });
+        self.plan.steps.insert(
+            0,
+            Step {
+                id,
+                at,
+                action,
+                process: None,
+            },
+        );
     }
 
     /// Half of the times follow the start or the end of a fault closely, where races are.
