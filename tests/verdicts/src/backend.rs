@@ -1,6 +1,7 @@
 //! The backend: it appends each operation once to its notebook's log, and sends it to subscribers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use syncsim::model::notebook::NoteEdit;
 use syncsim::{
@@ -11,12 +12,15 @@ use crate::defect::Defect;
 use crate::protocol::{Operation, Request, Response, send_message};
 use crate::static_journal::StaticJournal;
 
+const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(86_400);
+
 pub struct NotesBackend {
     defect: Defect,
     journal: StaticJournal,
     committed_ids: BTreeSet<EditId>,
     logs: BTreeMap<NotebookId, Vec<Operation>>,
     subscribers: BTreeMap<NotebookId, BTreeSet<ConnectionId>>,
+    subscription_times: BTreeMap<ConnectionId, Duration>,
 }
 
 impl NotesBackend {
@@ -32,6 +36,7 @@ impl NotesBackend {
             committed_ids: BTreeSet::new(),
             logs: BTreeMap::new(),
             subscribers: BTreeMap::new(),
+            subscription_times: BTreeMap::new(),
         };
         for operation in operations {
             backend.add_to_log(operation);
@@ -72,7 +77,10 @@ impl NotesBackend {
             .into_iter()
             .flatten()
         {
-            send_message(context, connection, &response)?;
+            let age = context.get_monotonic_time() - self.subscription_times[&connection];
+            if self.defect != Defect::SubscriptionExpires || age <= SUBSCRIPTION_LIFETIME {
+                send_message(context, connection, &response)?;
+            }
         }
         self.add_to_log(operation);
         Ok(())
@@ -89,6 +97,8 @@ impl NotesBackend {
             .entry(notebook)
             .or_default()
             .insert(connection);
+        self.subscription_times
+            .insert(connection, context.get_monotonic_time());
         let log = self.logs.entry(notebook).or_default();
         let missed_operations = log
             .get(cursor..)

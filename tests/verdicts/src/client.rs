@@ -19,6 +19,8 @@ use crate::receipts::{RECEIPT_TIMER, Receipts};
 use crate::static_journal::StaticJournal;
 use crate::view::list_shown_operations;
 
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+
 #[derive(Serialize, Deserialize)]
 enum Record {
     /// This client's user made the operation.
@@ -158,6 +160,11 @@ impl NotesClient {
                 connection,
                 &Request::Subscribe { notebook, cursor },
             )?;
+            if self.defect == Defect::OutboxExceedsRequestLimit
+                && serde_json::to_vec(&replica.outbox)?.len() > MAX_REQUEST_BYTES
+            {
+                continue;
+            }
             let is_postponed = |operation: &&Operation| {
                 self.defect == Defect::OlderTitleWins && is_title_write(operation)
             };

@@ -103,6 +103,10 @@ pub enum Defect {
     ConnectionLeak,
     /// No defect: it closes each of these connections after 40 minutes.
     ExpiringConnections,
+    /// The backend sends no operation on a connection that is older than a day.
+    SubscriptionExpires,
+    /// A client pushes its outbox as one request, which fails above 1 MiB.
+    OutboxExceedsRequestLimit,
     //
     // Hangs.
 }

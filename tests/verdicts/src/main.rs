@@ -65,7 +65,11 @@ impl Engine for NotesEngine {
                 OptionalEditKind::WriteEdgeCase.into(),
                 OptionalEditKind::RepeatIncrement.into(),
             ]
-            .into(),
+            .into_iter()
+            .chain(
+                (self.defect == Defect::OutboxExceedsRequestLimit).then_some(EditKind::InsertText),
+            )
+            .collect(),
             rejects_edits: self.defect == Defect::EveryEditRejected,
             conflict_policy: ConflictPolicy {
                 deletion: match self.defect {

@@ -5,6 +5,7 @@
 //! sessions are inserted afterwards, so the number of steps does not grow with idle time.
 
 mod absences;
+mod bulk_import;
 mod clocks;
 mod connectivity;
 mod crashes;
@@ -13,6 +14,7 @@ mod edit_kinds;
 mod fault_pairs;
 mod features;
 mod items;
+mod long_session;
 mod moments;
 mod network;
 mod notebooks;
@@ -52,16 +54,24 @@ pub fn generate_plan(
     let client_count = scenario
         .client_count
         .sample(key.derive_named("client_count"));
-    let client_count = client_count.clamp(1, MAX_CLIENT_COUNT);
+    let long_session = long_session::draw_long_session(scenario, key);
+    let client_count = long_session.map_or(client_count.clamp(1, MAX_CLIENT_COUNT), |session| {
+        session.client_count
+    });
     let draw_duration = |name, distribution: &Distribution<VirtualDuration>| {
         distribution
             .sample(key.derive_named(name))
             .min(MAX_DURATION)
     };
     let duration = draw_duration("duration", &scenario.duration);
-    let session_time = sessions::draw_session_time(scenario, duration, client_count, key);
+    let session_time = match long_session {
+        Some(session) => session.duration,
+        None => sessions::draw_session_time(scenario, duration, client_count, key),
+    };
     let notebooks = Notebooks::assign(scenario, &features, client_count, key);
-    let edits = workload::generate_edits(scenario, &features, &notebooks, session_time, key)?;
+    let mut edits = workload::generate_edits(scenario, &features, &notebooks, session_time, key)?;
+    let import =
+        bulk_import::insert_bulk_import(&scenario.workload, &features, &notebooks, &mut edits, key);
     let mut generator = Generator {
         scenario,
         moments: Moments::new(
@@ -79,7 +89,13 @@ pub fn generate_plan(
         edit_count: edits.len(),
         steps: edits,
     };
-    generator.add_faults(duration);
+    if let Some(import) = import {
+        generator.add_import_outage(import);
+    }
+    match long_session {
+        Some(_) => generator.add_long_session_faults(),
+        None => generator.add_faults(duration),
+    }
     generator.add_reads();
     let settlement = SettlementPlan {
         timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout),

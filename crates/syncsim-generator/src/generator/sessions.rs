@@ -31,10 +31,19 @@ pub(super) fn draw_session_time(
         .as_ref()
         .map_or(duration, |device_time| {
             let device_time = device_time.sample(key.derive_named("max_device_time"));
-            VirtualDuration(device_time.0 / u64::from(client_count))
-                .max(MIN_SESSION_TIME)
-                .min(duration)
+            compute_session_time(device_time, duration, client_count)
         })
+}
+
+/// Returns the time for which each of `client_count` clients runs, of `device_time` for all.
+pub(super) fn compute_session_time(
+    device_time: VirtualDuration,
+    duration: VirtualDuration,
+    client_count: u32,
+) -> VirtualDuration {
+    VirtualDuration(device_time.0 / u64::from(client_count))
+        .max(MIN_SESSION_TIME)
+        .min(duration)
 }
 
 /// Returns an upper bound of the barrier of every plan of `scenario`.
