@@ -31,8 +31,8 @@ completed ID with its own. So only syncs of handles overtake others, and the run
 ## Locks
 
 Locks are byte ranges that belong to a handle, as with `F_OFD_SETLK`. `flock` is a lock of the whole range, and a host
-can give a process one hidden handle for each file to get `F_SETLK`. There is no waiting call yet, because only the same
-process could release the lock.
+can give a process one hidden handle for each file to get `F_SETLK`. There is no waiting call: a process that
+finds a range locked retries on a timer, as SQLite does.
 
 The SQLite VFS now uses handles, which deleted its copy of removed files. It keeps its own lock table: SQLite also
 unlocks where no context is ambient, such as in the destructor of a statement, and a lock on the disk would leak there.

@@ -8,6 +8,7 @@ mod error;
 mod event;
 pub mod file_system;
 mod read;
+pub mod stream;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ pub use self::error::{EngineError, EngineResult};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
 pub(crate) use self::read::validate_item_list;
 pub use self::read::{InvalidRead, collect_items};
+use self::stream::StreamEvent;
 use crate::contract::Contract;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::model::{Model, NotebookState};
@@ -78,6 +80,18 @@ pub struct BackendConfig {
 /// A running client or backend.
 pub trait Node {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()>;
+
+    /// Only a node that calls [`Context::listen`] or [`Context::connect_stream`] gets these events.
+    fn handle_stream_event(
+        &mut self,
+        _context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        Err(EngineError::with_kind(
+            "unhandled_stream_event",
+            format!("got {event:?}, but does not implement `Node::handle_stream_event`"),
+        ))
+    }
 }
 
 /// A running client. Its reads return what its user would see now.

@@ -13,7 +13,7 @@ use super::storage::{Disk, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope}
 use super::timers::Timer;
 use super::world::{Choice, World};
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{ConnectionId, SyncId, TimerId};
+use crate::engine::{CloseReason, ConnectionId, SyncId, TimerId};
 use crate::id::{EditId, NodeId};
 use crate::index::ProcessIndex;
 use crate::plan::ProcessPlan;
@@ -192,9 +192,14 @@ impl Context<'_> {
 
     /// Does nothing for a connection that is closed.
     pub fn close(&mut self, connection: ConnectionId) {
+        self.close_connection(connection, CloseReason::ClosedByPeer);
+    }
+
+    pub(super) fn close_connection(&mut self, connection: ConnectionId, reason: CloseReason) {
         if let Some(peer) = self.world.close_end(self.world.handler.process, connection) {
             let cause = self.world.derive_message_cause(peer, false);
-            self.world.emit_effect(Effect::Close(connection), cause);
+            self.world
+                .emit_effect(Effect::Close(connection, reason), cause);
         }
     }
 }

@@ -54,7 +54,7 @@ impl World {
                 self.send_message(process, connection, payload, cause);
                 EffectKind::Send
             }
-            Effect::Close(connection) => {
+            Effect::Close(connection, reason) => {
                 let peer = self.get_ends(connection, process).1.process;
                 let peer = self.get_node_id(peer);
                 self.tracer
@@ -65,7 +65,7 @@ impl World {
                     peer,
                     reason: None,
                 });
-                self.send_close(process, connection, CloseReason::ClosedByPeer, cause);
+                self.send_close(process, connection, reason, cause);
                 EffectKind::Any
             }
             Effect::Acknowledge(edit, level) => {
@@ -121,7 +121,7 @@ impl World {
             match effect {
                 Effect::Send(_, payload) => self.payloads.discard(payload),
                 // The engine has forgotten this connection, but its peer must still learn of the stop.
-                Effect::Close(connection) => {
+                Effect::Close(connection, _) => {
                     self.send_close(process, connection, CloseReason::Reset, cause)
                 }
                 _ => {}

@@ -1,6 +1,7 @@
 //! The engine's memory of one process.
 
 use super::context::Context;
+use crate::engine::stream::StreamEvent;
 use crate::engine::{Engine, EngineResult, Event, Node};
 
 pub(super) enum Instance<E: Engine> {
@@ -19,6 +20,18 @@ impl<E: Engine> Instance<E> {
         match self {
             Self::Backend(backend) => backend.handle_event(context, event),
             Self::Client(client) => client.handle_event(context, event),
+            Self::Stopped => unreachable!("a ready process has an instance"),
+        }
+    }
+
+    pub(super) fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        match self {
+            Self::Backend(backend) => backend.handle_stream_event(context, event),
+            Self::Client(client) => client.handle_stream_event(context, event),
             Self::Stopped => unreachable!("a ready process has an instance"),
         }
     }

@@ -26,6 +26,8 @@ mod recovery;
 mod settlement;
 mod simulation;
 mod storage;
+mod stream_calls;
+mod stream_events;
 mod timers;
 mod tracer;
 mod world;

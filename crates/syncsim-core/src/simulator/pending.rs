@@ -120,6 +120,13 @@ pub(super) enum Input {
         payload: PayloadId,
         is_copy: bool,
     },
+    /// A stream has received bytes that it has not reported.
+    Readable(ConnectionId),
+    /// The peer of a stream has read `byte_count` more bytes.
+    WindowUpdate {
+        connection: ConnectionId,
+        byte_count: u32,
+    },
     Timer(TimerId),
     SyncCompleted {
         start_count: u32,
@@ -157,7 +164,8 @@ pub(super) enum Effect {
     },
     Connect(ConnectionId),
     Send(ConnectionId, PayloadId),
-    Close(ConnectionId),
+    /// The reason is the one that the peer gets.
+    Close(ConnectionId, CloseReason),
     Acknowledge(EditId, AcknowledgementLevel),
     Reject(EditId),
 }

@@ -54,6 +54,7 @@ pub(super) struct Process {
     pub(super) sync_count: u32,
     /// The connections that are opening or open.
     pub(super) connections: BTreeSet<ConnectionId>,
+    pub(super) listening_ports: BTreeSet<u16>,
     /// Empty whenever the process is ready.
     pub(super) inbox: VecDeque<(Input, Cause)>,
     /// The effects that follow a blocking sync.
@@ -81,6 +82,7 @@ impl Process {
             downtime_count: 1,
             sync_count: 0,
             connections: BTreeSet::new(),
+            listening_ports: BTreeSet::new(),
             inbox: VecDeque::new(),
             deferred_effects: VecDeque::new(),
             running_syncs: VecDeque::new(),
@@ -157,6 +159,7 @@ impl Process {
     pub(super) fn stop(&mut self) {
         self.is_running = false;
         self.running_syncs.clear();
+        self.listening_ports.clear();
         self.begin_downtime();
     }
 

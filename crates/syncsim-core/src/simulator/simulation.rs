@@ -287,6 +287,18 @@ impl<'a, E: Engine> Simulation<'a, E> {
             Input::Edit(step_index) => return self.apply_edit(process, step_index, cause),
             Input::Read { message_count } => return self.apply_read(process, message_count),
             Input::Timer(timer) => return self.handle_timer(process, timer, cause),
+            Input::Readable(connection) => {
+                return self.report_readable_stream(process, connection, cause);
+            }
+            Input::WindowUpdate {
+                connection,
+                byte_count,
+            } => {
+                return self.handle_window_update(process, connection, byte_count, cause);
+            }
+            Input::Closed(connection, CloseReason::ClosedByPeer) if world.is_stream(connection) => {
+                return self.handle_peer_close(process, connection, cause);
+            }
             Input::Opened(connection) => {
                 let (end, peer_end) = world.get_ends(connection, process);
                 if end.state != EndState::Opening {
@@ -305,6 +317,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
                     connection,
                     peer,
                 });
+                if world.is_stream(connection) {
+                    return self.report_opened_stream(process, connection, peer);
+                }
                 Event::ConnectionOpened { connection, peer }
             }
             Input::Closed(connection, reason) => {
@@ -327,6 +342,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
                     peer,
                     reason: Some(reason),
                 });
+                if world.is_stream(connection) {
+                    return self.report_failed_stream(process, connection, reason);
+                }
                 Event::ConnectionClosed { connection, reason }
             }
             Input::SyncCompleted { start_count, .. }
@@ -403,6 +421,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
         let world = &mut self.world;
         let message = MessageKey(cause.key.0);
         let (end, peer_end) = world.get_ends(connection, process);
+        if end.stream.is_some() {
+            return self.handle_segment(process, connection, payload, cause);
+        }
         let sender = peer_end.process;
         if end.state != EndState::Open {
             world.drop_message(sender, process, message, payload, DropCause::Disconnected);

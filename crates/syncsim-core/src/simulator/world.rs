@@ -37,6 +37,7 @@ pub(super) enum Choice {
     Connect,
     Sync,
     FaultPoint,
+    Segment,
 }
 
 #[derive(Default)]
@@ -46,7 +47,7 @@ pub(super) struct RunningHandler {
     /// No crash is triggered during a read, because its edit has already been recorded.
     pub(super) is_read: bool,
     pub(super) output: HandlerOutput,
-    choice_counts: [u32; 5],
+    choice_counts: [u32; 6],
 }
 
 /// The faults that apply to every process. The default value has none.
@@ -230,7 +231,7 @@ impl World {
             cause,
             is_read: handler == Handler::Read,
             output: HandlerOutput::default(),
-            choice_counts: [0; 5],
+            choice_counts: [0; 6],
         };
         match self.tracer.find_frame_target(self.now) {
             Some(progress) => progress.set_frame(&self.create_frame(handler)),

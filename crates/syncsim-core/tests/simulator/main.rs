@@ -12,4 +12,5 @@ mod plans;
 mod random_keys;
 mod scripted_engine;
 mod settlement;
+mod streams;
 mod topology;

@@ -101,6 +101,7 @@ pub enum Call<'a> {
     Start,
     Edit(EditId),
     Event(Event<'a>),
+    Stream(stream::StreamEvent),
 }
 
 #[derive(Default)]
@@ -163,6 +164,16 @@ impl Node for ScriptedNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         assert_is_in_model(false);
         self.0(&mut self.1, context, Call::Event(event));
+        Ok(())
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: stream::StreamEvent,
+    ) -> EngineResult<()> {
+        assert_is_in_model(false);
+        self.0(&mut self.1, context, Call::Stream(event));
         Ok(())
     }
 }
@@ -247,7 +258,7 @@ pub fn run_correct_engine(state: &mut State, context: &mut Context<'_>, call: Ca
                 broadcast_items(state, context);
             }
         }
-        Call::Event(_) => {}
+        Call::Event(_) | Call::Stream(_) => {}
     }
 }
 
@@ -367,7 +378,7 @@ pub fn execute_unobserved(
     plan: &Plan,
     script: impl Fn(&mut State, &mut Context<'_>, Call<'_>) + 'static,
 ) -> ExecutionResult {
-    let engine = ScriptedEngine(Rc::new(script), create_contract(TransportMode::Ordered));
+    let engine = ScriptedEngine(Rc::new(script), create_contract(TransportMode::Unordered));
     execute_plan(&engine, plan, Box::new(syncsim_core::trace::NullObserver))
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use syncsim_core::engine::file_system::{Access, LockMode, OpenMode};
 use syncsim_core::engine::*;
 use syncsim_core::id::{ClientId, NodeId};
 use syncsim_core::index::{DeviceIndex, ProcessIndex};
@@ -132,7 +133,7 @@ fn run_distributed_engine(state: &mut State, context: &mut Context<'_>, call: Ca
                 context.send(upstream, payload);
             }
         }
-        Call::Edit(_) | Call::Event(_) => {}
+        Call::Edit(_) | Call::Event(_) | Call::Stream(_) => {}
     }
 }
 
@@ -413,4 +414,42 @@ fn removing_a_client_renumbers_the_processes_of_later_steps() {
     assert_eq!(plan.validate(), Ok(()));
     let processes = Vec::from_iter(plan.steps.iter().map(|step| step.process));
     assert_eq!(processes, [Some(ProcessIndex(2))]);
+}
+
+#[test]
+fn lock_excludes_another_process_until_its_holder_crashes() {
+    let crash = create_crash(AUTHOR_NODE, None, UnsyncedWrites::Keep);
+    let plan = create_topology_plan([
+        (1_000, FIRST_TAB, create_edit(AUTHOR)),
+        (2_000, SECOND_TAB, create_edit(AUTHOR)),
+        (3_000, FIRST_TAB, crash),
+        (4_000, SECOND_TAB, create_edit(AUTHOR)),
+        (6_000, FIRST_TAB, create_edit(AUTHOR)),
+    ]);
+    let log = collect_values(&plan, |context, call| {
+        matches!(call, Call::Edit(_)).then(|| {
+            let handle = context
+                .open_path("lock", Access::Write, OpenMode::Create)
+                .unwrap();
+            context
+                .try_lock_range(handle, 0..1, LockMode::Exclusive)
+                .is_ok()
+        })
+    });
+    assert_eq!(log["first"], [(1_000, true), (6_000, false)]);
+    assert_eq!(log["second"], [(2_000, false), (4_000, true)]);
+}
+
+#[test]
+fn stream_reaches_the_named_service() {
+    let plan = create_topology_plan([(1_000, SECOND_TAB, create_edit(AUTHOR))]);
+    let log = collect_values(&plan, |context, call| {
+        match call {
+            Call::Start => context.listen(80).unwrap(),
+            Call::Edit(_) => _ = context.connect_stream_to_service("database", 80),
+            _ => {}
+        }
+        matches!(call, Call::Stream(_)).then_some(())
+    });
+    assert_eq!(Vec::from_iter(log.keys()), ["database", "second"]);
 }

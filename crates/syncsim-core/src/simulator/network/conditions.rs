@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::contract::{Contract, FaultKind, TransportMode};
+use crate::contract::{Contract, FaultKind};
 use crate::distribution::Sampler;
 use crate::id::{MessageKey, NodeId, StepId};
 use crate::index::ProcessIndex;
@@ -23,6 +23,8 @@ const MIN_RESET_PROBABILITY: Probability = Probability(125_000_000);
 pub(super) struct Link<'a> {
     pub(super) sender: ProcessIndex,
     pub(super) receiver: ProcessIndex,
+    /// Whether the connection delivers in order.
+    pub(super) is_ordered: bool,
     pub(super) table: &'a ProcessTable,
 }
 
@@ -121,7 +123,6 @@ struct PositionalFault {
 /// The default value has no faults.
 #[derive(Default)]
 pub(in crate::simulator) struct Conditions {
-    is_ordered: bool,
     allows_resets: bool,
     latency: Rules<Sampler<VirtualDuration>>,
     loss: Rules<Probability>,
@@ -135,7 +136,6 @@ pub(in crate::simulator) struct Conditions {
 impl Conditions {
     pub(in crate::simulator) fn new(plan: &Plan, contract: &Contract) -> Self {
         let mut conditions = Self {
-            is_ordered: contract.transport_mode == TransportMode::Ordered,
             allows_resets: contract
                 .survived_faults
                 .contains(&FaultKind::ConnectionReset),
@@ -251,7 +251,7 @@ impl Conditions {
 
     #[inline(always)]
     fn draw_duplication(&self, link: Link<'_>, key: RandomKey) -> bool {
-        !self.is_ordered
+        !link.is_ordered
             && (self.duplication.find(link))
                 .is_some_and(|&probability| key.derive_named("duplication").draw_bool(probability))
     }
@@ -263,7 +263,7 @@ impl Conditions {
         };
         if let Some(probability) = self.draw_loss(link, key) {
             let reset_probability = probability.max(MIN_RESET_PROBABILITY);
-            if !self.is_ordered
+            if !link.is_ordered
                 || self.allows_resets && key.derive_named("reset").draw_bool(reset_probability)
             {
                 return Delivery {
@@ -306,12 +306,11 @@ impl Conditions {
         now: VirtualTime,
         delivery: &mut Delivery,
     ) {
-        let link = link.get_nodes();
-        let is_ordered = self.is_ordered;
+        let nodes = link.get_nodes();
         let mut apply_fault = |fault| match fault {
             MessageFault::Drop => delivery.is_dropped = true,
             MessageFault::Duplicate(delay) => {
-                delivery.duplicate_delay = (!is_ordered).then_some(delay)
+                delivery.duplicate_delay = (!link.is_ordered).then_some(delay)
             }
             MessageFault::Delay(delay) => {
                 delivery.delay = Some(delay);
@@ -320,13 +319,13 @@ impl Conditions {
         };
         for &fault in self
             .keyed_faults
-            .get(&(link, MessageKey(key.0)))
+            .get(&(nodes, MessageKey(key.0)))
             .into_iter()
             .flatten()
         {
             apply_fault(fault);
         }
-        let Some(faults) = self.positional_faults.get_mut(&link) else {
+        let Some(faults) = self.positional_faults.get_mut(&nodes) else {
             return;
         };
         let mut index = 0;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::PROMPT_LATENCY;
+use super::stream::StreamEnd;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
@@ -13,7 +14,7 @@ use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
 /// The time after which the transport gives up on a message that it sent on a broken connection.
-const SEND_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(60);
+pub(super) const SEND_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(60);
 
 /// The state of a connection as one process's engine knows it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +29,9 @@ pub(in crate::simulator) enum EndState {
 pub(in crate::simulator) struct End {
     pub(in crate::simulator) process: ProcessIndex,
     pub(in crate::simulator) state: EndState,
+    pub(super) is_ordered: bool,
+    /// `None` on a connection of messages.
+    pub(in crate::simulator) stream: Option<Box<StreamEnd>>,
     /// Nothing arrives at this end earlier. In ordered mode each message advances it.
     pub(super) earliest_arrival: VirtualTime,
     pub(super) last_send_time: VirtualTime,
@@ -38,9 +42,9 @@ pub(in crate::simulator) struct End {
 impl End {
     /// Returns the time at which a message arrives that is due at `time`.
     #[inline(always)]
-    pub(super) fn reserve_arrival(&mut self, time: VirtualTime, is_ordered: bool) -> VirtualTime {
+    pub(super) fn reserve_arrival(&mut self, time: VirtualTime) -> VirtualTime {
         let arrival = self.earliest_arrival.max(time);
-        if is_ordered {
+        if self.is_ordered {
             self.earliest_arrival = arrival;
         }
         arrival
@@ -86,6 +90,8 @@ impl World {
         let create_end = |process, state| End {
             process,
             state,
+            is_ordered: self.is_ordered,
+            stream: None,
             earliest_arrival: VirtualTime(0),
             last_send_time: VirtualTime(0),
             simultaneous_send_count: 0,
@@ -139,8 +145,9 @@ impl World {
         connection: ConnectionId,
         cause: Cause,
     ) {
-        let can_accept =
-            self.is_reachable(process) && !self.connections[connection.0 as usize].is_broken;
+        let can_accept = self.is_reachable(process)
+            && !self.connections[connection.0 as usize].is_broken
+            && !self.refuse_stream(process, connection);
         let open_time = self.now + PROMPT_LATENCY;
         let (end, peer_end) = self.get_ends(connection, process);
         let peer = peer_end.process;
@@ -265,13 +272,25 @@ impl World {
                 if is_notified(self.get_node_id(end_process), end_process == process) {
                     let delay = VirtualDuration::ZERO;
                     self.notify_closed(connection, end_process, delay, CloseReason::Reset, cause);
-                } else {
+                } else if let Some(timeout) = self.get_silence_timeout(end_process, connection) {
                     let timed_out = Input::Closed(connection, CloseReason::TimedOut);
-                    self.schedule_timeout(self.transport_timeout, end_process, cause, timed_out);
+                    self.schedule_timeout(timeout, end_process, cause, timed_out);
                 }
             }
         }
         broken_count
+    }
+
+    /// Returns the time until `process` learns that `connection` has broken silently, if it ever does.
+    fn get_silence_timeout(
+        &mut self,
+        process: ProcessIndex,
+        connection: ConnectionId,
+    ) -> Option<VirtualDuration> {
+        match &self.get_ends(connection, process).0.stream {
+            Some(stream) => stream.get_silence_timeout(),
+            None => Some(self.transport_timeout),
+        }
     }
 
     /// Tells `process`, which has sent on the broken `connection`, even if it has no keepalive.
@@ -281,7 +300,9 @@ impl World {
         connection: ConnectionId,
         cause: Cause,
     ) {
-        if SEND_TIMEOUT < self.transport_timeout {
+        if self.is_stream(connection) {
+            self.reject_segment(process, connection, cause);
+        } else if SEND_TIMEOUT < self.transport_timeout {
             let timed_out = Input::Closed(connection, CloseReason::TimedOut);
             self.schedule_timeout(SEND_TIMEOUT, process, cause, timed_out);
         }

@@ -33,12 +33,13 @@ impl World {
         let link = Link {
             sender: process,
             receiver: peer,
+            is_ordered: peer_end.is_ordered,
             table: &self.table,
         };
         if is_plain
             && let Some(delay) = (self.faults.conditions).draw_fault_free_delay(link, cause.key)
         {
-            let arrival = peer_end.reserve_arrival(self.now + delay, self.is_ordered);
+            let arrival = peer_end.reserve_arrival(self.now + delay);
             let message = Input::Message {
                 connection,
                 payload,
@@ -60,6 +61,7 @@ impl World {
     ) {
         let state = &mut self.connections[connection.0 as usize];
         let is_broken = state.is_broken;
+        let is_ordered = state.ends[0].is_ordered;
         let peer = state.get_ends(process).1.process;
         let message = MessageKey(cause.key.0);
         let to = self.get_node_id(peer);
@@ -84,6 +86,7 @@ impl World {
         let link = Link {
             sender: process,
             receiver: peer,
+            is_ordered,
             table: &self.table,
         };
         let delivery = self
@@ -101,10 +104,7 @@ impl World {
         }
         let peer_end = self.connections[connection.0 as usize].get_ends(process).1;
         let earliest_arrival = peer_end.earliest_arrival;
-        let arrival = peer_end.reserve_arrival(
-            self.now + delivery.delay.unwrap_or(PROMPT_LATENCY),
-            self.is_ordered,
-        );
+        let arrival = peer_end.reserve_arrival(self.now + delivery.delay.unwrap_or(PROMPT_LATENCY));
         self.schedule_input(
             arrival,
             peer,
@@ -163,7 +163,7 @@ impl World {
             payload,
             DropCause::Fault,
         );
-        if self.is_ordered {
+        if self.get_ends(connection, sender).0.is_ordered {
             self.counters.count_fault(FaultKind::ConnectionReset, 1);
             self.send_close(sender, connection, CloseReason::Reset, cause.derive(0));
             self.notify_closed(

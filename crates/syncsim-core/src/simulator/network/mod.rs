@@ -1,11 +1,12 @@
-//! The network: connections between processes and the messages on them.
+//! The network: connections between processes and the messages or bytes on them.
 
 mod conditions;
 mod connection;
 mod message;
 mod payloads;
+mod stream;
 
 pub(super) use self::conditions::Conditions;
 pub use self::conditions::PROMPT_LATENCY;
-pub(super) use self::connection::{Connection, EndState};
+pub(super) use self::connection::{Connection, End, EndState};
 pub(super) use self::payloads::{PayloadId, Payloads};

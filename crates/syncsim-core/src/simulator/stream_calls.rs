@@ -1,0 +1,178 @@
+//! The calls of [`Context`] on listeners and byte streams.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::context::Context;
+use super::network::{End, EndState};
+use super::pending::Input;
+use super::world::Choice;
+use crate::engine::stream::{StreamError, StreamId, StreamResult};
+use crate::engine::{CloseReason, ConnectionId};
+use crate::id::NodeId;
+use crate::random::RandomKey;
+
+/// One segment in this many is cut in two, and so is the remainder, again and again.
+const SPLIT_DIVISOR: u64 = 4;
+/// Half of the cuts fall within this many bytes of the start, where a frame has its header.
+const HEADER_BYTES: usize = 8;
+
+/// Listeners and byte streams. Their events go to
+/// [`Node::handle_stream_event`](crate::engine::Node::handle_stream_event), and no call blocks.
+impl Context<'_> {
+    /// Accepts every stream to `port`, until the listener is closed or the process ends.
+    pub fn listen(&mut self, port: u16) -> StreamResult<()> {
+        let ports = &mut self.world.processes[self.world.handler.process].listening_ports;
+        (ports.insert(port).then_some(())).ok_or(StreamError::AddressInUse)
+    }
+
+    /// Refuses further streams to `port`. Those that were accepted stay open.
+    pub fn close_listener(&mut self, port: u16) {
+        let ports = &mut self.world.processes[self.world.handler.process].listening_ports;
+        ports.remove(&port);
+    }
+
+    /// Either `Connected` or `Failed` follows.
+    pub fn connect_stream(&mut self, peer: NodeId, port: u16) -> StreamId {
+        let connection = self.connect(peer);
+        self.create_stream(connection, port)
+    }
+
+    /// Like [`Context::connect_stream`], for the backend's service `name` in the plan's topology.
+    pub fn connect_stream_to_service(&mut self, name: &str, port: u16) -> StreamId {
+        let connection = self.connect_to_service(name);
+        self.create_stream(connection, port)
+    }
+
+    /// Like `recv`: returns the number of bytes that it put into `buffer`, or 0 at the end of the
+    /// peer's data. The bytes of one write may arrive in parts, or together with those of others.
+    pub fn read_stream(&mut self, stream: StreamId, buffer: &mut [u8]) -> StreamResult<usize> {
+        let state = self.find_stream_end(stream)?.get_stream_mut();
+        if state.received.is_empty() && !state.has_peer_shut_down {
+            return Err(state.error.unwrap_or(StreamError::WouldBlock));
+        }
+        let (length, reported_byte_count) = state.take_bytes(buffer);
+        if reported_byte_count > 0 {
+            let process = self.world.handler.process;
+            (self.world).send_window_update(process, stream.0, reported_byte_count);
+        }
+        Ok(length)
+    }
+
+    /// Like `send`: returns how many bytes of `data` it took. If that is not all of them, or the error
+    /// is `WouldBlock`, write the rest after `Writable` or `Connected`.
+    pub fn write_stream(&mut self, stream: StreamId, data: &[u8]) -> StreamResult<usize> {
+        let state = self.find_open_stream_end(stream)?.get_stream_mut();
+        let length = data.len().min(state.send_capacity as usize);
+        if state.has_shut_down {
+            return Err(StreamError::BrokenPipe);
+        } else if length == 0 && !data.is_empty() {
+            return Err(StreamError::WouldBlock);
+        }
+        state.send_capacity -= length as u32;
+        let mut remaining = &data[..length];
+        while !remaining.is_empty() {
+            let key = self.world.derive_choice(Choice::Segment).key;
+            let (segment, rest) = remaining.split_at(draw_segment_length(key, remaining.len()));
+            self.send(stream.0, segment);
+            remaining = rest;
+        }
+        Ok(length)
+    }
+
+    /// Like `shutdown` with `SHUT_WR`: the peer reads the end of the data, and can still write.
+    pub fn shut_down_stream(&mut self, stream: StreamId) -> StreamResult<()> {
+        let state = self.find_open_stream_end(stream)?.get_stream_mut();
+        if !std::mem::replace(&mut state.has_shut_down, true) {
+            self.send(stream.0, &[]);
+        }
+        Ok(())
+    }
+
+    /// Like `close`: the peer reads the end of the data, and its further writes cause a reset. If
+    /// received bytes are unread, the peer gets a reset instead. No further event follows here.
+    pub fn close_stream(&mut self, stream: StreamId) -> StreamResult<()> {
+        let state = self.find_stream_end(stream)?.get_stream_mut();
+        let reason = if state.received.is_empty() {
+            CloseReason::ClosedByPeer
+        } else {
+            CloseReason::Reset
+        };
+        self.release_stream(stream, reason)
+    }
+
+    /// Closes the stream with a reset, like `close` with an `SO_LINGER` of 0.
+    pub fn reset_stream(&mut self, stream: StreamId) -> StreamResult<()> {
+        self.release_stream(stream, CloseReason::Reset)
+    }
+
+    /// Makes this end fail `timeout` after the stream has broken silently. By default only an end
+    /// that writes learns of that.
+    pub fn set_stream_keepalive(
+        &mut self,
+        stream: StreamId,
+        timeout: Duration,
+    ) -> StreamResult<()> {
+        self.find_stream_end(stream)?.get_stream_mut().keepalive = Some(timeout.into());
+        let world = &mut *self.world;
+        if world.connections[stream.0.0 as usize].is_broken {
+            let cause = world.derive_choice(Choice::Timer);
+            let timed_out = Input::Closed(stream.0, CloseReason::TimedOut);
+            world.schedule_timeout(timeout.into(), world.handler.process, cause, timed_out);
+        }
+        Ok(())
+    }
+
+    fn create_stream(&mut self, connection: ConnectionId, port: u16) -> StreamId {
+        // An invalid peer has been reported, and has no connection.
+        if (connection.0 as usize) < self.world.connections.len() {
+            self.world.attach_stream(connection, port);
+        }
+        StreamId(connection)
+    }
+
+    fn release_stream(&mut self, stream: StreamId, reason: CloseReason) -> StreamResult<()> {
+        let state = self.find_stream_end(stream)?.get_stream_mut();
+        state.received = VecDeque::new();
+        state.error = None;
+        self.close_connection(stream.0, reason);
+        Ok(())
+    }
+
+    /// Returns the running process's end of `stream`, unless the process has closed it.
+    fn find_stream_end(&mut self, stream: StreamId) -> StreamResult<&mut End> {
+        let process = self.world.handler.process;
+        let connection = self.world.connections.get_mut(stream.0.0 as usize);
+        let end = connection.map(|connection| connection.get_ends(process).0);
+        end.filter(|end| {
+            let has_failed = end
+                .stream
+                .as_ref()
+                .is_some_and(|state| state.error.is_some());
+            let is_in_use = matches!(end.state, EndState::Opening | EndState::Open);
+            end.process == process && (is_in_use || has_failed)
+        })
+        .ok_or(StreamError::BadStream)
+    }
+
+    fn find_open_stream_end(&mut self, stream: StreamId) -> StreamResult<&mut End> {
+        let end = self.find_stream_end(stream)?;
+        match end.state {
+            EndState::Open => Ok(end),
+            _ => Err(end
+                .get_stream_mut()
+                .error
+                .unwrap_or(StreamError::WouldBlock)),
+        }
+    }
+}
+
+/// Returns a length from 1 to `length`.
+fn draw_segment_length(key: RandomKey, length: usize) -> usize {
+    let max_length = match key.draw_below(2 * SPLIT_DIVISOR) {
+        0 => length.min(HEADER_BYTES),
+        1 => length,
+        _ => return length,
+    };
+    1 + key.derive(0).draw_below(max_length as u64) as usize
+}
