@@ -22,6 +22,7 @@ class Client:
     """One team's connections, for use by one thread. Setting `abort` ends all retries.
 
     `identity` is a directory whose certificate replaces the team's. If it has none, none is sent.
+    Each new connection reads the addresses and certificates again.
     """
 
     def __init__(
@@ -31,18 +32,10 @@ class Client:
         abort: threading.Event,
         identity: Path | None = None,
     ) -> None:
-        farm = tomllib.loads(config_file.read_text())["farm"]
-        directory = config_file.parent
-        self.team = (identity or directory).name
-        self._addresses: list[str] = farm["store_addresses"]
-        self.nodes = list(range(1, len(self._addresses) + 1))
-        self._context = ssl.create_default_context(
-            cafile=directory / farm["authority_certificate_file"]
-        )
-        certificate_file = (identity or directory) / farm["certificate_file"]
-        if not identity or certificate_file.exists():
-            key_file = (identity or directory) / farm["private_key_file"]
-            self._context.load_cert_chain(certificate_file, key_file)
+        self._config_file = config_file
+        self._identity = identity
+        self.team = (identity or config_file.parent).name
+        self.nodes = list(range(1, len(self._read_settings()["store_addresses"]) + 1))
         self._connections: dict[int, http.client.HTTPConnection] = {}
         self._leader = 1
         self._log = log
@@ -62,6 +55,13 @@ class Client:
             self._abort.wait(0.05)
         raise AuditError(f"no leader answered {method} of team {self.team}")
 
+    def fetch_answer(self, method: str, arguments: Json) -> Json:
+        """Like `call_leader`, for a request that must succeed."""
+        status, answer = self.call_leader(method, arguments)
+        if status != "ok":
+            raise AuditError(f"{method} of team {self.team} returned {status}: {answer}")
+        return answer
+
     def call_node(
         self, node: int, method: str, arguments: Json, timeout: float = REQUEST_TIMEOUT_SECONDS[0]
     ) -> tuple[str, Json]:
@@ -80,6 +80,15 @@ class Client:
         )
         return status, answer
 
+    def close_connections(self) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
+
+    def get_socket(self, node: int) -> socket.socket:
+        """Requires that the latest request to `node` was answered."""
+        stream: socket.socket = self._connections[node].sock
+        return stream
+
     def _post_request(self, node: int, request: Json, timeout: float) -> Json:
         try:
             connection = self._connections.get(node) or self._open_connection(node, timeout)
@@ -95,14 +104,33 @@ class Client:
             del self._connections[node]
         return reply
 
+    def _read_settings(self) -> Json:
+        return tomllib.loads(self._config_file.read_text())["farm"]
+
+    def _create_context(self, settings: Json) -> ssl.SSLContext:
+        directory = self._config_file.parent
+        authority_file = directory / settings["authority_certificate_file"]
+        context = ssl.create_default_context(cafile=authority_file)
+        certificate_file = (self._identity or directory) / settings["certificate_file"]
+        if not self._identity or certificate_file.exists():
+            key_file = (self._identity or directory) / settings["private_key_file"]
+            context.load_cert_chain(certificate_file, key_file)
+        return context
+
     def _open_connection(self, node: int, timeout: float) -> http.client.HTTPConnection:
-        host, port = self._addresses[node - 1].rsplit(":", 1)
+        settings = self._read_settings()
+        try:
+            context = self._create_context(settings)
+        except OSError as error:
+            # As `no_reply`, this would pass for a refusal.
+            raise AuditError(f"cannot load the certificates of {self.team}: {error}") from error
+        host, port = settings["store_addresses"][node - 1].rsplit(":", 1)
         server_name = f"node-{node}.store.syncsim.invalid"
         stream = socket.create_connection((host.strip("[]"), int(port)), timeout)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection = http.client.HTTPConnection(server_name)
         connection.auto_open = 0
-        connection.sock = self._context.wrap_socket(stream, server_hostname=server_name)
+        connection.sock = context.wrap_socket(stream, server_hostname=server_name)
         self._connections[node] = connection
         return connection
 

@@ -12,12 +12,13 @@ import tempfile
 import threading
 from pathlib import Path
 
-from .checks import CHECKS
+from .checks import CHECKS, OPERATIONS_CHECKS
 from .client import Client
 from .evidence import Evidence
 from .figures import format_figures
 from .history import History
 from .local_farm import LocalFarm
+from .operations.recording import record_operations
 from .preparation import record_undisturbed_runs
 from .program import REPOSITORY, AuditError
 from .recording import Recorder
@@ -67,11 +68,31 @@ def parse_arguments() -> argparse.Namespace:
         help="check the kept evidence of an earlier run, for example with --worker-history "
         "files that were collected after it; with --farm too, confirmed results are resent",
     )
+    add(
+        "--operations",
+        action="store_true",
+        help="audit the procedures of docs/operations.md: each runs at least once, and they "
+        "repeat between faults for the duration",
+    )
+    add(
+        "--upgrade-from",
+        type=Path,
+        metavar="PROGRAM",
+        help="with --operations: start the farm with this released `syncsim`, and upgrade it first",
+    )
     add("--keep", action="store_true", help="keep the evidence of a passing local run")
     arguments = parser.parse_args()
     if arguments.worker_history and not (arguments.farm or arguments.check):
         parser.error("--worker-history requires --farm or --check")
+    if arguments.upgrade_from and not arguments.operations:
+        parser.error("--upgrade-from requires --operations")
+    if arguments.operations and arguments.farm:
+        parser.error("--operations starts its own farm, so it excludes --farm")
     return arguments
+
+
+def get_store_count(seed: int) -> int:
+    return 3 if seed % 2 else 5
 
 
 def record_resends(
@@ -93,7 +114,7 @@ def record_evidence(arguments: argparse.Namespace, evidence: Evidence) -> None:
     build_audit_engine(directory / "engine.build")
     workloads = create_workloads(arguments.seed, arguments.duration, directory / "engine.build")
     record_undisturbed_runs(workloads, evidence, arguments.duration)
-    store_count = 3 if arguments.seed % 2 else 5
+    store_count = get_store_count(arguments.seed)
     farm = None if arguments.farm else LocalFarm(directory / "farm", store_count)
     farm_directory = farm.directory if farm else arguments.farm
     recorder = Recorder(evidence, farm_directory, arguments.seed)
@@ -131,7 +152,8 @@ def check_evidence(arguments: argparse.Namespace, evidence: Evidence) -> bool:
         record_resends(evidence, history, arguments.farm, arguments.worker_history)
     print("\n".join(format_figures(history)))
     results = {"every node kept running and the farm made progress": errors}
-    for promise, check in CHECKS.items():
+    checks = OPERATIONS_CHECKS if evidence.operator_directory.exists() else CHECKS
+    for promise, check in checks.items():
         results[promise] = list(itertools.islice(check(history), MAX_PRINTED_VIOLATION_COUNT))
     for promise, violations in results.items():
         print(f"{'VIOLATED' if violations else 'ok':8} {promise}")
@@ -151,7 +173,17 @@ def main() -> int:
             parent.mkdir(parents=True, exist_ok=True)
             directory = Path(tempfile.mkdtemp(prefix=f"seed-{arguments.seed}-", dir=parent))
             print(f"evidence directory: {directory}", flush=True)
-            record_evidence(arguments, Evidence(directory))
+            if arguments.operations:
+                seed, program = arguments.seed, arguments.upgrade_from
+                record_operations(
+                    Evidence(directory),
+                    seed,
+                    get_store_count(seed),
+                    arguments.duration,
+                    program and program.absolute(),
+                )
+            else:
+                record_evidence(arguments, Evidence(directory))
         if not check_evidence(arguments, Evidence(directory)):
             return 1
     except (AuditError, OSError, KeyboardInterrupt) as error:

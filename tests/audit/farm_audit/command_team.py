@@ -52,6 +52,7 @@ class CommandTeam:
         self._probes = probes
         self._random = random.Random(f"commands {seed}")
         self._retained: list[Campaign] = []
+        self.program = workloads["correct"].program
 
     def run_campaigns(self, stop: threading.Event) -> None:
         actions = [self._submit_and_wait, self._run_and_resume, self._submit_and_cancel]
@@ -69,6 +70,10 @@ class CommandTeam:
             self._export_campaign(campaign)
             shutil.rmtree(campaign.directory)
 
+    def _draw_campaign(self) -> Campaign:
+        name = self._random.choice([name for name in WORKLOADS if name in self._workloads])
+        return self._create_campaign(name, self._random.randint(1, 8))
+
     def _create_campaign(self, name: str, seed_count: int) -> Campaign:
         workload = self._workloads[name]
         directory = self._directory / f"{time.time_ns():x}"
@@ -82,13 +87,15 @@ class CommandTeam:
             build_audit_engine(build_file, salt=directory.name)
             options = ("--engine", build_file, *select_scenario("engine"))
         options += ("--first-seed", seeds.start, "--seed-count", seed_count)
-        return Campaign(directory, name, seeds, (*options, "--max-shrink-count", 1), build_file)
+        options += ("--max-shrink-count", 1)
+        return Campaign(directory, workload.name, seeds, options, build_file)
 
     def _run_command(self, *arguments: object, is_result: bool = False) -> tuple[int, str]:
         """Runs `syncsim campaign`. Unless its status `is_result`, it must succeed."""
         result = run_syncsim(
             *("campaign", *arguments, "--farm", self._config_file, "--retry-timeout", "5m"),
             expected_statuses=ALL_STATUSES if is_result else (0,),
+            program=self.program,
         )
         return result.returncode, result.stdout
 
@@ -97,7 +104,7 @@ class CommandTeam:
         return int(self._run_command("submit", *campaign.options, "--idempotency-key", key)[1])
 
     def _submit_and_wait(self) -> Campaign:
-        campaign = self._create_campaign(self._random.choice(WORKLOADS), self._random.randint(1, 8))
+        campaign = self._draw_campaign()
         campaign.id = self._submit_campaign(campaign)
         repeated_id = self._submit_campaign(campaign)
         self._probes.append(Probe("commands", "repeated submission", [campaign.id], repeated_id))
@@ -114,7 +121,7 @@ class CommandTeam:
 
     def _run_and_resume(self) -> Campaign:
         """Interrupts `run` during its upload or its campaign, and resumes it until it ends."""
-        campaign = self._create_campaign(self._random.choice(WORKLOADS), self._random.randint(1, 8))
+        campaign = self._draw_campaign()
         output_directory = campaign.directory / "run"
         timeout, status = f"{self._random.randint(10, 400)}ms", 4
         deadline = time.monotonic() + 2 * PROGRESS_TIMEOUT_SECONDS
@@ -124,6 +131,7 @@ class CommandTeam:
                 *("run", *campaign.options, "--farm", self._config_file, "--timeout", timeout),
                 *("--output-directory", output_directory),
                 expected_statuses=ALL_STATUSES,
+                program=self.program,
             ).returncode
             self._record_export(campaign, output_directory, "run", status, is_interrupted=True)
             timeout = "5m"

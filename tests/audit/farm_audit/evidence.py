@@ -4,7 +4,18 @@ import threading
 from pathlib import Path
 
 from .client import Client
-from .history import Call, EventLog, Export, Fault, History, Probe, Replay, Trace
+from .history import (
+    Call,
+    EventLog,
+    Export,
+    Fault,
+    History,
+    Probe,
+    Replay,
+    Restore,
+    Revocation,
+    Trace,
+)
 from .worker_history import read_exchanges
 from .workloads import read_baselines
 
@@ -21,6 +32,11 @@ class Evidence:
         self.probes = EventLog(directory / "probes.jsonl", Probe)
         self.traces = EventLog(directory / "traces.jsonl", Trace)
         self.exports = EventLog(directory / "exports.jsonl", Export)
+        self.credential_calls = EventLog(directory / "credential_calls.jsonl", Call)
+        self.revocations = EventLog(directory / "revocations.jsonl", Revocation)
+        self.restores = EventLog(directory / "restores.jsonl", Restore)
+        # Only an audit of the operations has this directory.
+        self.operator_directory = directory / "operator"
         self.errors_file = directory / "errors.json"
 
     def create_auxiliary_client(
@@ -48,4 +64,7 @@ class Evidence:
             probes=list(self.probes),
             traces=list(self.traces),
             exports=list(self.exports),
+            credential_calls=list(self.credential_calls),
+            revocations=list(self.revocations),
+            restores=list(self.restores),
         )

@@ -45,14 +45,20 @@ class FaultInjector:
         self._stopping_faults = StoppingFaults(farm, client, probes, self._random, self._hold_fault)
 
     def run_faults(self) -> None:
-        faults = self._list_faults()
+        kinds = list(self._list_faults())
         while True:
-            for kind in self._random.sample(list(faults), len(faults)):
-                self._kind = kind
-                self._leader = self._farm.wait_for_recovery(self._client)
-                if self._stop.wait(self._random.uniform(0.1, 1.0)):
+            for kind in self._random.sample(kinds, len(kinds)):
+                if not self.run_fault(kind):
                     return
-                faults[kind]()
+
+    def run_fault(self, kind: str) -> bool:
+        """Returns False instead if `stop` is set."""
+        self._kind = kind
+        self._leader = self._farm.wait_for_recovery(self._client)
+        if self._stop.wait(self._random.uniform(0.1, 1.0)):
+            return False
+        self._list_faults()[kind]()
+        return True
 
     def _list_faults(self) -> dict[str, Callable[[], None]]:
         stopping = self._stopping_faults

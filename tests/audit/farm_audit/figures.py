@@ -26,6 +26,10 @@ def format_figures(history: History) -> Iterator[str]:
     yield f"output directories by exit status: {dict(sorted(statuses.items()))}"
     yield f"probes: {dict(Counter(probe.topic for probe in history.probes))}"
     yield f"requests: {dict(Counter(call.status for call in history.calls))}"
+    if history.revocations:
+        identity_count = len({revocation.identity for revocation in history.revocations})
+        statuses_by_name = dict(Counter(call.status for call in history.credential_calls))
+        yield f"revoked certificates: {identity_count}, their requests: {statuses_by_name}"
     if history.exchanges is None:
         yield "no worker history files: worker records were not checked"
     else:

@@ -114,6 +114,25 @@ class Export:
     harness_error_seeds: list[int]
 
 
+@dataclass
+class Revocation:
+    """From `time` on, `nodes` must refuse the certificate in the directory named `identity`."""
+
+    identity: str
+    nodes: list[int]
+    time: int
+
+
+@dataclass
+class Restore:
+    """The intervals in which a backup was made, and in which the stopped farm was restored."""
+
+    backup_start: int
+    backup_end: int
+    start: int
+    end: int
+
+
 class Result(NamedTuple):
     """`outcome` is in the format of a verdict."""
 
@@ -135,7 +154,7 @@ class Exchange:
     results: list[Result]
 
 
-Event = TypeVar("Event", Call, Fault, Replay, Probe, Trace, Export)
+Event = TypeVar("Event", Call, Fault, Replay, Probe, Trace, Export, Revocation, Restore)
 
 
 class EventLog(Generic[Event]):
@@ -164,7 +183,8 @@ class History:
 
     `baseline` maps a workload and a seed to the verdict and trace hash of an undisturbed run.
     `exchanges` is None without the workers' history files. `is_local` means that the audit ran
-    the farm itself, so that all times come from one clock.
+    the farm itself, so that all times come from one clock. `credential_calls` are the requests
+    with certificates that are revoked at some time.
     """
 
     calls: list[Call]
@@ -176,6 +196,9 @@ class History:
     probes: list[Probe] = field(default_factory=list)
     traces: list[Trace] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
+    credential_calls: list[Call] = field(default_factory=list)
+    revocations: list[Revocation] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
 
     def select_answered_calls(self, *methods: str) -> Iterator[Call]:
         return (call for call in self.calls if call.status == "ok" and call.method in methods)

@@ -20,31 +20,49 @@ STORE_PORT = 17400
 SUCCESSOR_PORT = 17410
 
 
+def get_host(number: int) -> str:
+    """With addresses derived from the process ID, no other program takes a killed node's port."""
+    return f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}.{number}"
+
+
+def update_settings(path: Path, settings: dict[str, object]) -> None:
+    """Atomically replaces values in the TOML file `path`."""
+    text = path.read_text()
+    for key, value in settings.items():
+        pattern = rf"(?m)^{key} = (\[[^\]]*\]|.*)"
+        text, match_count = re.subn(pattern, f"{key} = {json.dumps(value)}", text)
+        if match_count != 1:
+            raise AuditError(f"{path} has {match_count} lines for {key}, expected 1")
+    replace_text(path, text)
+
+
+def replace_text(path: Path, text: str) -> None:
+    temporary_file = path.with_suffix(".new")
+    temporary_file.write_text(text)
+    temporary_file.replace(path)
+
+
 class LocalFarm:
     """Nodes are named `store-N` and `worker-N`, and reach store nodes only through `network`."""
 
     def __init__(self, directory: Path, store_count: int, port: int = STORE_PORT) -> None:
         self.directory = directory
         self.network = Network()
+        # The `syncsim` of each node that does not run the audited one.
+        self.programs: dict[str, Path] = {}
         self._port = port
         self.stores = [f"store-{index + 1}" for index in range(store_count)]
         self.workers = [f"worker-{index + 1}" for index in range(WORKER_COUNT)]
         self._processes: dict[str, NodeProcess] = {}
-        # With addresses derived from the process ID, no other program takes a killed node's port.
-        subnet = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
-        self._hosts = {name: f"{subnet}.{index + 1}" for index, name in enumerate(self.stores)}
-        addresses = ",".join(f"{host}:{port}" for host in self._hosts.values())
-        run_syncsim("farm", "init", directory, "--store-address", addresses)
-        for name in self.workers:
-            shutil.copytree(directory / "worker", directory / name)
-        for name in self.stores + self.workers:
-            self._configure_node(name)
+        self._hosts = {name: get_host(index + 1) for index, name in enumerate(self.stores)}
+        self._create_nodes(",".join(f"{host}:{port}" for host in self._hosts.values()))
         for name in self.stores:
             self.get_disk(name).back_up_files()
 
     def start_node(self, name: str) -> None:
         role = name.split("-")[0]
-        command = [str(get_program_path()), role, "--config", str(self._get_config_file(name))]
+        program = self.programs.get(name) or get_program_path()
+        command = [str(program), role, "--config", str(self._get_config_file(name))]
         if role == "worker":
             history_file = self.directory / f"{name}.history.jsonl"
             command += ["--jobs", str(JOB_COUNT), "--machine-name", name]
@@ -78,6 +96,11 @@ class LocalFarm:
         self.verify_processes()
         self._processes.pop(name).kill_group()
 
+    def stop_node(self, name: str) -> None:
+        """Like `farm down`, this uses SIGTERM."""
+        self.verify_processes()
+        self._processes.pop(name).terminate_process()
+
     def verify_processes(self) -> None:
         for name, process in self._processes.items():
             if not process.may_exit and (status := process.get_exit_status()) is not None:
@@ -106,14 +129,14 @@ class LocalFarm:
         return Disk(self.directory / name / ("data" if name in self.stores else "cache"))
 
     def update_config(self, name: str, settings: dict[str, object]) -> None:
-        path = self._get_config_file(name)
-        text = path.read_text()
-        for key, value in settings.items():
-            pattern = rf"(?m)^{key} = (\[[^\]]*\]|.*)"
-            text, match_count = re.subn(pattern, f"{key} = {json.dumps(value)}", text)
-            if match_count != 1:
-                raise AuditError(f"{path} has {match_count} lines for {key}, expected 1")
-        path.write_text(text)
+        update_settings(self._get_config_file(name), settings)
+
+    def _create_nodes(self, addresses: str) -> None:
+        run_syncsim("farm", "init", self.directory, "--store-address", addresses)
+        for name in self.workers:
+            shutil.copytree(self.directory / "worker", self.directory / name)
+        for name in self.stores + self.workers:
+            self._configure_node(name)
 
     def _get_config_file(self, name: str) -> Path:
         return self.directory / name / f"{name.split('-')[0]}.toml"

@@ -9,7 +9,9 @@ import threading
 from collections import deque
 from pathlib import Path
 
-from .program import get_environment
+from .program import AuditError, get_environment
+
+EXIT_TIMEOUT_SECONDS = 60
 
 
 class NodeProcess:
@@ -44,6 +46,18 @@ class NodeProcess:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
         self._process.wait()
+
+    def terminate_process(self) -> None:
+        self._process.terminate()
+        if self.wait_for_exit() is None:
+            self.kill_group()
+            raise AuditError(f"{self._process.args!r} ignored SIGTERM for {EXIT_TIMEOUT_SECONDS} s")
+
+    def wait_for_exit(self) -> int | None:
+        """Returns the exit status, or None after `EXIT_TIMEOUT_SECONDS`."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return self._process.wait(EXIT_TIMEOUT_SECONDS)
+        return None
 
     def kill_descendants(self) -> None:
         for process_id in list_descendants(self._process.pid):

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .history import Probe
+
 REPOSITORY = Path(__file__).resolve().parents[3]
 COMMAND_TIMEOUT_SECONDS = 900
 ALL_STATUSES = (0, 1, 2, 3, 4)
@@ -26,9 +28,10 @@ def get_environment() -> dict[str, str]:
     return {**os.environ, "PATH": path, "NO_COLOR": "1"}
 
 
-def start_syncsim(*arguments: object) -> subprocess.Popen[str]:
+def start_syncsim(*arguments: object, program: Path | None = None) -> subprocess.Popen[str]:
+    """`program` replaces the audited `syncsim`, as in `run_syncsim`."""
     return subprocess.Popen(
-        [str(get_program_path()), *map(str, arguments)],
+        [str(program or get_program_path()), *map(str, arguments)],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
@@ -38,11 +41,11 @@ def start_syncsim(*arguments: object) -> subprocess.Popen[str]:
 
 
 def run_syncsim(
-    *arguments: object, expected_statuses: tuple[int, ...] = (0,)
+    *arguments: object, expected_statuses: tuple[int, ...] = (0,), program: Path | None = None
 ) -> subprocess.CompletedProcess[str]:
-    command = " ".join(map(str, (get_program_path(), *arguments)))
+    command = " ".join(map(str, (program or get_program_path(), *arguments)))
     try:
-        with start_syncsim(*arguments) as process:
+        with start_syncsim(*arguments, program=program) as process:
             _running_commands.add(process)
             try:
                 stdout, stderr = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
@@ -54,6 +57,18 @@ def run_syncsim(
     if process.returncode not in expected_statuses:
         raise AuditError(f"{command} exited with status {process.returncode}: {stderr[-2000:]}")
     return subprocess.CompletedProcess(command, process.returncode, stdout, stderr)
+
+
+def probe_status(
+    topic: str,
+    description: str,
+    expected: list[int],
+    *arguments: object,
+    program: Path | None = None,
+) -> Probe:
+    """Runs a command whose exit status must be one of `expected`."""
+    result = run_syncsim(*arguments, expected_statuses=ALL_STATUSES, program=program)
+    return Probe(topic, description, expected, result.returncode, result.stderr[-300:])
 
 
 def kill_running_commands() -> None:

@@ -1,8 +1,6 @@
 """Runs the load, and the faults of a local farm, and records the history."""
 
-import json
 import threading
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -12,22 +10,19 @@ from .evidence import Evidence
 from .faults import FaultInjector
 from .history import Json
 from .local_farm import LocalFarm
-from .program import AuditError, kill_running_commands, run_syncsim
+from .program import run_syncsim
 from .request_probes import RequestProber, read_build_chunks
-from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node
+from .teams import ORDINARY_TEAMS, TEAMS, Team, probe_node, upload_build
+from .thread_group import ThreadGroup
 from .workloads import Workload
 
 
-class Recorder:
-    """`errors` lists what ended the recording early, such as a crashed node or a stalled farm."""
-
+class Recorder(ThreadGroup):
     def __init__(self, evidence: Evidence, farm_directory: Path, seed: int) -> None:
+        super().__init__()
         self._evidence = evidence
-        self.errors: list[str] = []
         self._farm_directory = farm_directory
         self._seed = seed
-        self._stop = threading.Event()
-        self._abort = threading.Event()
         for team in (*TEAMS, COMMAND_TEAM):
             if not self._get_config_file(team).exists():
                 run_syncsim("farm", "add-team", farm_directory, team)
@@ -38,15 +33,16 @@ class Recorder:
         if farm:
             for name in farm.stores:
                 farm.start_node(name)
-        campaigns = {name: self._upload_build(workload) for name, workload in workloads.items()}
+        uploader = (self._get_config_file(TEAMS[0]), self._create_client(TEAMS[0]))
+        campaigns = {name: upload_build(item, *uploader) for name, item in workloads.items()}
         specs = {name: campaign["spec"] for name, campaign in campaigns.items()}
         teams = [
-            Team(self._create_client(name), workloads, specs, self._seed, self._stop)
+            Team(self._create_client(name), workloads, specs, self._seed, self.stop)
             for name in TEAMS
         ]
         *ordinary_teams, flooding_team = teams
-        threads = [self._start_thread(team.run_campaigns) for team in ordinary_teams]
-        threads.append(self._start_thread(flooding_team.flood_queue))
+        threads = [self.start_thread(team.run_campaigns) for team in ordinary_teams]
+        threads.append(self.start_thread(flooding_team.flood_queue))
         threads += self._start_probes(teams[0])
         threads += self._start_request_probes(campaigns)
         evidence = self._evidence
@@ -58,63 +54,42 @@ class Recorder:
             evidence.probes,
             self._seed,
         )
-        threads.append(self._start_thread(partial(command_team.run_campaigns, self._stop)))
+        threads.append(self.start_thread(partial(command_team.run_campaigns, self.stop)))
         if farm:
             # Without workers the queue fills up, however fast the machine is.
-            while not flooding_team.has_flooded.wait(0.1) and not self._abort.is_set():
+            while not flooding_team.has_flooded.wait(0.1) and not self.abort.is_set():
                 continue
             for name in farm.workers:
                 farm.start_node(name)
             client = self._create_client(TEAMS[0])
             injector = FaultInjector(
-                farm, client, evidence.faults, evidence.probes, self._seed, self._stop
+                farm, client, evidence.faults, evidence.probes, self._seed, self.stop
             )
-            threads.append(self._start_thread(injector.run_faults))
+            threads.append(self.start_thread(injector.run_faults))
         try:
-            self._abort.wait(duration_seconds)
-            self._stop.set()
-            self._join_threads(threads)
+            self.abort.wait(duration_seconds)
+            self.stop.set()
+            self.join_threads(threads)
         except BaseException:
-            self._stop.set()
-            self._abort.set()
-            kill_running_commands()
+            self.abort_threads()
             if farm:
                 threads[-1].join(timeout=20)
             raise
-        if not self._abort.is_set():
+        if not self.abort.is_set():
             readers = [team.read_all_campaigns for team in teams]
             readers.append(command_team.export_retained_campaigns)
-            self._join_threads(list(map(self._start_thread, readers)))
-
-    def _join_threads(self, threads: list[threading.Thread]) -> None:
-        for thread in threads:
-            while thread.is_alive():
-                if self._abort.is_set():
-                    kill_running_commands()
-                thread.join(0.1)
+            self.join_threads(list(map(self.start_thread, readers)))
 
     def _get_config_file(self, team: str) -> Path:
         return self._farm_directory / "clients" / team / "client.toml"
 
     def _create_client(self, team: str) -> Client:
-        return Client(self._get_config_file(team), self._evidence.calls, self._abort)
-
-    def _upload_build(self, workload: Workload) -> Json:
-        """Submits one seed with the command, and returns the campaign."""
-        result = run_syncsim(
-            *("campaign", "submit", "--farm", self._get_config_file(TEAMS[0]), "--json"),
-            *(*workload.options, "--seed-count", 1, "--retry-timeout", "5m"),
-        )
-        arguments = {"campaign": int(json.loads(result.stdout)["campaign_id"]), "wait_millis": 0}
-        status, answer = self._create_client(TEAMS[0]).call_leader("get_campaign", arguments)
-        if status != "ok":
-            raise AuditError(f"get_campaign {arguments} after its submission returned {status}")
-        return answer
+        return Client(self._get_config_file(team), self._evidence.calls, self.abort)
 
     def _start_probes(self, owner: Team) -> list[threading.Thread]:
         return [
-            self._start_thread(
-                partial(probe_node, self._create_client(team), node, owner, self._stop)
+            self.start_thread(
+                partial(probe_node, self._create_client(team), node, owner, self.stop)
             )
             for node in self._create_client(owner.name).nodes
             for team in ORDINARY_TEAMS[:2]
@@ -123,7 +98,7 @@ class Recorder:
     def _start_request_probes(self, campaigns: dict[str, Json]) -> list[threading.Thread]:
         config_file = self._get_config_file(TEAMS[0])
         prober = RequestProber(
-            partial(self._evidence.create_auxiliary_client, config_file, self._abort),
+            partial(self._evidence.create_auxiliary_client, config_file, self.abort),
             self._farm_directory,
             owner=TEAMS[0],
             other_team=TEAMS[1],
@@ -135,22 +110,6 @@ class Recorder:
         builds = [campaigns[name]["spec"]["build"] for name in ("correct", "mutated")]
         client = self._create_client(TEAMS[0])
         return [
-            self._start_thread(partial(prober.run_probes, other_farm, self._stop)),
-            self._start_thread(partial(read_build_chunks, client, builds, self._seed, self._stop)),
+            self.start_thread(partial(prober.run_probes, other_farm, self.stop)),
+            self.start_thread(partial(read_build_chunks, client, builds, self._seed, self.stop)),
         ]
-
-    def _start_thread(self, function: Callable[[], None]) -> threading.Thread:
-        def run_function() -> None:
-            try:
-                function()
-            except Exception as error:
-                if not self._abort.is_set():
-                    self.errors.append(f"{type(error).__name__}: {error}")
-                self._stop.set()
-                self._abort.set()
-                if not isinstance(error, AuditError):
-                    raise
-
-        thread = threading.Thread(target=run_function, daemon=True)
-        thread.start()
-        return thread

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from .client import Client
 from .history import History, Json, Probe, Result
-from .program import AuditError
 from .request_probes import IDLE_WORKER
 from .worker_history import read_confirmed_batches
 
@@ -58,20 +57,13 @@ def resend_results(
         yield Probe("resends", "results that a new execution ID added", [1], added_count)
 
 
-def _call_leader(client: Client, method: str, arguments: Json) -> Json:
-    status, answer = client.call_leader(method, arguments)
-    if status != "ok":
-        raise AuditError(f"{method} of {client.team} during a resend returned {status}: {answer}")
-    return answer
-
-
 def _count_added_results(client: Client, worker: Client, campaign: int, batches: list[Json]) -> int:
     def get_result_count() -> int:
-        answer = _call_leader(client, "get_campaign", {"campaign": campaign, "wait_millis": 0})
+        answer = client.fetch_answer("get_campaign", {"campaign": campaign, "wait_millis": 0})
         return int(answer["overview"]["counts"]["result_count"])
 
     initial_count = get_result_count()
     for start in range(0, len(batches), MAX_BATCH_COUNT):
         request = {"batches": batches[start : start + MAX_BATCH_COUNT], "worker": IDLE_WORKER}
-        _call_leader(worker, "exchange", request)
+        worker.fetch_answer("exchange", request)
     return get_result_count() - initial_count

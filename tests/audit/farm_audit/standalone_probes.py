@@ -5,22 +5,18 @@ import random
 import shutil
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 from .disk import corrupt_file
 from .exports import read_export
 from .history import Export, Probe
 from .local_farm import STORE_PORT, LocalFarm
-from .node_process import list_descendants
-from .program import ALL_STATUSES, run_syncsim, start_syncsim
+from .node_process import EXIT_TIMEOUT_SECONDS, list_descendants
+from .program import ALL_STATUSES, probe_status, run_syncsim, start_syncsim
 from .workloads import Workload
 
-EXIT_TIMEOUT_SECONDS = 60
-
-
-def _probe_status(description: str, expected: list[int], *arguments: object) -> Probe:
-    result = run_syncsim(*arguments, expected_statuses=ALL_STATUSES)
-    return Probe("commands", description, expected, result.returncode, result.stderr[-300:])
+_probe_status = partial(probe_status, "commands")
 
 
 def _is_running(process_id: int) -> bool:

@@ -1,14 +1,16 @@
 """The behavior of the teams that submit campaigns and read their results."""
 
+import json
 import random
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from .checks.admission import FLOODING_TEAM
 from .client import PROGRESS_TIMEOUT_SECONDS, Client
 from .history import Json
-from .program import AuditError
+from .program import AuditError, run_syncsim
 from .workloads import NONDETERMINISTIC_WORKLOADS, Workload
 
 ORDINARY_TEAMS = ("audit-1", "audit-2", "audit-3")
@@ -82,14 +84,18 @@ class Team:
             self._read_campaign(campaign)
         self._read_pages("list_campaigns", {"first": 0})
 
+    def wait_for_all_campaigns(self) -> None:
+        for campaign in self.campaigns:
+            self._wait_for_campaign(campaign)
+
     def _draw_campaigns(self) -> Iterator[tuple[str, int]]:
         """Yields workloads and seed counts. The first campaign has failures to replay."""
         yield "buggy", 20
-        workloads = [item for item in self._workloads.values() for _ in range(item.weight)]
+        keys = [key for key, item in self._workloads.items() for _ in range(item.weight)]
         while True:
-            for workload in self._random.sample(workloads, len(workloads)):
+            for key in self._random.sample(keys, len(keys)):
                 seed_count = self._random.choice((1, 5, 20, 20, 60))
-                yield workload.name, min(seed_count, workload.max_seed_count)
+                yield key, min(seed_count, self._workloads[key].max_seed_count)
 
     def _fill_queue(self) -> Iterator[int]:
         for index in range(MAX_FLOOD_SIZE):
@@ -112,7 +118,7 @@ class Team:
         if self._workloads[workload].uses_audit_engine:
             shrink_counts = (0, 1)
         spec = self._specs[workload] | {
-            "name": f"{workload} {key}",
+            "name": f"{self._workloads[workload].name} {key}",
             "seeds": {"first": str(seeds[index]), "count": seed_count},
             "execution_count": self._random.choice((1, 2, 2)),
             "max_shrink_count": self._random.choice(shrink_counts),
@@ -165,6 +171,17 @@ class Team:
             revisions.add(answer.get("revision"))
             arguments = arguments | {"first": answer["next"]}
         return revisions
+
+
+def upload_build(workload: Workload, config_file: Path, client: Client) -> Json:
+    """Submits one seed with the command, and returns the campaign as `client` reads it."""
+    result = run_syncsim(
+        *("campaign", "submit", "--farm", config_file, "--json", *workload.options),
+        *("--seed-count", 1, "--retry-timeout", "5m"),
+        program=workload.program,
+    )
+    arguments = {"campaign": int(json.loads(result.stdout)["campaign_id"]), "wait_millis": 0}
+    return client.fetch_answer("get_campaign", arguments)
 
 
 def probe_node(client: Client, node: int, owner: Team, stop: threading.Event) -> None:

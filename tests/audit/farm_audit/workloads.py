@@ -18,13 +18,16 @@ MIXED_BEHAVIORS = ",".join(("correct",) * 6 + WRONG_BEHAVIORS + CRASHING_BEHAVIO
 # These have no baseline. No two executions of `uncontained` are equal; those of `flaky` may be.
 NONDETERMINISTIC_WORKLOADS = ("uncontained", "flaky")
 NONDETERMINISM = "harness_error:nondeterminism"
+# Starts the name of each workload that a released `syncsim` submits.
+RELEASED_PREFIX = "released_"
 
 
 @dataclass(frozen=True)
 class Workload:
     """`options` select the engine and the scenario. Every campaign runs a part of `seeds`.
 
-    `weight` is the workload's share of the ordinary teams' campaigns.
+    `weight` is the workload's share of the ordinary teams' campaigns. `program` is the `syncsim`
+    that submits it, if that is not the audited one.
     """
 
     name: str
@@ -33,6 +36,7 @@ class Workload:
     weight: int
     max_seed_count: int = 60
     uses_audit_engine: bool = False
+    program: Path | None = None
 
 
 def build_audit_engine(path: Path, salt: str = "") -> None:
@@ -94,6 +98,7 @@ def run_baseline(workload: Workload, directory: Path) -> None:
         *("--first-seed", workload.seeds.start, "--seed-count", len(workload.seeds)),
         *("--execution-count", 1, "--max-shrink-count", 0),
         expected_statuses=(0, 1, 3),
+        program=workload.program,
     )
     (output_directory / "verdicts.jsonl").rename(f"{output_directory}.jsonl")
     shutil.rmtree(output_directory)

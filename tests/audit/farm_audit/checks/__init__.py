@@ -1,6 +1,7 @@
 """Each check takes a history and yields one message for each violation of its promise."""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from ..history import History
 from . import (
@@ -9,6 +10,7 @@ from . import (
     convergence,
     durability,
     nondeterminism,
+    operations,
     outputs,
     probes,
     reproduction,
@@ -45,4 +47,43 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "a request beyond a limit is rejected": probes.check_limits,
     "output directories and exit statuses match the verdicts": outputs.check_exports,
     "commands behave as documented": probes.check_commands,
+}
+
+# These apply to each side of a restore, since that takes the farm back in time.
+_EPOCH_CHECKS = (
+    durability.check_campaign_existence,
+    durability.check_counts,
+    durability.check_verdict_stability,
+    worker_records.check_confirmed_results,
+    worker_records.check_result_counts,
+    consensus.check_log_order,
+    consensus.check_majority,
+    admission.check_completion,
+    admission.check_cancellations,
+)
+_WHOLE_HISTORY_CHECKS = (
+    probes.check_stops,
+    reproduction.check_baseline,
+    reproduction.check_execution_counts,
+    reproduction.check_shrinking,
+    admission.check_idempotency,
+    admission.check_team_isolation,
+    outputs.check_exports,
+    probes.check_commands,
+)
+
+OPERATIONS_CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
+    **{
+        promise: partial(operations.check_each_epoch, check)
+        for promise, check in CHECKS.items()
+        if check in _EPOCH_CHECKS
+    },
+    **{promise: check for promise, check in CHECKS.items() if check in _WHOLE_HISTORY_CHECKS},
+    "no team is refused during an operation": admission.check_acceptance,
+    "a revoked certificate never gets an answer again": operations.check_revocations,
+    "connections end at a revocation or expiry, and renewals work": probes.check_certificates,
+    "a replaced machine stops, however often it starts": probes.check_replacements,
+    "a restore has what preceded the backup, and nothing later": operations.check_restores,
+    "no command takes another campaign for a lost one": probes.check_lost_campaigns,
+    "old and new programs work together (with --upgrade-from)": probes.check_upgrade,
 }

@@ -84,14 +84,20 @@ def check_cancellations(history: History) -> Iterator[str]:
                 yield f"{call}: {call.answer} changed after the cancellation {cancellation.answer}"
 
 
-def check_refusals(history: History) -> Iterator[str]:
-    refusal_count = 0
+def _is_flood_refusal(call: Call) -> bool:
+    return call.status == "refused" and call.team == FLOODING_TEAM
+
+
+def check_acceptance(history: History) -> Iterator[str]:
     for call in history.calls:
-        if call.status == "refused" and call.team == FLOODING_TEAM:
-            refusal_count += 1
-        elif call.method == "submit_campaign" and call.status not in EXPECTED_STATUSES:
+        is_expected = call.status in EXPECTED_STATUSES or _is_flood_refusal(call)
+        if call.method == "submit_campaign" and not is_expected:
             yield f"{call} got {call.status}: {call.answer}"
-    if history.is_local and not refusal_count:
+
+
+def check_refusals(history: History) -> Iterator[str]:
+    yield from check_acceptance(history)
+    if history.is_local and not any(map(_is_flood_refusal, history.calls)):
         yield "the flooding team was never refused, although no worker ran during its first flood"
 
 

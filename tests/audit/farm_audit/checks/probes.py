@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from ..history import History
+from ..workloads import RELEASED_PREFIX
 
 
 def _check_topic(history: History, topic: str, is_required: bool) -> Iterator[str]:
@@ -32,6 +33,23 @@ def check_builds(history: History) -> Iterator[str]:
 
 def check_resends(history: History) -> Iterator[str]:
     return _check_topic(history, "resends", is_required=history.is_local)
+
+
+def check_certificates(history: History) -> Iterator[str]:
+    return _check_topic(history, "certificates", is_required=True)
+
+
+def check_replacements(history: History) -> Iterator[str]:
+    return _check_topic(history, "replacements", is_required=True)
+
+
+def check_lost_campaigns(history: History) -> Iterator[str]:
+    return _check_topic(history, "lost campaigns", is_required=True)
+
+
+def check_upgrade(history: History) -> Iterator[str]:
+    is_upgraded = any(name.startswith(RELEASED_PREFIX) for name in history.baseline)
+    return _check_topic(history, "upgrade", is_required=is_upgraded)
 
 
 def check_stops(history: History) -> Iterator[str]:

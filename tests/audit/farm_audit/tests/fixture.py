@@ -111,14 +111,16 @@ class Scenario:
 
 
 class CheckTestCase(unittest.TestCase):
+    checks = CHECKS
+
     def setUp(self) -> None:
         self.scenario = Scenario()
         self.history = self.scenario.history
         self.add_call = self.scenario.add_call
 
     def assert_violation(self, check: Check, expected_text: str) -> None:
-        self.assertIn(check, CHECKS.values())
+        self.assertIn(check, self.checks.values())
         self.assertIn(expected_text, "\n".join(check(self.history)))
 
     def assert_no_violation(self) -> None:
-        self.assertEqual([text for check in CHECKS.values() for text in check(self.history)], [])
+        self.assertEqual([text for check in self.checks.values() for text in check(self.history)], [])

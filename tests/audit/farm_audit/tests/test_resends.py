@@ -18,10 +18,10 @@ class FakeStore:
     def __init__(self, execution_ids: str) -> None:
         self._execution_ids = set(execution_ids)
 
-    def call_leader(self, method: str, arguments: Json) -> tuple[str, Json]:
+    def fetch_answer(self, method: str, arguments: Json) -> Json:
         for batch in arguments["batches"] if method == "exchange" else []:
             self._execution_ids.update(result["execution_id"] for result in batch["results"])
-        return "ok", {"overview": create_overview(result_count=len(self._execution_ids))}
+        return {"overview": create_overview(result_count=len(self._execution_ids))}
 
 
 class ResendTest(CheckTestCase):

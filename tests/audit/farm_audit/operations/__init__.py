@@ -1,0 +1,1 @@
+"""Runs the procedures of docs/operations.md on a farm under load."""
