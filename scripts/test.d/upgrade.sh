@@ -32,3 +32,4 @@ fi
 # conformance.sh runs at the same time. With other features it would replace the programs under test.
 cargo nextest run --workspace --locked --features syncsim-cli/conformance --no-fail-fast --run-ignored only \
     --filterset 'binary(end_to_end) & test(/^upgrade::/)'
+scripts/audit --operations --duration 1s --seed 2 --upgrade-from "$SYNCSIM_RELEASED_PROGRAM"

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from ..history import Call, History, Json
+from ..history import Call, History
 from .durability import OVERVIEW_METHODS, VERDICT_COUNTS
 
 FLOODING_TEAM = "audit-flood"
@@ -15,21 +15,26 @@ def _get_seeds(submission: Call) -> range:
     return range(first_seed, first_seed + submission.arguments["seed_count"])
 
 
+def _get_log_index(call: Call) -> int:
+    return call.log_id[1] if call.log_id else 0
+
+
 def check_completion(history: History) -> Iterator[str]:
-    """Compares each campaign's last overview with the verdict pages read after it."""
-    overviews: dict[int, Json] = {}
+    """Compares each campaign's last overview in log order with its last verdict pages."""
+    reads: dict[int, Call] = {}
     entries: dict[int, list[tuple[int, str | None]]] = defaultdict(list)
     for call in history.select_answered_calls("get_campaign", "list_verdicts"):
         campaign = call.arguments["campaign"]
         if call.method == "get_campaign":
-            overviews[campaign] = call.answer
+            # Of concurrent reads, the one that is recorded last may be the older one.
+            reads[campaign] = max(call, reads.get(campaign, call), key=_get_log_index)
             continue
         if call.arguments["first"] == "0":
             entries[campaign].clear()
         entries[campaign] += [(seed, verdict) for seed, verdict, _, _ in call.answer]
     cancellations = history.get_first_request_times("cancel_campaign")
     for campaign, submission in history.get_submissions().items():
-        overview = overviews.get(campaign) or submission.answer
+        overview = reads.get(campaign, submission).answer
         state, counts = overview["state"], overview["counts"]
         kinds = Counter((verdict or "pending").split(":")[0] for _, verdict in entries[campaign])
         if state != "complete" and not (state == "canceled" and campaign in cancellations):

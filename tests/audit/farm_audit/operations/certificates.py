@@ -54,7 +54,8 @@ class CertificateProcedures:
         self._random = generator
         self._team_numbers = itertools.count(1)
 
-    def list_procedures(self) -> list[Callable[[], None]]:
+    def list_procedures(self, is_full_run: bool) -> list[Callable[[], None]]:
+        slow_procedures = [self.publish_revocation, self.renew_expired_farm]
         return [
             self.revoke_team,
             self.revoke_without_majority,
@@ -62,6 +63,7 @@ class CertificateProcedures:
             self.renew_expired_certificate,
             self.change_worker_key,
             self.rotate_authority,
+            *(slow_procedures if is_full_run else []),
         ]
 
     def add_team(self, team: str | None = None) -> tuple[str, Path, Client]:
@@ -115,6 +117,35 @@ class CertificateProcedures:
         self._farm.get_disk(survivor).lose_files(self._random)
         for name in (*others, survivor):
             self._farm.start_node(name)
+
+    def publish_revocation(self) -> None:
+        """Changes a team's key, and revokes the old one while no store node runs."""
+        team, identity, client = self.add_team()
+        client.close_connections()
+        self._farm.change_registry("renew", "--team", team, "--new-key")
+        new_identity = self._farm.copy_directory(self._farm.operator_directory / "clients" / team)
+        self._revoked.connect_to_all_nodes(identity).close_connections()
+        for name in self._farm.stores:
+            self._farm.kill_node(name)
+        command = ("farm", "revoke", self._farm.operator_directory, "--team", team, "--old-keys")
+        self._probes.append(probe_status(TOPIC, "a revocation without a node", [4], *command))
+        for name in self._farm.stores:
+            self._farm.start_node(name)
+        self._revoked.connect_to_all_nodes(new_identity).close_connections()
+        self._revoked.add_revocation(identity, self._farm.change_registry("publish"))
+        self._revoked.connect_to_all_nodes(new_identity).close_connections()
+
+    def renew_expired_farm(self) -> None:
+        """Every certificate expires. The load shows that nothing is lost, and that all resume."""
+        command = ("farm", "renew", self._farm.operator_directory)
+        # The certificates may expire before the nodes have answered.
+        run_syncsim(*command, "--valid-for", f"{SHORT_VALIDITY_SECONDS}s", expected_statuses=(0, 4))
+        time.sleep(SHORT_VALIDITY_SECONDS + 2)
+        if self._random.random() < 0.5:
+            name = self._random.choice(self._farm.stores + self._farm.workers)
+            self._farm.kill_node(name)
+            self._farm.start_node(name)
+        self._farm.change_registry("renew")
 
     def restore_old_authority(self) -> None:
         """The operator's directory goes back to before a revocation, and renews everything."""

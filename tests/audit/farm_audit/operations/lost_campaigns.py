@@ -28,7 +28,9 @@ def _wait_for_completion(client: Client, campaign: int) -> None:
     deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
     while client.fetch_answer("get_campaign", arguments)["overview"]["state"] != "complete":
         if time.monotonic() > deadline:
-            raise AuditError(f"campaign {campaign} did not complete in {PROGRESS_TIMEOUT_SECONDS} s")
+            raise AuditError(
+                f"campaign {campaign} is unfinished after {PROGRESS_TIMEOUT_SECONDS} s"
+            )
 
 
 class LostCampaigns:
@@ -63,7 +65,9 @@ class LostCampaigns:
 
     def reuse_sequence_numbers(self, client: Client, spec: Json) -> list[int]:
         """Gives the lost numbers to campaigns of the same team and seeds that pass with `spec`."""
-        lost_seeds = dict(zip(map(get_sequence_number, self.ids), self._seeds.values(), strict=True))
+        lost_seeds = dict(
+            zip(map(get_sequence_number, self.ids), self._seeds.values(), strict=True)
+        )
         campaigns: list[int] = []
         number = 0
         while number < max(lost_seeds):

@@ -14,6 +14,7 @@ from ..checks.outputs import INCOMPLETE_STATUS
 from ..client import Client
 from ..evidence import Evidence
 from ..faults import FaultInjector
+from ..preparation import MIN_FULL_RUN_SECONDS
 from ..program import AuditError, probe_status
 from ..teams import ORDINARY_TEAMS
 from ..thread_group import ThreadGroup
@@ -43,9 +44,8 @@ FAULT_KINDS = (
     "corrupt_stopped_minority",
     "fill_minority",
 )
-# The share of the procedures and upgrade steps that a fault follows.
+# The share of the procedures and upgrade steps that a fault follows in a run under a minute.
 SMOKE_TEST_FAULT_SHARE = 0.2
-MIN_FULL_RUN_SECONDS = 60
 
 
 def _select_workloads(seed: int, program: Path | None) -> dict[str, Workload]:
@@ -93,6 +93,7 @@ class OperationsRecorder(ThreadGroup):
         self._evidence = evidence
         self._seed = seed
         self._duration_seconds = duration_seconds
+        self._is_full_run = duration_seconds >= MIN_FULL_RUN_SECONDS
         self._random = random.Random(f"operations {seed}")
         self._workloads = _select_workloads(seed, None)
         self._client = Client(farm.get_json_config(ORDINARY_TEAMS[0]), evidence.calls, self.abort)
@@ -114,7 +115,8 @@ class OperationsRecorder(ThreadGroup):
         replacements = ReplacementProcedures(
             farm, evidence, self._client, self._revoked, self._random
         )
-        procedures = certificates.list_procedures() + replacements.list_procedures()
+        procedures = certificates.list_procedures(self._is_full_run)
+        procedures += replacements.list_procedures(self._is_full_run)
         deadline = time.monotonic() + self._duration_seconds
         is_first_round = True
         while is_first_round or time.monotonic() < deadline:
@@ -148,8 +150,7 @@ class OperationsRecorder(ThreadGroup):
         return Load(self._farm, self._evidence, self, workloads or self._workloads, seed)
 
     def _run_fault(self) -> None:
-        is_full_run = self._duration_seconds >= MIN_FULL_RUN_SECONDS
-        if is_full_run or self._random.random() < SMOKE_TEST_FAULT_SHARE:
+        if self._is_full_run or self._random.random() < SMOKE_TEST_FAULT_SHARE:
             kind = self._random.choice(FAULT_KINDS)
             self._report_step(f"fault {kind}")
             self._injector.run_fault(kind)
@@ -194,7 +195,7 @@ class OperationsRecorder(ThreadGroup):
         directory = evidence.directory / "restore"
         lost = LostCampaigns(evidence, directory, config_file, self._workloads["buggy"])
         lost.run_complete_campaign()
-        # The backup has neither this campaign nor this revocation.
+        # The backup has neither these campaigns nor this revocation.
         late_load = self._start_load()
         certificates.revoke_team()
         for item in (load, late_load):

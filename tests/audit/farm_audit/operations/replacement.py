@@ -2,15 +2,19 @@
 
 import random
 import shutil
+import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
-from ..client import Client
+from ..client import PROGRESS_TIMEOUT_SECONDS, Client
 from ..evidence import Evidence
 from ..history import Probe
+from ..program import AuditError, probe_status
 from .farm import OperatedFarm
 from .revoked_certificates import RevokedCertificates
 
+TOPIC = "replacements"
 REPLACED_MESSAGE = "has been revoked or replaced"
 
 
@@ -29,8 +33,36 @@ class ReplacementProcedures:
         self._revoked = revoked
         self._random = generator
 
-    def list_procedures(self) -> list[Callable[[], None]]:
-        return [partial(self.replace_node, state) for state in ("running", "paused", "killed")]
+    def list_procedures(self, is_full_run: bool) -> list[Callable[[], None]]:
+        procedures: list[Callable[[], None]] = [
+            partial(self.replace_node, state) for state in ("running", "paused", "killed")
+        ]
+        return procedures + [self.revive_stalled_farm] * is_full_run
+
+    def revive_stalled_farm(self) -> None:
+        """Replaces the largest minority, at any addresses, while the other nodes recover."""
+        farm = self._farm
+        names = self._random.sample(farm.stores, len(farm.stores))
+        dead_nodes, others = names[: len(names) // 2], names[len(names) // 2 :]
+        for name in names:
+            farm.kill_node(name)
+        for name in others:
+            farm.start_node(name)
+        # The replacement must reach a node, since no other machine gets the new registry.
+        for name in others:
+            self._wait_for_answer(name)
+        for name in dead_nodes:
+            identity = farm.copy_directory(farm.directory / name)
+            self._issue_replacement(name, identity, is_new_address=self._random.random() < 0.5)
+        node = farm.stores.index(others[0]) + 1
+        command = ("farm", "replace-node", farm.operator_directory, "--node", node)
+        address = farm.assign_address(others[0], is_new=False)
+        self._probes.append(
+            probe_status(TOPIC, "replacing a majority", [2], *command, "--address", address)
+        )
+        for name in dead_nodes:
+            farm.start_node(name)
+        farm.update_json_addresses()
 
     def replace_node(self, old_state: str) -> None:
         """The audit's clients keep the old address for as long as the old machine runs."""
@@ -45,14 +77,7 @@ class ReplacementProcedures:
             farm.kill_node(name)
         elif old_state == "paused":
             process.pause_threads()
-        node = farm.stores.index(name) + 1
-        address = farm.assign_address(name, is_new=True)
-        nodes = farm.change_registry("replace-node", "--node", node, "--address", address)
-        self._revoked.add_revocation(identity, [other for other in nodes if other != node])
-        old_name = farm.retire_machine(name)
-        farm.install_node(name)
-        farm.get_disk(name).wipe_files()
-        farm.get_disk(name).back_up_files()
+        old_name = self._issue_replacement(name, identity, is_new_address=True)
         farm.start_node(name)
         if self._random.random() < 0.5:
             farm.wait_for_catch_up()
@@ -70,6 +95,27 @@ class ReplacementProcedures:
         self._probe_exit(old_name, "started from its earlier files")
         farm.update_json_addresses()
 
+    def _issue_replacement(self, name: str, identity: Path, is_new_address: bool) -> str:
+        """Prepares the new machine, and returns the name of the old one, which has `identity`."""
+        farm = self._farm
+        node = farm.stores.index(name) + 1
+        address = farm.assign_address(name, is_new_address)
+        nodes = farm.change_registry("replace-node", "--node", node, "--address", address)
+        self._revoked.add_revocation(identity, [other for other in nodes if other != node])
+        old_name = farm.retire_machine(name)
+        farm.install_node(name)
+        farm.get_disk(name).wipe_files()
+        farm.get_disk(name).back_up_files()
+        return old_name
+
+    def _wait_for_answer(self, name: str) -> None:
+        node = self._farm.stores.index(name) + 1
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+        while self._client.call_node(node, "get_node_status", None)[0] != "ok":
+            if time.monotonic() > deadline:
+                raise AuditError(f"{name} did not answer for {PROGRESS_TIMEOUT_SECONDS} s")
+            time.sleep(0.1)
+
     def _probe_exit(self, name: str, circumstance: str) -> None:
         process = self._farm.get_process(name)
         process.may_exit = True
@@ -79,4 +125,4 @@ class ReplacementProcedures:
         description = f"{name}, {circumstance}, stops with its message"
         has_stopped = bool(status) and REPLACED_MESSAGE in output
         details = f"status {status}: {output[-500:]}"
-        self._probes.append(Probe("replacements", description, [True], has_stopped, details))
+        self._probes.append(Probe(TOPIC, description, [True], has_stopped, details))

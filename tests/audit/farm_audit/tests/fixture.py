@@ -123,4 +123,6 @@ class CheckTestCase(unittest.TestCase):
         self.assertIn(expected_text, "\n".join(check(self.history)))
 
     def assert_no_violation(self) -> None:
-        self.assertEqual([text for check in self.checks.values() for text in check(self.history)], [])
+        self.assertEqual(
+            [text for check in self.checks.values() for text in check(self.history)], []
+        )

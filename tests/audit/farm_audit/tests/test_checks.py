@@ -132,6 +132,12 @@ class FarmCheckTest(CheckTestCase):
         self.add_call("list_verdicts", PAGE, [PASSED])
         self.assert_violation(admission.check_completion, "does not list each")
 
+    def test_only_the_last_overview_in_log_order_must_have_ended(self) -> None:
+        self.add_call("get_campaign", CAMPAIGN, create_overview("queued"), start=1, log_id=[1, 2])
+        self.assert_no_violation()
+        self.add_call("get_campaign", CAMPAIGN, create_overview("queued"))
+        self.assert_violation(admission.check_completion, "ended as queued")
+
     def test_cancellation_without_request(self) -> None:
         self.add_call("get_campaign", CAMPAIGN, create_overview("canceled"))
         self.assert_violation(admission.check_completion, "ended as canceled")
