@@ -112,8 +112,10 @@ fn some_bugs_fail_no_other_oracle() {
         let engine = create_engine("bug", bug);
         for plan in generate_plans(40) {
             let oracle = get_failed_oracle(&engine, &plan);
-            // A read shows the dropped text even if a later edit deletes its note.
-            let is_seen_early = bug == Bug::LongInsertionDropped && oracle == Some(Oracle::View);
+            // A read lacks the dropped text even if a later edit deletes its note.
+            let is_seen_early = bug == Bug::LongInsertionDropped
+                && matches!(execute(&engine, &plan).outcome, Outcome::Fail(violation)
+                    if violation.oracle == Oracle::View && violation.kind == "own_edit_missing");
             assert!(
                 is_seen_early || oracle.is_none_or(|oracle| oracle == get_expected_oracle(bug)),
                 "{bug}: {oracle:?}"

@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
 use syncsim_runner::failure::Failure;
 
 /// Has a step of every kind. Users commit such files, so this one must never be edited.
@@ -122,6 +123,14 @@ fn invalid_files_get_a_specific_error() {
             parse_changed_file(|file| *file.pointer_mut(pointer).unwrap() = value).unwrap_err();
         assert!(error.contains(expected), "{pointer}: {error}");
     }
+}
+
+#[test]
+fn oracle_of_a_later_release_keeps_its_name() {
+    let failure = parse_changed_file(|file| file["oracle"] = "luck".into()).unwrap();
+    assert!(matches!(failure.violation.oracle, Oracle::Unknown(_)));
+    let written: Value = failure.to_json().parse().unwrap();
+    assert_eq!(written["oracle"], "luck");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 use std::hint::black_box;
 use std::ptr::{null, null_mut};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 unsafe extern "C" {
     static environ: *const *mut u8;
@@ -44,17 +44,16 @@ pub fn change_state(action: &str) -> String {
                 )
             }
             "change_large_block" => {
-                // A block for each start would make the heap's peak depend on its fragmentation.
                 static BLOCK: Mutex<Vec<u8>> = Mutex::new(Vec::new());
-                let mut block = BLOCK.lock().unwrap();
-                block.reserve_exact(200 << 20);
-                let offsets = [1 << 10, 100 << 20, (200 << 20) - (1 << 10)];
-                let start: *mut u8 = block.as_mut_ptr();
-                format!(
-                    "{:?}",
-                    offsets.map(|offset| increment_byte(start.add(offset)))
-                )
+                change_large_block(&mut BLOCK.lock().unwrap())
             }
+            "change_freed_large_block" => {
+                // A block for each start would fragment the heap, which ends the process's reuse.
+                static OBSERVATION: OnceLock<String> = OnceLock::new();
+                let observation = OBSERVATION.get_or_init(|| change_large_block(&mut Vec::new()));
+                observation.clone()
+            }
+            "change_large_blocks" => change_large_block(&mut Vec::new()),
             "change_stack" => {
                 let mut local = 0_u8;
                 let top = black_box(&raw mut local);
@@ -108,4 +107,13 @@ unsafe fn increment_byte(address: *mut u8) -> u8 {
         address.write_volatile(previous.wrapping_add(1));
         previous
     }
+}
+
+fn change_large_block(block: &mut Vec<u8>) -> String {
+    block.reserve_exact(200 << 20);
+    let offsets = [1 << 10, 100 << 20, (200 << 20) - (1 << 10)];
+    let start = block.as_mut_ptr();
+    // SAFETY: every offset is within the capacity.
+    let values = offsets.map(|offset| unsafe { increment_byte(start.add(offset)) });
+    format!("{values:?}")
 }

@@ -63,6 +63,11 @@ fn result_on_another_build_is_labeled() {
             .stdout,
         "retry.json: PASS (different build)",
     );
+    workspace.run_command(
+        "replay regressions --engine reference --ignore-saved-options \
+         --engine-option bug=duplicate_applied",
+        1,
+    );
 }
 
 #[test]

@@ -183,6 +183,9 @@ fn rejecting_every_edit_is_vacuous_unless_a_correct_engine_could_do_so() {
             }
         });
         assert_eq!(execution.describe_outcome(), expected, "{edit_count} edits");
+        // So a campaign of only such passes has checked nothing, and does not pass.
+        assert_eq!(execution.result.coverage.required_edit_count, 0);
+        assert_eq!(execution.result.coverage.checked_edit_count, 0);
     }
 }
 

@@ -24,8 +24,6 @@ use crate::design::{Design, EditModel};
 use crate::engine::PollingEngine;
 
 const SEED_COUNT: usize = 150;
-/// A defect must be reported within this many seeds.
-const MAX_SEED_COUNT: u64 = 1_000;
 const ONE_CLIENT_SCENARIO: &str = r#"
     version = 1
     client_count = 1
@@ -42,6 +40,22 @@ const ONE_CLIENT_SCENARIO: &str = r#"
     [crashes]
     client_crash_count = 3
 "#;
+const RESTART_SCENARIO: &str = r#"
+    version = 1
+    client_count = 2
+    edit_count = 60
+    duration = "1h"
+
+    [[notebooks]]
+    notebook_count = 1
+
+    [connectivity]
+    online_duration = "5m"
+    offline_duration = "5m"
+
+    [crashes]
+    client_crash_count = 6
+"#;
 
 fn load_quick_scenario() -> Scenario {
     Scenario::get_preset("quick").unwrap()
@@ -52,7 +66,7 @@ fn execute_seeds<M: EditModel>(
     scenario: Scenario,
 ) -> impl Iterator<Item = (Plan, ExecutionResult)> {
     let design = Rc::new(design);
-    (0..MAX_SEED_COUNT).map(move |seed| {
+    (0..).map(move |seed| {
         let plan = generate_plan(&scenario, &design.contract, Seed(seed)).unwrap();
         let engine = PollingEngine {
             design: Rc::clone(&design),
@@ -72,8 +86,19 @@ fn assert_seeds_pass<M: EditModel>(design: Design<M>, scenario: Scenario) {
 
 #[track_caller]
 fn assert_view_fails<M: EditModel>(design: Design<M>, scenario: Scenario, kind: &str, text: &str) {
+    assert_view_fails_within(SEED_COUNT, design, scenario, kind, text);
+}
+
+#[track_caller]
+fn assert_view_fails_within<M: EditModel>(
+    seed_count: usize,
+    design: Design<M>,
+    scenario: Scenario,
+    kind: &str,
+    text: &str,
+) {
     let mut other_messages = BTreeSet::new();
-    for (_, result) in execute_seeds(design, scenario) {
+    for (_, result) in execute_seeds(design, scenario).take(seed_count) {
         if let Outcome::Fail(violation) = result.outcome {
             if violation.oracle.to_string() == "view"
                 && violation.kind == kind
@@ -85,6 +110,15 @@ fn assert_view_fails<M: EditModel>(design: Design<M>, scenario: Scenario, kind: 
         }
     }
     panic!("expected `view: {kind}` with {text:?}, but got {other_messages:#?}");
+}
+
+/// Few plans of `quick` restart an offline client minutes after it has received an edit.
+#[track_caller]
+fn assert_late_checkpoint_fails(create_design: impl Fn() -> Design<RowModel>) {
+    let (kind, text) = ("read_regressed", "`persistence_delay` of 2m");
+    let restart_scenario = Scenario::parse(RESTART_SCENARIO).unwrap();
+    assert_view_fails(create_design(), restart_scenario, kind, text);
+    assert_view_fails_within(1_000, create_design(), load_quick_scenario(), kind, text);
 }
 
 fn create_row_design(change: impl FnOnce(&mut Design<RowModel>)) -> Design<RowModel> {
@@ -140,13 +174,12 @@ fn checkpoint_interval_must_be_within_the_persistence_delay() {
             design.contract.persistence_delay = VirtualDuration::from_secs(delay_seconds);
         })
     };
-    assert_view_fails(
-        create_design(120),
-        load_quick_scenario(),
-        "read_regressed",
-        "`persistence_delay` of 2m",
-    );
+    assert_late_checkpoint_fails(|| create_design(120));
     assert_seeds_pass(create_design(1_800), load_quick_scenario());
+    assert_seeds_pass(
+        create_design(1_800),
+        Scenario::parse(RESTART_SCENARIO).unwrap(),
+    );
 }
 
 #[test]
@@ -231,16 +264,12 @@ fn engine_without_local_acknowledgements_shows_all_pending_edits_or_none() {
 
 #[test]
 fn engine_without_local_acknowledgements_must_save_in_time_if_it_has_storage() {
-    let design = create_row_design(|design| {
-        design.contract.acknowledgement_levels = [AcknowledgementLevel::Backend].into();
-        design.checkpoint_seconds = 1_800;
+    assert_late_checkpoint_fails(|| {
+        create_row_design(|design| {
+            design.contract.acknowledgement_levels = [AcknowledgementLevel::Backend].into();
+            design.checkpoint_seconds = 1_800;
+        })
     });
-    assert_view_fails(
-        design,
-        load_quick_scenario(),
-        "read_regressed",
-        "`persistence_delay` of 2m",
-    );
 }
 
 #[test]

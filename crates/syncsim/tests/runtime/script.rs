@@ -89,6 +89,7 @@ pub fn run_script(
     start_client: impl AsyncFn() -> EngineResult<()> + 'static,
     run_backend: impl AsyncFn() -> EngineResult<()> + 'static,
 ) -> Result<Vec<(u64, String)>, Box<Violation>> {
+    let has_edit = steps.iter().any(|(_, action)| action.get_edit().is_some());
     let steps = steps.into_iter().zip(0..).map(|((at, action), id)| Step {
         id: StepId(id),
         at: VirtualDuration::from_millis(at).into(),
@@ -117,8 +118,8 @@ pub fn run_script(
     match outcome {
         Outcome::Fail(violation) => Err(violation),
         // A script rejects its edits, and an execution without any is vacuous.
-        Outcome::Pass => Ok(log),
-        Outcome::HarnessError(error) if error.reason == VacuousExecution => Ok(log),
+        Outcome::Pass if has_edit => Ok(log),
+        Outcome::HarnessError(error) if !has_edit && error.reason == VacuousExecution => Ok(log),
         outcome => panic!("unexpected outcome {outcome:?}"),
     }
 }

@@ -166,6 +166,7 @@ pub fn assert_spin_is_located_and_shrunk(executor: &mut Executor) {
     let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
         panic!("expected a shrunk hang: {outcome:?}");
     };
+    assert_eq!(shrunk.violation.kind, "hang");
     assert!(shrunk.plan.steps.len() <= 1, "{:?}", shrunk.plan);
     let attempt = executor.execute(PlanSource::Plan(&shrunk.plan), create_hang_limits());
     let location = attempt.unwrap().get_hang().map(Hang::get_location);

@@ -45,6 +45,7 @@ fn memory_is_reset_in_a_reused_process() {
         "change_c_library",
         "change_heaps",
         "change_large_block",
+        "change_freed_large_block",
         "change_stack",
         "change_rounding_mode",
         "print",
@@ -70,18 +71,31 @@ fn engine_that_changes_other_state_gets_new_processes() {
 }
 
 #[test]
-fn reserved_memory_does_not_become_resident() {
-    let (mut executor, runner) = start_identified_executor("action=change_large_block");
-    for seed in 0..4 {
-        execute_source(&mut executor, get_source(seed));
+fn fragmented_heap_changes_no_result() {
+    let options = "action=change_large_blocks";
+    for result in assert_equal_to_new_processes(&mut start_executor(options, Full), 13, options) {
+        assert_eq!(result.outcome, Outcome::Pass);
     }
-    let status =
-        std::fs::read_to_string(format!("/proc/{}/status", wait_for_child(runner))).unwrap();
-    let mut fields = status
-        .split_whitespace()
-        .skip_while(|&field| field != "VmRSS:");
-    let resident_kibibytes: u64 = fields.nth(1).unwrap().parse().unwrap();
-    assert!(resident_kibibytes < 100 << 10, "{resident_kibibytes}");
+}
+
+#[test]
+fn reserved_memory_does_not_become_resident() {
+    for action in ["change_large_block", "change_freed_large_block"] {
+        let (mut executor, runner) = start_identified_executor(&format!("action={action}"));
+        for seed in 0..4 {
+            execute_source(&mut executor, get_source(seed));
+        }
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", wait_for_child(runner))).unwrap();
+        let mut fields = status
+            .split_whitespace()
+            .skip_while(|&field| field != "VmRSS:");
+        let resident_kibibytes: u64 = fields.nth(1).unwrap().parse().unwrap();
+        assert!(
+            resident_kibibytes < 100 << 10,
+            "{action}: {resident_kibibytes}"
+        );
+    }
 }
 
 #[test]
@@ -118,7 +132,8 @@ fn lower_memory_limit_applies_to_the_next_execution() {
         memory_limit_bytes: 64 << 20,
         ..ExecutionLimits::default()
     };
-    let result = get_result(executor.execute(get_source(0), limits).unwrap());
+    // A repeated seed would go to the other fork server, which has no process to reuse.
+    let result = get_result(executor.execute(get_source(2), limits).unwrap());
     assert_eq!(
         get_harness_error(result).reason,
         HarnessErrorReason::MemoryLimit
@@ -138,9 +153,9 @@ fn cpu_time_is_counted_for_each_execution() {
     let Attempt::Completed(forked) = execute_within(60_000) else {
         panic!("expected a result");
     };
-    // The executions together exceed this several times.
+    // The executions of each of the two fork servers together exceed this several times.
     let timeout_micros = 5 * forked.cpu_micros;
-    for _ in 0..15 {
+    for _ in 0..30 {
         match execute_within(timeout_micros / 1_000) {
             Attempt::Completed(report) => assert!(report.cpu_micros < timeout_micros),
             Attempt::Failed(attempt) => panic!("expected a result: {attempt:?}"),
