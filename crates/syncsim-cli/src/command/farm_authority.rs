@@ -1,5 +1,6 @@
 //! The `syncsim farm` commands that use the authority's key.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,12 +11,16 @@ use syncsim_farm::identity::Identity;
 use syncsim_farm::message::NodeRole;
 use syncsim_farm::registry::FIRST_GENERATION;
 use syncsim_report::text::escape_control_characters;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::farm::stop_processes;
 use crate::arguments::AuthorityCommand;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::list_node_processes;
 use crate::terminal::{print_line, print_warning, quote_path};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The exit status is 4 if the change is saved, but the farm may not enforce it.
 pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitStatus> {
@@ -84,7 +89,33 @@ pub async fn run_authority_command(command: AuthorityCommand) -> CliResult<ExitS
         _ => None,
     };
     deliveries.retain(|(id, _)| Some(*id) != revoked_id);
-    report_deliveries(&authority, directory, &deliveries)
+    // A farm that has never run from its directory may run from copies of it.
+    let is_read_at_start = is_stopped_on_loopback(&authority).await
+        && (matches!(command, AuthorityCommand::Renew { .. }) || has_run_from(&authority, &farm));
+    report_deliveries(&authority, directory, &deliveries, is_read_at_start)
+}
+
+/// Returns false for a stalled node too, which still has its port and rereads no file.
+async fn is_stopped_on_loopback(authority: &Authority) -> bool {
+    let access = authority.get_farm_access();
+    if !access.is_local() {
+        return false;
+    }
+    for (_, address) in access.list_stores() {
+        let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        if !matches!(connection, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
+            return false;
+        }
+    }
+    true
+}
+
+/// Returns true if a store node has left its log from `farm up`, or its state, in `farm`.
+fn has_run_from(authority: &Authority, farm: &FarmDirectory) -> bool {
+    authority.get_farm_access().list_stores().any(|(id, _)| {
+        let directory = farm.get_role_directory(&Identity::Store(id));
+        directory.with_extension("log").exists() || directory.join("data/state.redb").exists()
+    })
 }
 
 fn check_team_is_known(authority: &Authority, identity: &Identity, advice: &str) -> CliResult<()> {
@@ -217,10 +248,12 @@ async fn replace_node(
     Ok(lines)
 }
 
+/// `is_read_at_start` means that the nodes are stopped, and read the registry from `directory`.
 fn report_deliveries(
     authority: &Authority,
     directory: &Path,
     deliveries: &[(StoreId, Delivery)],
+    is_read_at_start: bool,
 ) -> CliResult<ExitStatus> {
     let mut confirmed_ids = Vec::new();
     let mut has_refusal = false;
@@ -247,10 +280,7 @@ fn report_deliveries(
             confirmed_ids.join(", ")
         ))?;
     }
-    // The nodes of a stopped farm on loopback read the registry from this directory.
-    let is_delivered = deliveries.is_empty()
-        || !confirmed_ids.is_empty()
-        || authority.get_farm_access().is_local();
+    let is_delivered = deliveries.is_empty() || !confirmed_ids.is_empty() || is_read_at_start;
     if is_delivered && !has_refusal {
         return Ok(ExitStatus::Success);
     }

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use crate::farm::FarmGuard;
-use crate::workspace::{Workspace, assert_contains, wait_until};
+use crate::workspace::{Workspace, assert_contains, send_signal, wait_until};
 
 const NOTES: &str = "--farm farm/clients/notes";
 
@@ -99,6 +101,34 @@ fn revocation_ends_a_waiting_command_and_outlasts_a_restore_of_the_only_node() {
             .len(),
         1
     );
+}
+
+#[test]
+fn revocation_on_loopback_succeeds_only_if_the_node_will_enforce_it() {
+    let workspace = Workspace::new();
+    let _guard = FarmGuard(&workspace);
+    workspace.run_command(
+        "farm init farm --store-count 1 --team early,notes,search",
+        0,
+    );
+    // The node may run from a copy of its directory.
+    workspace.run_command("farm revoke farm --team early", 4);
+
+    workspace.run_command("farm up farm --no-workers", 0);
+    let process_id = workspace.read_process_id("farm", "store-1");
+    send_signal(process_id, Signal::STOP);
+    let output = workspace
+        .create_command("farm revoke farm --team notes")
+        .output();
+    send_signal(process_id, Signal::CONT);
+    assert_eq!(output.unwrap().status.code(), Some(4));
+    workspace.run_command("farm publish farm", 0);
+    workspace.run_command(&format!("campaign list {NOTES}"), 2);
+
+    workspace.run_command("farm down farm", 0);
+    workspace.run_command("farm revoke farm --team search", 0);
+    workspace.run_command("farm up farm --no-workers", 0);
+    workspace.run_command("campaign list --farm farm/clients/search", 2);
 }
 
 #[test]
