@@ -77,3 +77,63 @@ every build first, four at a time. A restart so reads all builds once, which a n
 
 After that fix, 30 minutes with 5 and with 3 store nodes (seeds 88006 and 88007, commit `7bc8012`) and 4 minutes on separate machines
 found no violation. Fuzzing and the fleet then led to three more fixes, and the audit was repeated after them (docs/guarantees.md).
+
+## Third version: upgrades, certificates, replacements and restores
+
+### Repairs
+
+| Broken | Repair |
+| --- | --- |
+| The probe of the document limit sent 256 KiB, which is now valid | It sends one byte more than 4 MiB. Exactly 4 MiB must get past that check. The protocol page still had the old limit. |
+| Two probes used the campaign ID 1 | They use the ID that the submission prints |
+| The engine's shared copy fails `leaked_state` and `impossible_acknowledgement` | The workloads that compare states keep both off, as they judge what they judged before. Two new workloads each switch one on, and must fail with it. |
+| No workload reached `view` or `handler_timeout` | Both verdicts are now required |
+
+Confinement needed no change: the engine writes no file.
+
+### Decisions
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Where the procedures run | A second mode with its own farm, which reuses the teams, faults and checks | As more faults of the first mode: a replaced node's address is in the signed registry, so all peers would bypass the proxies and the majority check would be wrong. A 15 s run would also draw few of them. |
+| Which files a node has | Its own directory, with only what a recipe copies | In one shared directory the commands rewrite every holder's files, which hides whether a change travels over the network |
+| How to check a revocation | A thread keeps using every revoked certificate on random nodes, and each reply is compared with the time since which that node must refuse it | One request after the command misses a node that forgets during its next start |
+| How to tell a refusal from a dead node | The same client must get an answer with a valid certificate | |
+| How to check across a restore | The monotonic checks run on each side. Verdicts and the uniqueness of IDs are checked on the whole. Everything is read once before the workers start. | With workers, a lost verdict is recomputed before it is read |
+| How to provoke a mix-up | Passing campaigns of the same team and seeds take exactly the lost sequence numbers | With other seeds the released `run` only exited with 4. With the same seeds it printed a pass. |
+
+### Does it detect anything?
+
+Unit tests doctor a correct history for each new check. Two one-off runs used real programs:
+
+- The released `syncsim`, as the audited program, exited with 0 for a failing engine after a restore, with the other campaign's hashes.
+- A wrapper whose `farm revoke --team` and `farm rotate-authority` only claimed success failed the checks of revoked certificates, idle
+  connections, the waiting request and the exit status. Its idle connections stayed open, so no idle timeout passes for a revocation.
+
+### Finding
+
+`farm revoke` exited with 0 although no store node had answered, whenever all addresses were on loopback. It assumed that
+such nodes are stopped and read the operator's directory at their next start. A paused node does not, and kept serving the revoked
+team after it resumed. Nor does a node that runs from a copy. The status is now 0 only if every port refuses connections and
+a node has run from that directory. A renewal needs only the first, so that a new farm can be renewed before its first start.
+
+### Wrong guesses
+
+- The completion check took the overview that was recorded last for the newest. Two overlapping reads of one campaign returned `complete`
+  at log index 12661 and `running` at 12653, were recorded in that order, and the campaign was then deleted. The check now takes the
+  highest log index. A state that goes back in real time still fails the check of counts.
+- The probe of a waiting request was recorded only if the request outlived the command. A correct farm ends it sooner, so it never was.
+
+### Changed tests
+
+Several tests had been changed together with the code, and were compared with their released versions.
+
+| Test | Result |
+| --- | --- |
+| `assert_view_fails` | Looser for every defect, to suit one. It has 150 seeds again. Late checkpoints must be found within 150 seeds of a scenario with restarts, and within 1,000 of `quick`. |
+| `change_large_block` | It no longer freed its block. The old action ends the reuse of a process by design, as its heap fragments. One new action frees one block, and the old one must still give the results of a fork. |
+| The CPU time and memory limit of a reused process | Unchanged, but weakened by the second fork server, which took half of the executions and the one with the lower limit. Both reach the reused process again. |
+| The scripts of the async runtime | Accepted a pass or `vacuous_execution` for any plan. The plan now decides. |
+| `long_insertion_dropped` | Accepted any failure of `view`, and now only `own_edit_missing` |
+| An unknown oracle, a small rejected plan, a shrunk hang, a replay with an option | Each regained an assertion |
+| The others | As strict as before |
