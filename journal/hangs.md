@@ -43,11 +43,12 @@ With 30 s for each execution, 1,000 hanging seeds take 2.8 hours on 6 jobs.
 | Learn locations from first attempts | A correct handler of 12 s would become a hang. |
 | Shorten it at locations where second attempts have spent 20 s | Chosen. It needs no message, because each worker learns for itself. |
 
-The location may be a line that calls a library and that is slow in other seeds too. So the deciding second attempt
-gets as long as the longest whole execution that finished. The first version gave both attempts twice that, which made a
-hanging seed four times as costly as the slowest passing one. A rare finite handler at a known location that is slower than
-every finished execution is still labeled `handler_timeout`; the message says that the limit was short, and `replay` uses
-the whole one.
+The location may be a line that calls a library and that is slow in other seeds too. At first the deciding second attempt was
+short as well: 100 ms, or the longest whole execution that had finished. A finite handler there that was slower than every finished
+execution then became `handler_timeout`, but only on a worker that had met the hang. No observation of a running handler proves that
+it never returns, so the second attempt now gets its whole timeout. The price is 20 s for each second attempt of a busy loop: by
+calculation at least 56 minutes for 1,000 hanging seeds on 6 jobs. The first hang is reported as early as before. The measurements
+below had the short second attempt.
 
 ## Measurements
 

@@ -32,6 +32,8 @@ because its nearest successor is almost always within that distance.
   It also carries nothing across a restart: what its author had read may never have reached the disk.
 - **An absent tag and an absent parent say little.** Yjs shows nothing while an overwrite waits for a gap, so every write that the
   reader does not know also explains an absent tag. A parent of none may stand for any move, and gives no edge.
+  It does show a process that knew a move that some other move has replaced it. If all candidates are required and effective, the
+  known move excuses no cycle. A first version asked whether the known move was avoidable, which the refused move itself made true.
 - **Moves use one edge across items.** A move excuses a cycle unless the author of the refused move knew an effective move that
   superseded it. Whether that one was effective is decided the same way. Also dropping later moves whose author knew the refused one
   was rejected: an engine that repairs a transient cycle with a new move would fail.

@@ -17,7 +17,13 @@ The first scores went up by 1 from 0, and a machine in its first lease had 2. Th
 once and then failed: they outranked a slow healthy machine for two more failures. Now any failure ranks below an unfinished
 first lease.
 
+## The last attempt
+
+A machine's first failure after a result cannot be told from one that the seed causes, and it could be a last attempt. No choice of
+machine prevents that, and a higher count of attempts would change the verdict function. So the leader leaves such an attempt out of
+its proposal while a healthy machine has not tried the seed. The release of the lease queues the task again. A seed that is killed
+everywhere then costs up to 32 attempts instead of 3. Timeouts are exempt, because 32 of them would take 11 minutes for one hang.
+
 ## What remains
 
-A machine's first failure after a result cannot be told from one that the seed causes, and it may be a last attempt. Scores are
-lost at a leader change; a machine without a report then defers to any that holds a lease and has not failed.
+Scores are lost at a leader change; a machine without a report then defers to any that holds a lease and has not failed.

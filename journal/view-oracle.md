@@ -70,3 +70,14 @@ On `scenarios/full_scale.toml`, the new functions have 3.5% of a profile's sampl
 1.1% to the instructions of four seeds. To stay there, the read before an edit checks the tags, counter and body only of a small
 note, and lists only of a small notebook; read steps check everything. Paired runs of 24 seeds on a machine with four times as many
 runnable processes as cores differed by 3% to 22% in CPU time, which is too noisy to conclude more.
+
+## Order, cycles and deleted items
+
+These were left to the final state at first, so an engine whose unconfirmed moves skipped the check for cycles passed.
+
+- **Text.** The windows of the final check belong to a history that is evaluated once. The view instead keeps the two neighbors of
+  each insertion, which costs one pass over the insertions of a read. An insertion is exempt until the read shows its anchors.
+- **Cycles** fail at once. A grace period would admit an engine whose backend repairs cycles, but a cycle is rare and short, so two
+  reads of one would almost never occur. No user interface can show a cycle, so such an engine must hide it in its reads anyway.
+- **Deletions.** Any deletion on any client used to end the comparison of an item's fields. Now only one that can have reached the
+  reader does, and under `DeleteWins` it excuses only empty values.

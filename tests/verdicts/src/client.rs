@@ -127,7 +127,7 @@ impl NotesClient {
         let mut notes = Cow::Borrowed(&replica.notes);
         for operation in list_shown_operations(&replica.outbox, &replica.recovered_edits, defect) {
             if !(defect == Defect::OlderTitleWins && is_title_write(&operation)) {
-                notes.to_mut().apply_operation(&operation, defect);
+                notes.to_mut().apply_pending_operation(&operation, defect);
             }
         }
         notes

@@ -67,6 +67,8 @@ pub enum Defect {
     RecoveredOutboxHidden,
     /// An unconfirmed increment is shown twice.
     UnconfirmedIncrementDoubled,
+    /// An unconfirmed move is shown without the check for cycles.
+    UnconfirmedMoveUnchecked,
     /// An unconfirmed title is shown with a suffix.
     UnconfirmedTitleMarked,
     //

@@ -38,6 +38,18 @@ impl Notes {
         Ok(Some(note))
     }
 
+    /// Applies an operation that the backend has not confirmed.
+    pub fn apply_pending_operation(&mut self, operation: &Operation, defect: Defect) {
+        match (defect, &operation.edit) {
+            (Defect::UnconfirmedMoveUnchecked, &NoteEdit::MoveNote { note, parent }) => {
+                self.notes
+                    .entry(note)
+                    .and_modify(|note| note.parent = parent);
+            }
+            _ => self.apply_operation(operation, defect),
+        }
+    }
+
     /// An edit of a deleted note has no effect, nor has a move that would form a cycle.
     pub fn apply_operation(&mut self, operation: &Operation, defect: Defect) {
         let edit = &operation.edit;

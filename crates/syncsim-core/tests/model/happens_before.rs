@@ -135,6 +135,26 @@ fn a_move_that_its_author_knew_to_be_undone_excuses_no_cycle() {
 }
 
 #[test]
+fn a_move_that_its_author_saw_another_client_undo_excuses_no_cycle() {
+    for (last_author, undo_requirement, expected) in [
+        (5, None, "durability missing_edit 4"),
+        (5, Some(Optional), "pass"),
+        // This author may not have received either move.
+        (7, None, "pass"),
+    ] {
+        let (mut harness, states) = run_default_sequence(&[(CreateNote, 0)]);
+        let nested = harness.make_edit(&states[1], create_intent(5, MoveNote, 0, 0));
+        let undone = harness.make_edit(&nested, create_intent(6, MoveNote, 0, TOP_LEVEL));
+        let reversed = harness.make_edit(&undone, create_intent(last_author, MoveNote, 1, 0));
+        if let Some(requirement) = undo_requirement {
+            harness.set_requirement(3, requirement);
+        }
+        assert_eq!(harness.get_outcome(&reversed), "pass");
+        assert_eq!(harness.get_outcome(&undone), expected);
+    }
+}
+
+#[test]
 fn a_move_is_lost_with_its_version_only_in_a_conflict() {
     for scope in [ConflictScope::PerRow, ConflictScope::ServerWins] {
         let policy = ConflictPolicy {

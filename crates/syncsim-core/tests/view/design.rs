@@ -88,6 +88,12 @@ pub struct Design<M: Model> {
     pub hides_pending_edit: fn(&M::Edit) -> bool,
     /// A defect: while offline, the view leaves out the confirmed edits that this selects.
     pub hides_confirmed_edit: fn(&M::Edit) -> bool,
+    /// A defect: the view applies this to each pending edit, given all edits of the outbox.
+    pub alters_pending_edit: fn(&mut M::Edit, &[Operation<M>]),
+    /// `list_items` also returns the items that `evicts_items` leaves out.
+    pub lists_evicted_items: bool,
+    /// A defect: `read_item` applies this to its result, and `read_notebook` does not.
+    pub alters_read_item: fn(&mut M::Item),
     /// A defect: an edit leaves the outbox with its confirmation, one response before its echo.
     pub confirms_before_echo: bool,
 }
@@ -106,6 +112,9 @@ impl<M: EditModel> Default for Design<M> {
             keeps_rejected_edits: false,
             hides_pending_edit: |_| false,
             hides_confirmed_edit: |_| false,
+            alters_pending_edit: |_, _| {},
+            lists_evicted_items: false,
+            alters_read_item: |_| {},
             confirms_before_echo: false,
         }
     }

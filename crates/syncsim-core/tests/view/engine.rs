@@ -237,6 +237,7 @@ impl<M: EditModel> PollingClient<M> {
         context: &Context<'_>,
         notebook: NotebookId,
         selected_id: Option<ItemId>,
+        has_evicted_items: bool,
     ) -> BTreeMap<ItemId, M::Item> {
         let design = &self.design;
         let logged_ids: BTreeSet<_> = self.log.iter().map(|operation| operation.id).collect();
@@ -246,8 +247,12 @@ impl<M: EditModel> PollingClient<M> {
         let pending = (self.outbox.iter()).filter(|operation| {
             !logged_ids.contains(&operation.id) && !(design.hides_pending_edit)(&operation.edit)
         });
+        let mut pending: Vec<_> = pending.cloned().collect();
+        for operation in &mut pending {
+            (design.alters_pending_edit)(&mut operation.edit, &self.outbox);
+        }
         let mut operations = BTreeMap::<_, Vec<_>>::new();
-        for operation in confirmed.chain(pending).chain(&self.lingering_operations) {
+        for operation in confirmed.chain(&pending).chain(&self.lingering_operations) {
             let id = M::get_item_id(&operation.edit);
             if operation.notebook == notebook && selected_id.is_none_or(|selected| selected == id) {
                 operations.entry(id).or_default().push(operation);
@@ -260,7 +265,7 @@ impl<M: EditModel> PollingClient<M> {
                 && (u64::from(id.0) + now.as_secs() / 60).is_multiple_of(3)
         };
         (operations.into_iter())
-            .filter(|&(id, _)| self.is_loaded && !is_evicted(id))
+            .filter(|&(id, _)| self.is_loaded && (has_evicted_items || !is_evicted(id)))
             .filter_map(|(id, operations)| Some((id, design.merge_operations(operations)?)))
             .collect()
     }
@@ -339,7 +344,7 @@ impl<M: EditModel> Client<M> for PollingClient<M> {
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
         Ok(self
-            .build_view(context, notebook, None)
+            .build_view(context, notebook, None, self.design.lists_evicted_items)
             .into_keys()
             .collect())
     }
@@ -350,7 +355,9 @@ impl<M: EditModel> Client<M> for PollingClient<M> {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        Ok(self.build_view(context, notebook, Some(item)).remove(&item))
+        let mut items = self.build_view(context, notebook, Some(item), false);
+        items.values_mut().for_each(self.design.alters_read_item);
+        Ok(items.remove(&item))
     }
 
     fn read_notebook(
@@ -358,6 +365,13 @@ impl<M: EditModel> Client<M> for PollingClient<M> {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<BTreeMap<ItemId, M::Item>> {
-        Ok(self.build_view(context, notebook, None))
+        let items = self.build_view(context, notebook, None, false);
+        if self.design.lists_evicted_items {
+            let ids = self.list_items(context, notebook)?;
+            if let Some(&id) = ids.iter().find(|id| !items.contains_key(id)) {
+                return Err(InvalidRead::UnreadableItem(id).into());
+            }
+        }
+        Ok(items)
     }
 }

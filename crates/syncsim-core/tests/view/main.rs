@@ -3,6 +3,7 @@
 
 mod design;
 mod engine;
+mod invalid_reads;
 mod shrinking;
 
 use std::collections::BTreeSet;

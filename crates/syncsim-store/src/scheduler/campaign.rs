@@ -9,7 +9,7 @@ use syncsim_core::result::Oracle;
 use syncsim_farm::id::{MachineId, SeedRange};
 use syncsim_farm::limits::MAX_LEASE_SEED_COUNT;
 use syncsim_farm::message::{BuildKey, Task, Timing};
-use syncsim_farm::record::TaskKind;
+use syncsim_farm::record::{AttemptRecord, TaskKind};
 use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
@@ -104,6 +104,29 @@ impl Campaign {
         self.lease_count -= 1;
         self.thorough_lease_count -= u64::from(task.is_early_shrink());
         self.machines.remove_lease(machine);
+    }
+
+    /// Records that `attempt` failed on `machine`, and returns whether it counts against its seed.
+    pub fn observe_attempt(
+        &mut self,
+        attempt: &AttemptRecord,
+        machine: MachineId,
+        has_build: impl Fn(MachineId) -> bool,
+        now: Instant,
+    ) -> bool {
+        let index = self.get_indexes(SeedRange::from_seed(attempt.seed)).start;
+        (self.get_table(attempt.task)).add_failed_machine(index, machine, now);
+        if attempt.task != TaskKind::Execute {
+            return true;
+        }
+        self.machines.record_failure(machine);
+        // Repeating a timeout on every machine would delay the report of a hang by minutes.
+        self.executions.count_attempt(index, |failed_machines| {
+            !attempt.cause.is_timeout()
+                && self
+                    .machines
+                    .has_untried_healthy_machine(failed_machines, has_build)
+        })
     }
 
     /// Returns how many of `job_count` slots may shrink the first failures of each kind although

@@ -3,6 +3,9 @@
 //! Each machine has a score in each campaign; lower is healthier. A machine leaves a rerun to any
 //! available machine with a lower score. The available one with the lowest score is never held
 //! back, so a task that fails everywhere still gets all its attempts.
+//!
+//! A machine's first failure cannot be told from one that the seed causes. So the failure that would
+//! exhaust a seed counts only once no healthy machine is left to try that seed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +22,8 @@ const UNTESTED_SCORE: u8 = 5;
 const MAX_SCORE: u8 = 8;
 /// Added for a task that has already failed on the machine.
 const REPETITION_PENALTY: u8 = 2;
+/// A seed that has failed on this many machines is at fault, however many others are healthy.
+const MAX_FAILED_MACHINE_COUNT: usize = 32;
 
 /// The machines that have held a lease of one campaign.
 #[derive(Default)]
@@ -77,6 +82,20 @@ impl MachineTable {
             .take_while(|&&(score, _)| score < own_score)
             .filter(|&&(score, other)| other != machine && score + get_penalty(other) < own_score)
             .any(|&(_, other)| self.lease_counts.contains_key(&other) || is_awaited(other))
+    }
+
+    /// Returns whether a task that has failed on `failed_machines` may still succeed on a machine
+    /// whose latest execution has not failed, and that holds a lease or `has_build`.
+    pub fn has_untried_healthy_machine(
+        &self,
+        failed_machines: &[MachineId],
+        has_build: impl Fn(MachineId) -> bool,
+    ) -> bool {
+        failed_machines.len() < MAX_FAILED_MACHINE_COUNT
+            && (self.ranking.iter())
+                .take_while(|&&(score, _)| score < FAILURE_SCORE)
+                .filter(|(_, machine)| !failed_machines.contains(machine))
+                .any(|&(_, machine)| self.lease_counts.contains_key(&machine) || has_build(machine))
     }
 
     /// Returns whether `machine` must leave every rerun to another, whichever machines it failed on.

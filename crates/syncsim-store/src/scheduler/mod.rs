@@ -74,8 +74,9 @@ impl SchedulerHandle {
         });
     }
 
-    /// Must precede the proposal of a worker's `batches`, whose events queue the reruns.
-    pub fn observe_batches(&self, batches: &[RecordBatch]) {
+    /// Must precede the proposal of a worker's `batches`, whose events queue the reruns. Removes the
+    /// failed attempts that must not count against their seeds.
+    pub fn observe_batches(&self, batches: &mut [RecordBatch]) {
         let scheduler = &mut self.lock_shell().scheduler;
         let now = Instant::now();
         for batch in batches {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use syncsim_farm::config::SchedulerConfig;
-use syncsim_farm::id::{CampaignId, LeaseId, SeedRange, WorkerId};
+use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
     BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
@@ -135,20 +135,19 @@ impl Scheduler {
     }
 
     /// Notes on which machine tasks succeed and fail, so that a healthy one gets the reruns.
-    pub fn observe_batch(&mut self, batch: &RecordBatch, now: Instant) {
-        self.update_campaign(batch.campaign, |campaign| {
-            if !batch.results.is_empty() {
-                campaign.machines.record_result(batch.machine);
-            }
-            for attempt in &batch.attempts {
-                let indexes = campaign.get_indexes(SeedRange::from_seed(attempt.seed));
-                let table = campaign.get_table(attempt.task);
-                table.add_failed_machine(indexes.start, batch.machine, now);
-                if attempt.task == TaskKind::Execute {
-                    campaign.machines.record_failure(batch.machine);
-                }
-            }
-        });
+    /// Removes each failed attempt that would be its seed's last although a healthy machine has not
+    /// tried that seed. The release of its lease then queues the task again.
+    pub fn observe_batch(&mut self, batch: &mut RecordBatch, now: Instant) {
+        let Some(campaign) = self.campaigns.get_mut(&batch.campaign) else {
+            return;
+        };
+        let holders = self.builds.get(&campaign.build_key);
+        let has_build = |machine| holders.is_some_and(|holders| holders.has_machine(machine));
+        if !batch.results.is_empty() {
+            campaign.machines.record_result(batch.machine);
+        }
+        (batch.attempts)
+            .retain(|attempt| campaign.observe_attempt(attempt, batch.machine, has_build, now));
     }
 
     /// Returns the answer, or `None` if the request is held. Its answer then appears in `replies`.

@@ -111,6 +111,8 @@ struct QueueEntry {
 struct Failures {
     machines: Vec<MachineId>,
     last_reported_at: Instant,
+    /// The counted attempts, also those that are not committed yet.
+    attempt_count: usize,
 }
 
 /// A worker that asks for a lease.
@@ -203,11 +205,31 @@ impl TaskTable {
         let failures = self.failures.entry(index).or_insert(Failures {
             machines: Vec::new(),
             last_reported_at: reported_at,
+            attempt_count: 0,
         });
         failures.last_reported_at = reported_at;
         if !failures.machines.contains(&machine) {
             failures.machines.push(machine);
         }
+    }
+
+    /// Counts the attempt that `add_failed_machine` has recorded, and returns true. If it would be
+    /// the task's last, `needs_rerun` may prevent that, given the machines on which the task failed.
+    pub fn count_attempt(
+        &mut self,
+        index: u64,
+        needs_rerun: impl FnOnce(&[MachineId]) -> bool,
+    ) -> bool {
+        let (Some(task), Some(failures)) = (self.tasks.get(&index), self.failures.get_mut(&index))
+        else {
+            return true;
+        };
+        let count = (failures.attempt_count).max(task.class.attempts.total_count.into()) + 1;
+        if count >= MAX_ATTEMPT_COUNT && needs_rerun(&failures.machines) {
+            return false;
+        }
+        failures.attempt_count = count;
+        true
     }
 
     /// Applies `update` to each task in `indexes`, and queues those that then need a lease.

@@ -171,9 +171,12 @@ impl RequestContext<'_> {
 
     async fn answer_exchange(&self, request: ExchangeRequest) -> Result<Response, FarmError> {
         request.validate()?;
-        let ExchangeRequest { batches, worker } = request;
+        let ExchangeRequest {
+            mut batches,
+            worker,
+        } = request;
         if !batches.is_empty() {
-            self.leadership.scheduler.observe_batches(&batches);
+            self.leadership.scheduler.observe_batches(&mut batches);
             self.propose(Operation::SaveRecords(batches)).await?;
         }
         Ok(Response::Exchange(

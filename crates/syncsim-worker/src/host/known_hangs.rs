@@ -1,23 +1,21 @@
-//! Ends executions early at hangs that this worker has already waited for in full.
+//! Ends first attempts early at hangs that this worker has already waited for in full.
 //!
-//! Otherwise a campaign in which most seeds hang would spend a minute on each of them.
+//! That saves a third of the time of a hanging seed. The second attempt decides the verdict, so it
+//! always gets its whole timeout, whatever else the worker has run.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
 
 use syncsim_executor::{Executor, ExecutorError, PlanSource};
 use syncsim_farm::id::Digest;
 use syncsim_runner::hang::Hang;
-use syncsim_runner::watchdog::WALL_TIME_FACTOR;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::backend::Job;
 
 /// A location is known once second attempts have spent this long there. By default, one does.
 const CONFIRMATION_MILLIS: u64 = 20_000;
-/// The short timeout of a first attempt, which decides nothing. That of a second attempt is twice
-/// this, or the time of the longest whole execution that had a result if that is more.
+/// The short timeout of a first attempt, which decides nothing.
 const SHORT_TIMEOUT_MILLIS: u64 = 50;
 const TIMEOUT_GROWTH_FACTOR: u64 = 4;
 
@@ -41,8 +39,6 @@ pub(super) struct KnownHangs(Arc<Mutex<Observations>>);
 struct Observations {
     /// The time of second attempts, by location and by whether the limit was on wall time.
     hang_millis: BTreeMap<(String, bool), u64>,
-    max_cpu_millis: u64,
-    max_wall_millis: u64,
 }
 
 impl Observations {
@@ -52,24 +48,14 @@ impl Observations {
     }
 
     /// Returns `None` while no hang is known.
-    fn get_short_timeout(&self, is_retry: bool) -> Option<u64> {
-        let known = (self.hang_millis.iter()).filter(|&(_, &it)| it >= CONFIRMATION_MILLIS);
-        let longest_millis = known.map(|(&(_, is_wall_time), _)| match is_wall_time {
-            true => self.max_wall_millis / WALL_TIME_FACTOR,
-            false => self.max_cpu_millis,
-        });
-        let longest_millis = longest_millis.max()?;
-        Some(match is_retry {
-            true => longest_millis.max(2 * SHORT_TIMEOUT_MILLIS),
-            false => SHORT_TIMEOUT_MILLIS,
-        })
+    fn get_short_timeout(&self) -> Option<u64> {
+        (self.hang_millis.values())
+            .any(|&millis| millis >= CONFIRMATION_MILLIS)
+            .then_some(SHORT_TIMEOUT_MILLIS)
     }
 
-    fn add_attempt(&mut self, attempt: &Attempt, wall_time: Duration, is_confirmation: bool) {
-        if let Attempt::Completed(report) = attempt {
-            self.max_cpu_millis = self.max_cpu_millis.max(report.cpu_micros / 1_000);
-            self.max_wall_millis = self.max_wall_millis.max(wall_time.as_millis() as u64);
-        } else if let Some(hang) = attempt.get_hang().filter(|_| is_confirmation) {
+    fn add_second_attempt(&mut self, attempt: &Attempt) {
+        if let Some(hang) = attempt.get_hang() {
             let key = (hang.get_location(), hang.limit.is_wall_time());
             let total_millis = self.hang_millis.entry(key).or_default();
             *total_millis = total_millis.saturating_add(hang.limit.get_millis());
@@ -104,22 +90,23 @@ impl KnownHangs {
         is_retry: bool,
         mut execute: impl FnMut(ExecutionLimits) -> Result<Attempt, E>,
     ) -> Result<Attempt, E> {
+        if is_retry {
+            let attempt = execute(limits)?;
+            self.lock_observations().add_second_attempt(&attempt);
+            return Ok(attempt);
+        }
         let full_millis = limits.handler_timeout_millis;
-        let mut short_millis = self.lock_observations().get_short_timeout(is_retry);
+        let mut short_millis = self.lock_observations().get_short_timeout();
         loop {
             short_millis.take_if(|millis| *millis > full_millis / TIMEOUT_GROWTH_FACTOR);
-            let started_at = Instant::now();
             let mut attempt = execute(ExecutionLimits {
                 handler_timeout_millis: short_millis.unwrap_or(full_millis),
                 ..limits
             })?;
-            let mut observations = self.lock_observations();
-            let is_confirmation = is_retry && short_millis.is_none();
-            observations.add_attempt(&attempt, started_at.elapsed(), is_confirmation);
             let (Some(millis), Some(hang)) = (&mut short_millis, attempt.get_hang()) else {
                 return Ok(attempt);
             };
-            if !observations.is_known(hang) {
+            if !self.lock_observations().is_known(hang) {
                 *millis *= TIMEOUT_GROWTH_FACTOR;
                 continue;
             }
@@ -204,12 +191,11 @@ mod tests {
     }
 
     #[test]
-    fn second_attempt_admits_handlers_like_those_that_have_returned() {
+    fn finite_handler_at_a_known_hang_returns_in_its_second_attempt() {
         let hangs = KnownHangs::default();
-        assert_eq!(run_handler(&hangs, "merge", 300, false), None);
         assert_eq!(run_handler(&hangs, "merge", FOREVER, true), Some(20_000));
-        assert_eq!(run_handler(&hangs, "merge", 290, false), Some(50));
-        assert_eq!(run_handler(&hangs, "merge", 290, true), None);
-        assert_eq!(run_handler(&hangs, "merge", FOREVER, true), Some(300));
+        assert_eq!(run_handler(&hangs, "merge", 19_000, false), Some(50));
+        assert_eq!(run_handler(&hangs, "merge", 19_000, true), None);
+        assert_eq!(run_handler(&hangs, "merge", FOREVER, true), Some(20_000));
     }
 }

@@ -65,3 +65,9 @@ fn client_that_writes_its_storage_but_uses_a_static_fails() {
         assert_defect_is_reported("client_prefers_static", seeds, Oracle::View, "leaked_state");
     }
 }
+
+#[test]
+fn showing_a_cycle_of_parents_until_a_move_is_confirmed_fails() {
+    let defect = "unconfirmed_move_unchecked";
+    assert_defect_is_reported(defect, QUICK, Oracle::View, "parent_cycle");
+}

@@ -37,7 +37,7 @@ use crate::result::{Coverage, Violation};
 pub(super) struct History<F: FieldHistory> {
     policy: ConflictPolicy,
     /// Whether a client may list an item that it has not loaded.
-    has_partial_cache: bool,
+    pub has_partial_cache: bool,
     items: BTreeMap<ItemId, Box<ItemHistory<F>>>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// The items of each notebook that an edit has deleted, in that order.

@@ -16,6 +16,8 @@ use crate::model::history::{
 pub(super) struct NoteFields {
     pub title: Register<String>,
     pub parent: Register<Option<ItemId>>,
+    /// The edits whose authors read no parent after the note had been moved, in execution order.
+    pub top_level_readers: Vec<EditId>,
     pub body: BodyHistory,
     pub counter: CounterHistory,
     pub shared_tag: Register<bool>,
@@ -77,6 +79,7 @@ impl FieldHistory for NoteFields {
                 // An engine shows no parent for one that it lacks, or that is in a cycle.
                 None => ReadSemantics::Uninformative,
             }),
+            top_level_readers: Vec::new(),
             shared_tag: shared_tag::create_register(creation),
             body: BodyHistory::default(),
             tags: ElementSet::with_timestamps(),
@@ -88,6 +91,9 @@ impl FieldHistory for NoteFields {
     fn record_read(&mut self, edit: EditId, note: &Note) {
         self.title.record_read(edit, &note.title);
         self.parent.record_read(edit, &note.parent);
+        if note.parent.is_none() && self.parent.get_writes().len() > 1 {
+            self.top_level_readers.push(edit);
+        }
         self.shared_tag
             .record_read(edit, &note.tags.contains(SHARED_TAG));
     }

@@ -2,7 +2,8 @@
 //!
 //! A move may be ineffective, or leave its note at the top level, if its parent may be absent or if
 //! it forms a cycle with moves that may be in effect together with it. A move is not in effect once
-//! an effective move has superseded it, so it excuses no move whose author knew the latter.
+//! an effective move has superseded it, so it excuses no move whose author knew the latter, or saw
+//! the note return to the top level.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -128,7 +129,13 @@ impl<'a> Moves<'a> {
                 let Some(parent) = write.value.filter(|parent| !visited.contains(parent)) else {
                     continue;
                 };
-                if self.was_undone(id, index, edit, report, depth) {
+                // Otherwise the author may have read no parent only because it lacked this one.
+                let is_parent_visible = parent == ancestor
+                    || (!self.history.has_partial_cache
+                        && report.has_same_process(write.edit, edit));
+                if self.was_undone(id, index, edit, report, depth)
+                    || (is_parent_visible && self.was_seen_undone(id, index, edit, report, depth))
+                {
                     continue;
                 }
                 if parent == ancestor {
@@ -160,14 +167,76 @@ impl<'a> Moves<'a> {
         let is_known = order.select_known_writes(edit, report);
         (order.list_superseding_indexes(index, report))
             .filter(|&index| is_known(index))
-            .map(|index| &writes[index])
-            .filter(|write| {
-                !report.uses_wall_clock() || report.has_later_wall_clock(edit, write.edit)
-            })
-            .any(|write| {
-                !self.is_avoidable(note, write, report, depth + 1)
-                    && !self.may_lose_version_conflict(note, write, report)
-            })
+            .any(|index| self.is_effective_before(note, &writes[index], edit, report, depth))
+    }
+
+    /// Returns true if the author of `edit` knew the move of `note` at `index`, and then read no
+    /// parent. That read does not name the move that won, so all that may have won must be effective.
+    fn was_seen_undone(
+        &self,
+        note: ItemId,
+        index: usize,
+        edit: EditId,
+        report: &Report<'_>,
+        depth: usize,
+    ) -> bool {
+        let item = self.history.get_item(note);
+        let mut readers = item.iter().flat_map(|item| &item.fields.top_level_readers);
+        if self.may_be_absent(note, report) || !readers.any(|&reader| reader == edit) {
+            return false;
+        }
+        let order = &self.orders[&note];
+        let writes = order.get_register().get_writes();
+        let mut candidates = (1..writes.len())
+            .take_while(|&other| report.was_executed_before(writes[other].edit, edit))
+            .filter(|&other| other != index && !order.supersedes(index, other, report))
+            .peekable();
+        let is_certain = |index: usize| {
+            report.is_required(writes[index].edit)
+                && self.is_effective_before(note, &writes[index], edit, report, depth)
+        };
+        order.select_known_writes(edit, report)(index)
+            && candidates.peek().is_some()
+            && report.is_required(writes[index].edit)
+            && !self.may_be_hidden(note, &writes[index], edit, report)
+            && candidates.all(is_certain)
+    }
+
+    /// Returns true if the author of `reader` may have read no parent although it had `write` to
+    /// `note`: because that parent was absent, or in a cycle of any moves made before the read.
+    fn may_be_hidden(
+        &self,
+        note: ItemId,
+        write: &Move,
+        reader: EditId,
+        report: &Report<'_>,
+    ) -> bool {
+        let mut visited = BTreeSet::new();
+        let mut pending = Vec::from_iter(write.value);
+        while let Some(id) = pending.pop() {
+            if let (true, Some(order)) = (visited.insert(id), self.orders.get(&id)) {
+                let moves = (order.get_register().get_writes().iter())
+                    .take_while(|write| report.was_executed_before(write.edit, reader));
+                pending.extend(moves.filter_map(|write| write.value));
+            }
+        }
+        visited.contains(&note)
+            || (write.value).is_some_and(|parent| self.may_be_absent(parent, report))
+            || self.may_lose_version_conflict(note, write, report)
+    }
+
+    /// Returns true if `write` to `note` takes effect, and no wall clock orders it after `edit`.
+    fn is_effective_before(
+        &self,
+        note: ItemId,
+        write: &Move,
+        edit: EditId,
+        report: &Report<'_>,
+        depth: usize,
+    ) -> bool {
+        (!report.uses_wall_clock() || report.has_later_wall_clock(edit, write.edit))
+            && !self.is_avoidable(note, write, report, depth + 1)
+            && !self.may_lose_version_conflict(note, write, report)
     }
 }
 

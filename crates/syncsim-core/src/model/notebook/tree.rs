@@ -15,7 +15,9 @@ pub(super) fn check_tree(
     state: &BTreeMap<ItemId, Note>,
     report: &mut Report<'_>,
 ) {
-    check_acyclic(history, state, report);
+    if let Some(cycle) = find_cycle(state) {
+        report_cycle(history, &cycle, report);
+    }
     let moves = Moves::new(history, state, report);
     for (id, item) in history.list_items(report.notebook) {
         let Some(note) = state
@@ -71,15 +73,13 @@ pub(super) fn describe_parent(parent: &Option<ItemId>) -> String {
     parent.map_or("none".into(), |parent| format!("note {}", parent.0))
 }
 
-fn check_acyclic(
-    history: &History<NoteFields>,
-    state: &BTreeMap<ItemId, Note>,
-    report: &mut Report<'_>,
-) {
+/// Returns the notes of one cycle, in which each note's parent is the next one.
+pub(super) fn find_cycle(state: &BTreeMap<ItemId, Note>) -> Option<Vec<ItemId>> {
     let get_parent = |id: ItemId| state.get(&id)?.parent;
     // For each note that has a parent, the note whose walk reached it first.
     let mut walk_origins = BTreeMap::new();
-    for &origin in state.keys() {
+    let children = state.iter().filter(|(_, note)| note.parent.is_some());
+    for (&origin, _) in children {
         let mut id = origin;
         while let Some(parent) = get_parent(id) {
             match walk_origins.insert(id, origin) {
@@ -89,11 +89,12 @@ fn check_acyclic(
                     let mut cycle = vec![id];
                     let ancestors = std::iter::successors(Some(parent), |&id| get_parent(id));
                     cycle.extend(ancestors.take_while(|&ancestor| ancestor != id));
-                    return report_cycle(history, &cycle, report);
+                    return Some(cycle);
                 }
             }
         }
     }
+    None
 }
 
 /// In `cycle`, each note's parent is the next one.
@@ -108,12 +109,14 @@ fn report_cycle(history: &History<NoteFields>, cycle: &[ItemId], report: &mut Re
     let parents = cycle.iter().cycle().skip(1);
     let moves: Vec<EditId> = cycle.iter().zip(parents).filter_map(find_move).collect();
     report.item = cycle[0];
-    report.add(FailureKind::ParentCycle, &moves, || {
-        let path: Vec<String> = cycle.iter().map(|id| id.0.to_string()).collect();
-        format!(
-            "its parents form the cycle {} -> {}",
-            path.join(" -> "),
-            path[0]
-        )
-    });
+    report.add(FailureKind::ParentCycle, &moves, || describe_cycle(cycle));
+}
+
+pub(crate) fn describe_cycle(cycle: &[ItemId]) -> String {
+    let path: Vec<String> = cycle.iter().map(|id| id.0.to_string()).collect();
+    format!(
+        "its parents form the cycle {} -> {}",
+        path.join(" -> "),
+        path[0]
+    )
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::atom::{Alphabet, Atom, find_previous_boundary, split_tokens};
+use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
 use super::{Note, NoteEdit, NotebookModel};
 use crate::id::EditId;
 use crate::model::history::quote_text;
@@ -22,6 +23,7 @@ pub(super) const SCHEMA: ViewSchema<NotebookModel> = ViewSchema {
     apply_edit: NoteEdit::apply_to,
     record_edit,
     read_cells,
+    find_cycle: super::tree::find_cycle,
     is_large: |note| {
         note.body.len() > MAX_SMALL_BODY_BYTES || note.tags.len() > MAX_SMALL_TAG_COUNT
     },
@@ -32,6 +34,7 @@ pub(super) const SCHEMA: ViewSchema<NotebookModel> = ViewSchema {
 #[derive(Clone, Copy)]
 struct Run {
     cell: usize,
+    insertion_index: usize,
     first_atom: usize,
     atom_count: usize,
     alphabet: Alphabet,
@@ -44,6 +47,7 @@ pub(in crate::model) struct NoteCells {
     /// The amount and the cell of each increment. Each amount is a power of 4, and equal ones are adjacent.
     increments: Vec<(u64, usize)>,
     runs: BTreeMap<EditId, Run>,
+    insertions: Vec<Insertion>,
     /// For each atom, whether any edit deleted it.
     is_atom_deleted: Vec<bool>,
     /// The cell and the atoms of each text deletion.
@@ -123,13 +127,16 @@ fn record_tag_edit(item: &mut ItemCells, seen: &Note, tag: &str, value: Value) {
 
 fn record_text_insertion(item: &mut ItemCells, body: &str, offset: usize, text: &str) {
     let start = find_previous_boundary(body, offset.saturating_sub(1));
-    let neighbors = item.note_cells.resolve_tokens(&body[start..]);
-    let neighbors = neighbors.take(if offset == 0 { 1 } else { 2 });
+    let find_first_atom = |text| item.note_cells.resolve_tokens(text).next()?.1;
+    let neighbors = [&body[start..offset], &body[offset..]].map(find_first_atom);
     let dependencies = neighbors
-        .filter_map(|(_, entry)| Some(entry?.0.cell))
+        .iter()
+        .flatten()
+        .map(|(run, _)| run.cell)
         .collect();
     let run = Run {
         cell: item.add_cell(CellKind::TextInsertion, Value::PRESENT, dependencies),
+        insertion_index: item.note_cells.insertions.len(),
         first_atom: item.note_cells.is_atom_deleted.len(),
         atom_count: split_tokens(text).count(),
         alphabet: Alphabet::from_text(text),
@@ -140,6 +147,18 @@ fn record_text_insertion(item: &mut ItemCells, body: &str, offset: usize, text: 
         .is_atom_deleted
         .resize(run.first_atom + run.atom_count, false);
     note_cells.runs.insert(edit, run);
+    let [left, right] = neighbors.map(|entry| {
+        entry.map(|(run, atom)| Neighbor {
+            atom,
+            insertion_index: run.insertion_index,
+        })
+    });
+    note_cells.insertions.push(Insertion {
+        cell: run.cell,
+        atoms: run.first_atom..run.first_atom + run.atom_count,
+        left,
+        right,
+    });
 }
 
 fn record_text_deletion(item: &mut ItemCells, text: &str) {
@@ -238,14 +257,14 @@ fn read_body(
     values: &mut [Value],
 ) -> Result<(), InvalidValue> {
     let note_cells = &item.note_cells;
-    let mut is_shown = vec![false; note_cells.is_atom_deleted.len()];
+    let mut positions = vec![None; note_cells.is_atom_deleted.len()];
     let mut fragments = Vec::new();
-    for (token, entry) in note_cells.resolve_tokens(body) {
+    for (position, (token, entry)) in (0..).zip(note_cells.resolve_tokens(body)) {
         let Some((run, atom)) = entry else {
             fragments.push(token);
             continue;
         };
-        if std::mem::replace(&mut is_shown[atom], true) {
+        if positions[atom].replace(position).is_some() {
             let edit = item.cells[run.cell].writes[0].origin.edit;
             return Err(InvalidValue::Duplicated(describe_token(token), edit));
         }
@@ -261,21 +280,25 @@ fn read_body(
         }
         return Ok(());
     }
-    for run in note_cells.runs.values() {
-        let atoms = run.first_atom..run.first_atom + run.atom_count;
+    if let Some(insertion) = find_misordered_insertion(&note_cells.insertions, &positions) {
+        let edit = item.cells[insertion.cell].writes[0].origin.edit;
+        return Err(InvalidValue::MisorderedText(quote_text(body), edit));
+    }
+    let is_shown = |atom: usize| positions[atom].is_some();
+    for Insertion { cell, atoms, .. } in &note_cells.insertions {
         let mut kept_atoms = atoms
             .clone()
             .filter(|&atom| !note_cells.is_atom_deleted[atom]);
-        values[run.cell] = if kept_atoms.any(|atom| !is_shown[atom]) {
+        values[*cell] = if kept_atoms.any(|atom| !is_shown(atom)) {
             Value::ABSENT
-        } else if is_shown[atoms].contains(&true) {
+        } else if atoms.clone().any(is_shown) {
             Value::PRESENT
         } else {
             Value::UNDETERMINED
         };
     }
     for (cell, atoms) in &note_cells.text_deletions {
-        values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown[atom]));
+        values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown(atom)));
     }
     Ok(())
 }

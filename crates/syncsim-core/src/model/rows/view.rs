@@ -14,6 +14,7 @@ pub(super) const SCHEMA: ViewSchema<RowModel> = ViewSchema {
     apply_edit: RowEdit::apply_to,
     record_edit,
     read_cells,
+    find_cycle: |_| None,
     is_large: |_| false,
     header_cell_count: FIRST_COLUMN_CELL + COLUMN_NAMES.len(),
 };

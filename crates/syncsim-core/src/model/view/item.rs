@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::cell::{Cell, CellKind, Origin, Value};
-use crate::id::{EditId, NotebookId};
+use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::EditRecord;
 use crate::model::history::quote_text;
 use crate::model::notebook::NoteCells;
@@ -19,6 +19,10 @@ pub(crate) enum InvalidValue {
     Unknown(String),
     /// The description of a value, and the edit that wrote it once.
     Duplicated(String, EditId),
+    /// The quoted body, and the edit whose text is out of order in it.
+    MisorderedText(String, EditId),
+    /// Each item's parent is the next one, and that of the last is the first.
+    ParentCycle(Vec<ItemId>),
 }
 
 pub(crate) struct ItemCells {

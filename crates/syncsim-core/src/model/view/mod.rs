@@ -34,6 +34,8 @@ pub struct ViewSchema<M: Model> {
     pub(super) record_edit: fn(&mut ItemCells, &M::Edit, Option<&M::Item>),
     /// Sets the value of each cell, but that of `PRESENCE_CELL`, in a slice that is all absent.
     pub(super) read_cells: ReadCells<M::Item>,
+    /// Returns the items of one cycle of parents, if there is any.
+    pub(super) find_cycle: fn(&NotebookState<M>) -> Option<Vec<ItemId>>,
     /// Returns true if `read_cells` is too slow to run before every edit.
     pub(super) is_large: fn(&M::Item) -> bool,
     /// The number of leading cells that are read of a large item.
@@ -143,6 +145,9 @@ impl ViewLog {
             self.record_cells::<M>(reader, id, Some(item), false);
         }
         self.record_absent_items::<M>(reader, |id| !state.contains_key(&id));
+        if let Some(cycle) = M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(state)) {
+            (self.invalid_read).get_or_insert((reader, cycle[0], InvalidValue::ParentCycle(cycle)));
+        }
     }
 
     fn count_items(&self, notebook: NotebookId) -> usize {

@@ -34,6 +34,31 @@ impl ReadContext<'_> {
             }
     }
 
+    /// Returns true if a deletion of the item, or a conflict of its versions, lets the field `cell`
+    /// have `value` whatever was written to it.
+    pub(super) fn is_excused_by_conflict(&self, cell: &Cell, value: Value) -> bool {
+        if !self.item.has_conflict(self.reader.edit_count) {
+            return false;
+        }
+        let policy = self.evidence.contract.conflict_policy;
+        if policy.scope != ConflictScope::PerField {
+            return true;
+        }
+        let presence_writes = self.list_writes(&self.item.cells[PRESENCE_CELL]);
+        let mut later_writes = presence_writes.iter().skip(1);
+        let may_return = policy.deletion != DeletionPolicy::DeleteWins
+            || later_writes
+                .clone()
+                .any(|write| write.value == Value::PRESENT);
+        // An engine may apply a deletion field by field.
+        let is_removal = value == Value::ABSENT && cell.kind != CellKind::TextDeletion;
+        (may_return || is_removal)
+            && later_writes.any(|write| {
+                write.origin.client == self.reader.client
+                    || write.origin.index < self.reader.reachable_edit_count
+            })
+    }
+
     /// Returns true if the edit is rejected at any time, or may have been lost with its author.
     fn may_be_destroyed(&self, origin: Origin) -> bool {
         let record = &self.evidence.ledger.get_records()[origin.index as usize];

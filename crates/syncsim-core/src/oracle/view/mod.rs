@@ -135,7 +135,7 @@ impl<'a> ReadContext<'a> {
         if value != Value::ABSENT && cell.kind != CellKind::TextDeletion {
             self.check_source(cell, value, counts)?;
         }
-        if index != PRESENCE_CELL && self.item.has_conflict(self.reader.edit_count) {
+        if index != PRESENCE_CELL && self.is_excused_by_conflict(cell, value) {
             return Ok(());
         }
         let expectations = [

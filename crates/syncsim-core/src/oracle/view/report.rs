@@ -4,6 +4,7 @@ use super::expectation::Expectation;
 use super::{Evidence, ReadContext};
 use crate::contract::Check;
 use crate::id::{EditId, ItemId};
+use crate::model::notebook::describe_cycle;
 use crate::model::view::{Cell, CellKind, InvalidValue, Reader, Value, Write};
 use crate::result::{Oracle, Violation, Witness};
 
@@ -75,6 +76,12 @@ pub(super) fn report_invalid_value(
             &format!("it has {value} of {edit} more than once"),
             std::slice::from_ref(edit),
         ),
+        InvalidValue::MisorderedText(body, edit) => report(
+            "misordered_text",
+            &format!("its body {body} does not have the text of {edit} where its author put it"),
+            std::slice::from_ref(edit),
+        ),
+        InvalidValue::ParentCycle(cycle) => report("parent_cycle", &describe_cycle(cycle), &[]),
     }
 }
 

@@ -80,7 +80,7 @@ fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
             cause: AttemptFailureCause::Killed,
             message: String::new(),
         }));
-        fixture.scheduler.observe_batch(&batch, fixture.now);
+        fixture.scheduler.observe_batch(&mut batch, fixture.now);
         fixture.save_attempts(lease.campaign, batch.attempts);
     }
 }
@@ -126,7 +126,6 @@ proptest! {
         fixture.add_seeds(40);
         let mut healthy_worker = create_worker(0);
         let mut faulty_workers: Vec<_> = (1..=faulty_count).map(create_worker).collect();
-        let mut failed_workers = BTreeSet::new();
         fixture.take_leases(&mut healthy_worker);
         for second in 1..=100 * execution_seconds {
             if second == leader_change_second {
@@ -141,14 +140,9 @@ proptest! {
                     continue;
                 }
                 fixture.take_leases(worker);
-                // A machine's very first failure cannot be told from one that the seed causes.
-                let has_last_attempt = (worker.leases.iter())
-                    .any(|held| usize::from(held.lease.attempt_count) + 1 == MAX_ATTEMPT_COUNT);
-                let has_just_succeeded = healthy_seconds > 0 && !failed_workers.contains(&worker.id);
-                if second < start + healthy_seconds || (has_last_attempt && has_just_succeeded) {
+                if second < start + healthy_seconds {
                     fixture.save_results(worker, u64::MAX);
                 } else if !worker.leases.is_empty() {
-                    failed_workers.insert(worker.id);
                     fail_leases(&mut fixture, worker);
                 }
             }
@@ -158,6 +152,26 @@ proptest! {
         prop_assert!(max_attempt_count < Some(MAX_ATTEMPT_COUNT));
         prop_assert_eq!(fixture.count_pending_seeds(), 0);
     }
+}
+
+#[test]
+fn machines_that_fail_after_a_result_exhaust_no_seed_beside_a_healthy_one() {
+    let mut fixture = Fixture::new();
+    fixture.add_seeds(100);
+    let mut workers = [0, 1, 2, 3, 4, 5].map(create_worker);
+    fixture.run_round(&mut workers);
+    let [healthy_worker, faulty_workers @ ..] = &mut workers;
+    fixture.take_leases(healthy_worker);
+    for worker in faulty_workers {
+        fixture.take_leases(worker);
+        fail_leases(&mut fixture, worker);
+    }
+    let attempt_counts = fixture.saved_attempts.values().map(BTreeSet::len);
+    assert_eq!(attempt_counts.max(), Some(MAX_ATTEMPT_COUNT - 1));
+    for _ in 0..400 {
+        fixture.run_round(&mut workers[..1]);
+    }
+    assert_eq!(fixture.count_pending_seeds(), 0);
 }
 
 #[test]
