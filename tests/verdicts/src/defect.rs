@@ -59,6 +59,8 @@ pub enum Defect {
     BackendStateInStatic,
     /// The backend writes its journal, but reads the copy in a static.
     BackendPrefersStatic,
+    /// The backend writes and reads its journal, but serves the copy in a static.
+    BackendServesStatic,
     /// Only the outbox is stored, so a restarted client shows no synced note until it connects.
     SyncedNotesNotStored,
     /// A note whose creation is unconfirmed is shown without its tags and counter.

@@ -29,7 +29,8 @@ impl StaticJournal {
     ) -> EngineResult<(Self, Vec<T>)> {
         let node = context.get_node_id();
         let journal = match (node, defect) {
-            (NodeId::Client(_), Defect::ClientPrefersStatic) => {
+            (NodeId::Client(_), Defect::ClientPrefersStatic)
+            | (NodeId::Backend, Defect::BackendServesStatic) => {
                 Some(Journal::open::<T>(context)?.0)
             }
             (NodeId::Client(_), Defect::ClientStateInStatic)

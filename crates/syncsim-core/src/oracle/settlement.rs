@@ -13,7 +13,7 @@ use crate::model::Model;
 use crate::result::{Oracle, Violation};
 use crate::time::{VirtualDuration, VirtualTime};
 
-/// One kind for both limits, because shrinking changes which of them a loop reaches first.
+/// One kind for all limits, because shrinking changes which of them a loop reaches first.
 const ENDLESS_MESSAGES: &str = "endless_messages";
 
 /// Checks that each process in `later` shows what it showed in `earlier`, at the timeout.
@@ -61,6 +61,18 @@ pub(crate) fn report_endless_drain(event_count: u64, activity: &str) -> Box<Viol
     Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message)
 }
 
+pub(crate) fn report_flood(
+    time: VirtualTime,
+    message_count: u64,
+    min_depth: u32,
+    activity: &str,
+) -> Box<Violation> {
+    let message = format!(
+        "messages multiply: at {time}, {message_count} are in flight that each follow from {min_depth} or more events without a timer delay; {activity}"
+    );
+    Violation::new(Oracle::Settlement, ENDLESS_MESSAGES, message)
+}
+
 pub(crate) fn report_endless_chain(
     node: NodeId,
     time: VirtualTime,
@@ -73,8 +85,9 @@ pub(crate) fn report_endless_chain(
     create_node_violation(node, ENDLESS_MESSAGES, message)
 }
 
-/// A timer that sent or wrote more often in one window than the idle budget admits.
-pub(crate) struct Overload {
+/// How often a timer sent or wrote in one window, and what the idle budget admits.
+#[derive(Clone, Copy)]
+pub(crate) struct TimerActivity {
     pub node: NodeId,
     pub timer_name: &'static str,
     pub firing_count: u64,
@@ -87,28 +100,34 @@ pub(crate) struct Overload {
 pub(crate) enum ActivityEnd {
     Timeout(VirtualDuration),
     EventCount(u64),
+    /// The activity outlasted the timeout, and is absent from an engine that has made no edit.
+    Control,
 }
 
 pub(crate) fn report_endless_activity(
-    overload: &Overload,
+    activity: &TimerActivity,
     time: VirtualTime,
     end: ActivityEnd,
 ) -> Box<Violation> {
-    let Overload {
+    let TimerActivity {
         node,
         timer_name,
         firing_count,
         admitted_count,
         window,
-    } = overload;
-    let length = match end {
-        ActivityEnd::Timeout(timeout) => format!("more than {timeout}"),
-        ActivityEnd::EventCount(event_count) => format!("{event_count} events"),
+    } = activity;
+    let budget = format!("the contract's `idle_budget` admits {admitted_count}");
+    let (length, reason) = match end {
+        ActivityEnd::Timeout(timeout) => (format!("more than {timeout}"), budget),
+        ActivityEnd::EventCount(event_count) => (format!("{event_count} events"), budget),
+        ActivityEnd::Control => (
+            "the settlement timeout".to_owned(),
+            "it is no poll, because it does not do so on new clients".to_owned(),
+        ),
     };
     let message = format!(
-        "{node} is still active at {time}, after {length} without an edit or fault: its timer \
-         `{timer_name}` sent or wrote {firing_count} times in {window}, and the contract's \
-         `idle_budget` admits {admitted_count}"
+        "{node} was still active at {time}, after {length} without an edit or fault: its timer \
+         `{timer_name}` sent or wrote {firing_count} times in {window}, and {reason}"
     );
     create_node_violation(*node, &Check::EndlessActivity.to_string(), message)
 }

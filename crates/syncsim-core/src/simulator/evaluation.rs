@@ -46,6 +46,8 @@ impl<E: Engine> Simulation<'_, E> {
         let result = self.check_history(&settled, &mut coverage);
         self.world.counters.coverage = coverage;
         result?;
+        self.check_persistent_timers()?;
+        self.check_leaked_state()?;
         self.check_not_vacuous()
     }
 

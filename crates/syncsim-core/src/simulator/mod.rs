@@ -13,6 +13,8 @@ mod effect;
 mod evaluation;
 mod faults;
 mod file_system;
+mod flood;
+mod fresh_start;
 mod idle;
 mod instance;
 mod lifecycle;

@@ -129,6 +129,18 @@ impl<T: Copy> EventQueue<T> {
         Some((VirtualTime(entry.time), entry.item))
     }
 
+    /// Returns the items in no particular order.
+    pub(super) fn list_items(&self) -> impl Iterator<Item = T> {
+        let mut is_free = vec![false; self.entries.len()];
+        let mut index = self.free_head as usize;
+        while let Some(entry) = self.entries.get(index) {
+            is_free[index] = true;
+            index = entry.next as usize;
+        }
+        let entries = self.entries.iter().zip(is_free);
+        entries.filter_map(|(entry, is_free)| (!is_free).then_some(entry.item))
+    }
+
     /// Removes all items and returns them in order. Later items may have any time from `now` on.
     pub(super) fn take_all(&mut self, now: VirtualTime) -> Vec<(VirtualTime, T)> {
         let items = std::iter::from_fn(|| self.pop()).collect();

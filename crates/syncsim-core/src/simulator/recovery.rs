@@ -24,6 +24,9 @@ const MAX_WIPED_CLIENT_COUNT: usize = 8;
 /// No further client is wiped once the wiped ones must download as many edits as the plan has, and
 /// at least this many.
 const MIN_DOWNLOAD_LIMIT: usize = 2_000;
+/// In one of this many seeds all clients are wiped and the backend restarts again, so that only its
+/// storage can serve them.
+const FULL_WIPE_INTERVAL: u64 = 8;
 /// With more clients, the wiped ones are not among the restarted ones, and one stage serves both.
 /// A stage costs the heartbeats of all clients.
 const MAX_TWO_STAGE_CLIENT_COUNT: usize = 32;
@@ -58,6 +61,9 @@ impl<E: Engine> Simulation<'_, E> {
         if has_two_stages && !new_clients.is_empty() {
             self.begin_recovery_stage();
             self.start_with_empty_disks(&new_clients)?;
+            if self.wipes_all_clients() && self.survives_fault(FaultKind::BackendCrash) {
+                self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Keep)?;
+            }
             self.finish_recovery_stage()?;
         }
         self.check_started_clients(settled, &new_clients, StartKind::New)
@@ -146,11 +152,24 @@ impl<E: Engine> Simulation<'_, E> {
     fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
         match self.implicit_member {
             Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
+            None if self.wipes_all_clients() => {
+                self.plan.clients.iter().map(|client| client.id).collect()
+            }
             None if self.survives_fault(FaultKind::Wipe) => {
                 self.select_wiped_clients(excluded_clients)
             }
             Some(_) | None => Vec::new(),
         }
+    }
+
+    fn wipes_all_clients(&self) -> bool {
+        let key = self.world.seed_key.derive_named("full wipe");
+        let levels = &self.contract.acknowledgement_levels;
+        key.draw_below(FULL_WIPE_INTERVAL) == 0
+            && self.implicit_member.is_none()
+            && self.survives_fault(FaultKind::Wipe)
+            && self.plan.clients.len() <= MAX_WIPED_CLIENT_COUNT
+            && levels.contains(&AcknowledgementLevel::Backend)
     }
 
     /// Selects a member of each notebook, the notebook with the most edits first, within a bound on

@@ -63,7 +63,7 @@ impl<E: Engine> Simulation<'_, E> {
             self.check_unchanged(&at_timeout, &sample, start, &baseline)?;
         }
         self.run_until(start + period)?;
-        self.wait_until_idle(timeout)?;
+        self.wait_for_settled_timers(timeout)?;
         self.check_connection_growth(&connection_counts)?;
         self.drain_events()?;
         let after_drain = self.observe_clients(&all_clients)?;

@@ -67,6 +67,7 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) has_visible_edit: bool,
     pub(super) event_limit: u64,
     pub(super) idle: IdleState,
+    pub(super) next_backlog_check_bytes: u64,
     max_causal_depth: u32,
 }
 
@@ -103,6 +104,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             has_visible_edit: false,
             event_limit: plan.event_limit,
             idle: IdleState::default(),
+            next_backlog_check_bytes: super::flood::FIRST_CHECK_BYTES,
             max_causal_depth: MAX_CAUSAL_DEPTH.max(planned_edit_count * MAX_CAUSAL_DEPTH_PER_EDIT),
         }
     }
@@ -454,6 +456,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
             },
         );
         self.world.payloads.release(payload, buffer);
+        if self.world.payloads.get_backlog_bytes() >= self.next_backlog_check_bytes {
+            return result.and_then(|()| self.check_message_backlog());
+        }
         result
     }
 

@@ -15,7 +15,7 @@ use crate::plans::*;
 use crate::scripted_engine::*;
 
 const DAY_MILLIS: u64 = 86_400_000;
-const ENDLESS_ACTIVITY: &str = "settlement/endless_activity";
+pub const ENDLESS_ACTIVITY: &str = "settlement/endless_activity";
 
 type Tick = fn(&mut State, &mut Context<'_>);
 
@@ -49,17 +49,17 @@ fn add_ticks(
     }
 }
 
-fn send_pings(state: &mut State, context: &mut Context<'_>) {
+pub fn send_pings(state: &mut State, context: &mut Context<'_>) {
     for &connection in &state.connections {
         context.send(connection, b"ping");
     }
 }
 
-fn write_value(_: &mut State, context: &mut Context<'_>) {
+pub fn write_value(_: &mut State, context: &mut Context<'_>) {
     context.put_value(b"tick", b"value");
 }
 
-fn has_phase(execution: &Execution, expected: &str) -> bool {
+pub fn has_phase(execution: &Execution, expected: &str) -> bool {
     let mut records = execution.recording.records.iter();
     records.any(|record| matches!(&record.event, TraceEvent::Phase { name } if name == expected))
 }
@@ -70,7 +70,7 @@ fn default_budget_admits_polling_and_no_livelock() {
     let backend = Trigger::Start(NodeId::Backend);
     let send_many_pings: Tick = |state, context| (0..20).for_each(|_| send_pings(state, context));
     let sync_disk: Tick = |_, context| _ = context.start_sync(SyncScope::All);
-    let cases: [(Trigger, u64, Tick, &str); 12] = [
+    let cases: [(Trigger, u64, Tick, &str); 13] = [
         (client, 100, send_pings, "pass"),
         (client, 1_000, send_many_pings, "pass"),
         (client, 1_000, write_value, "pass"),
@@ -81,7 +81,8 @@ fn default_budget_admits_polling_and_no_livelock() {
         (Trigger::Edit, 500, send_pings, ENDLESS_ACTIVITY),
         (Trigger::Edit, 1, write_value, ENDLESS_ACTIVITY),
         (client, 20, send_pings, ENDLESS_ACTIVITY),
-        (client, 500, write_value, ENDLESS_ACTIVITY),
+        (client, 500, write_value, "pass"),
+        (Trigger::Edit, 2_000, write_value, ENDLESS_ACTIVITY),
         (backend, 20, send_pings, ENDLESS_ACTIVITY),
     ];
     for (trigger, period_millis, on_tick, expected) in cases {
@@ -130,7 +131,7 @@ fn contract_can_raise_the_idle_budget_or_disable_the_check() {
         ..default_contract
     };
     for (contract, expected_count) in [(raised, Some(&1)), (disabled, None)] {
-        let script = add_ticks(Trigger::Edit, 500, write_value);
+        let script = add_ticks(Trigger::Edit, 500, send_pings);
         let execution = execute_with_contract(&create_one_edit_plan(), contract, script);
         assert_eq!(execution.describe_outcome(), "pass");
         let check_counts = &execution.result.coverage.check_counts;
@@ -150,7 +151,7 @@ fn compaction_in_many_steps_after_the_timeout_passes() {
 }
 
 /// Returns a plan of a week with an edit every 5 minutes of its first hours.
-fn create_busy_plan(first_step: Action) -> Plan {
+pub fn create_busy_plan(first_step: Action) -> Plan {
     let edits = (0..40).map(|index| (1_000 + index * 300_000, create_edit(AUTHOR)));
     let mut plan = create_plan([(0, first_step)].into_iter().chain(edits));
     plan.barrier = to_duration(7 * DAY_MILLIS).into();

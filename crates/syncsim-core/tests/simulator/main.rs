@@ -9,6 +9,7 @@ mod linux_file_system;
 mod network;
 mod oracles;
 mod plans;
+mod polling;
 mod random_keys;
 mod scripted_engine;
 mod settlement;

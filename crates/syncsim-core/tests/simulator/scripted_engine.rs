@@ -382,6 +382,17 @@ pub fn execute_unobserved(
     execute_plan(&engine, plan, Box::new(syncsim_core::trace::NullObserver))
 }
 
+/// Executes once and records nothing, for a script with very many events.
+pub fn execute_unrecorded(
+    plan: &Plan,
+    script: impl Fn(&mut State, &mut Context<'_>, Call<'_>) + 'static,
+) -> Execution {
+    Execution {
+        result: execute_unobserved(plan, script),
+        recording: Recording::default(),
+    }
+}
+
 /// Also checks that observing an execution does not change its result.
 pub fn execute_with_contract(
     plan: &Plan,

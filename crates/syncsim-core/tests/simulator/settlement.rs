@@ -143,6 +143,38 @@ fn endless_messages_fail_however_slow_or_wide_the_loop_is() {
 }
 
 #[test]
+fn flood_before_the_barrier_fails_before_it_reaches_a_limit() {
+    for (reply_count, payload_bytes, is_synced) in [
+        (2, 4, false),
+        (50, 4, false),
+        (2, 50_000, false),
+        (8, 4, true),
+    ] {
+        let payload = vec![u8::MAX; payload_bytes];
+        let mut plan = create_one_edit_plan();
+        plan.barrier = to_duration(3_600_000).into();
+        plan.event_limit = 1_000_000;
+        let result = execute_unrecorded(&plan, move |state, context, call| {
+            let connection = match call {
+                Call::Edit(_) => *state.connections.first().unwrap(),
+                Call::Event(Event::Message {
+                    connection,
+                    payload: [u8::MAX, ..],
+                    ..
+                }) => connection,
+                _ => return run_correct_engine(state, context, call),
+            };
+            if is_synced {
+                save_items(state, context);
+            }
+            (0..reply_count).for_each(|_| context.send(connection, &payload));
+        });
+        assert_eq!(result.describe_outcome(), "settlement/endless_messages");
+        assert!(result.get_violation().message.contains("multiply"));
+    }
+}
+
+#[test]
 fn timer_loop_without_delay_fails() {
     assert_eq!(
         execute_with_ticks(0, |_, _| {}).describe_outcome(),

@@ -71,3 +71,10 @@ fn showing_a_cycle_of_parents_until_a_move_is_confirmed_fails() {
     let defect = "unconfirmed_move_unchecked";
     assert_defect_is_reported(defect, QUICK, Oracle::View, "parent_cycle");
 }
+
+#[test]
+fn backend_that_reads_its_storage_but_serves_a_static_fails() {
+    for seeds in [QUICK, WITHOUT_FAULTS] {
+        assert_defect_is_reported("backend_serves_static", seeds, Oracle::View, "leaked_state");
+    }
+}

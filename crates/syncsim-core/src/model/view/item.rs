@@ -36,6 +36,8 @@ pub(crate) struct ItemCells {
     /// Under such a policy, the hashes of all versions before the first conflict, and the last one.
     versions: BTreeSet<u128>,
     last_version: Option<u128>,
+    /// The hash of the item in its latest whole read since its last edit, and that read's index.
+    pub(super) latest_read: Option<(u128, usize)>,
     /// It stays empty for a row.
     pub(in crate::model) note_cells: NoteCells,
 }
@@ -49,12 +51,14 @@ impl ItemCells {
             first_conflict_index: None,
             versions: BTreeSet::new(),
             last_version: None,
+            latest_read: None,
             note_cells: NoteCells::default(),
         }
     }
 
     /// The following writes belong to the edit of `record`, which has the ledger index `index`.
     pub(super) fn begin_edit(&mut self, record: &EditRecord, index: u32) {
+        self.latest_read = None;
         self.edits.push(Origin {
             edit: record.id,
             index,

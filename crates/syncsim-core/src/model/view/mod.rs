@@ -141,12 +141,42 @@ impl ViewLog {
     }
 
     pub fn record_notebook<M: Model>(&mut self, reader: Reader, state: &NotebookState<M>) {
+        if M::VIEW_SCHEMA.is_none() {
+            return;
+        }
         for (&id, item) in state {
-            self.record_cells::<M>(reader, id, Some(item), false);
+            self.record_whole_item::<M>(reader, id, item);
         }
         self.record_absent_items::<M>(reader, |id| !state.contains_key(&id));
         if let Some(cycle) = M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(state)) {
             (self.invalid_read).get_or_insert((reader, cycle[0], InvalidValue::ParentCycle(cycle)));
+        }
+    }
+
+    /// Most items of a notebook are as in the previous read of any client, and share its values.
+    fn record_whole_item<M: Model>(&mut self, reader: Reader, id: ItemId, item: &M::Item) {
+        let hash = hash_value(item);
+        let previous = self.items.get(&id).and_then(|cells| cells.latest_read);
+        if let Some((_, index)) = previous.filter(|previous| previous.0 == hash) {
+            let read = &self.reads[index];
+            // Whether text may end inside an atom depends on the reading process.
+            let is_same_start = read.reader.client == reader.client
+                && read.reader.start_count == reader.start_count;
+            if read.reader.notebook == reader.notebook
+                && (is_same_start || !self.get_values(read).contains(&Value::UNDETERMINED))
+            {
+                let values = read.values.clone();
+                return self.reads.push(ItemRead {
+                    reader,
+                    item: id,
+                    values,
+                });
+            }
+        }
+        let index = self.reads.len();
+        self.record_cells::<M>(reader, id, Some(item), false);
+        if let Some(cells) = self.items.get_mut(&id).filter(|_| self.reads.len() > index) {
+            cells.latest_read = Some((hash, index));
         }
     }
 

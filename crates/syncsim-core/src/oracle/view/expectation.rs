@@ -10,12 +10,12 @@ use crate::time::VirtualTime;
 #[derive(Clone, Copy)]
 pub(super) struct ShownWrite {
     /// Its index in its cell.
-    write_index: usize,
+    pub write_index: usize,
     /// The first read that showed it, and the process that made that read.
     pub time: VirtualTime,
     pub start_count: u32,
     /// The latest process that showed it.
-    last_start_count: u32,
+    pub last_start_count: u32,
 }
 
 #[derive(Clone, Copy)]

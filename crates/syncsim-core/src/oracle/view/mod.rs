@@ -12,6 +12,7 @@ mod report;
 use std::collections::BTreeMap;
 
 use self::expectation::{Expectation, ShownWrite};
+pub(crate) use self::report::report_surviving_state;
 use crate::activity::ActivityLog;
 use crate::contract::{Check, Contract};
 use crate::id::ItemId;
@@ -84,8 +85,15 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
     let mut shown_writes = ShownWrites::new();
     let mut updates = Vec::new();
     let mut is_optimistic = evidence.promises_optimistic_reads();
+    // The reads of one notebook are consecutive.
+    let mut latest_reader = None;
+    let mut is_loaded = false;
     for read in &log.reads {
         let reader = read.reader;
+        let instant = Some((reader.client, reader.start_count, reader.time));
+        if std::mem::replace(&mut latest_reader, instant) != instant {
+            is_loaded = evidence.is_loaded(reader.client, reader.start_count, reader.time);
+        }
         let key = (reader.process, read.item);
         let context = ReadContext {
             evidence,
@@ -94,7 +102,7 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
             id: read.item,
             item: &log.items[&read.item],
             shown_cells: shown_writes.get(&key).map_or(&[], Vec::as_slice),
-            is_loaded: evidence.is_loaded(reader.client, reader.start_count, reader.time),
+            is_loaded,
             is_optimistic,
         };
         let values = log.get_values(read);
@@ -102,7 +110,7 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
             continue;
         }
         for (index, &value) in values.iter().enumerate() {
-            if value != Value::UNDETERMINED {
+            if value != Value::UNDETERMINED && !context.is_trivially_valid(index, value, counts) {
                 context.check_cell(index, value, counts)?;
                 is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
                 updates.extend(
@@ -124,6 +132,25 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
 }
 
 impl<'a> ReadContext<'a> {
+    /// Returns true for the common values that `check_cell` would accept and that show nothing new.
+    #[inline(always)]
+    fn is_trivially_valid(&self, index: usize, value: Value, counts: &mut CheckCounts) -> bool {
+        let cell = &self.item.cells[index];
+        let Some(Some(shown)) = self.shown_cells.get(index) else {
+            // Nothing is expected of the cell, and its value identifies no write.
+            return (value == Value::ABSENT || cell.kind == CellKind::TextDeletion)
+                && (cell.writes.iter()).all(|write| write.origin.client != self.reader.client);
+        };
+        // This process has shown the latest write before, which may replace any other.
+        let is_repeated = shown.last_start_count == self.reader.start_count
+            && cell.writes[shown.write_index].value == value
+            && (cell.writes.get(shown.write_index + 1))
+                .is_none_or(|next| next.origin.index >= self.reader.edit_count)
+            && self.evidence.activity.author_rejections.is_empty();
+        counts[Check::ReadRegressed as usize] += u64::from(is_repeated);
+        is_repeated
+    }
+
     fn check_cell(
         &self,
         index: usize,

@@ -3,7 +3,7 @@
 use super::expectation::Expectation;
 use super::{Evidence, ReadContext};
 use crate::contract::Check;
-use crate::id::{EditId, ItemId};
+use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::model::notebook::describe_cycle;
 use crate::model::view::{Cell, CellKind, InvalidValue, Reader, Value, Write};
 use crate::result::{Oracle, Violation, Witness};
@@ -83,6 +83,17 @@ pub(super) fn report_invalid_value(
         ),
         InvalidValue::ParentCycle(cycle) => report("parent_cycle", &describe_cycle(cycle), &[]),
     }
+}
+
+/// Reports a client that shows an edit although every process and disk has been replaced.
+pub(crate) fn report_surviving_state(client: ClientId, notebook: NotebookId) -> Box<Violation> {
+    let message = format!(
+        "{client} shows items of {notebook} after the backend and all clients have restarted with empty disks; the engine keeps state outside its nodes, for example in a static."
+    );
+    let mut violation = Violation::new(Oracle::View, Check::LeakedState.to_string(), message);
+    violation.witness.notebook = Some(notebook);
+    violation.witness.clients = vec![client];
+    violation
 }
 
 /// Names what `write` does, such as "the tag that edit 3 added".

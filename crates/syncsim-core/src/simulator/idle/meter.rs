@@ -3,10 +3,12 @@
 //! All endless activity passes through a timer, so timers are counted instead of messages. A poll is
 //! then one firing, however many round trips, notebooks and peers it involves.
 
+use std::cmp::Reverse;
+
 use crate::contract::Contract;
 use crate::id::NodeId;
 use crate::index::{IndexedVec, ProcessIndex};
-use crate::oracle::settlement::Overload;
+use crate::oracle::settlement::TimerActivity;
 use crate::plan::Plan;
 use crate::process_table::ProcessTable;
 use crate::simulator::timers::Timer;
@@ -16,10 +18,18 @@ use crate::time::{VirtualDuration, VirtualTime};
 /// Only a window of this length can show that the activity is within the budget.
 pub(super) const MIN_WINDOW: VirtualDuration = VirtualDuration::from_secs(30);
 const MINUTE: VirtualDuration = VirtualDuration::from_secs(60);
-/// Polling that no edit has started and that writes nothing gets this multiple of the budget.
+/// Polling gets this multiple of the budget.
 const POLLING_FACTOR: u64 = 10;
 /// A timer with a delay below about 8 ms only yields, often several times for one poll.
 const MAX_YIELD_MAGNITUDE: u8 = 13;
+const YIELDS_PER_POLL: u64 = 4;
+/// A loop through a timer with a delay below about 66 ms is no poll.
+const MAX_LOOP_MAGNITUDE: u8 = 16;
+/// A timer with a delay of about 17 s or more is slow. An engine may refresh or expire each item
+/// that way, and most events of a large plan are such heartbeats.
+pub(super) const MIN_SLOW_MAGNITUDE: u8 = 25;
+/// A timer that is active this often before the first edit is taken for a poll until settlement.
+const EARLY_POLL_COUNT: u64 = 8;
 /// The firings in one window that are admitted beyond the budget.
 const SLACK_COUNT: u64 = 5;
 const FIRINGS_PER_EDIT: u64 = 4;
@@ -38,6 +48,38 @@ impl HandlerOutput {
     pub(super) fn is_active(self) -> bool {
         self.peer_count > 0 || self.has_used_disk
     }
+}
+
+/// The timers of the backend, or of all clients, with one name and similar delays.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct TimerClass {
+    is_backend: bool,
+    name: &'static str,
+    delay_magnitude: u8,
+}
+
+/// Why a timer's activity is suspect, from the weakest reason to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Excess {
+    /// It is above the budget without any sign of an edit, or an edit has started endless writes
+    /// within the budget. It costs an execution no more than gossip.
+    Unexplained,
+    /// It is above the budget, and descends from an edit or leads to writes. It may still be a poll.
+    AboveBudget,
+    /// No poll may be this fast.
+    AbovePollingBudget,
+}
+
+/// A timer whose activity in one window is suspect.
+#[derive(Clone, Copy)]
+pub(super) struct Overload {
+    pub(super) class: TimerClass,
+    pub(super) excess: Excess,
+    /// Whether messages and short timers cause each other.
+    pub(super) is_loop: bool,
+    pub(super) activity: TimerActivity,
+    pub(super) window_end: VirtualTime,
+    process: ProcessIndex,
 }
 
 /// The timers of one process with one name and similar delays.
@@ -68,6 +110,8 @@ struct ProcessLoad {
 /// The activity in the current window.
 pub(in crate::simulator) struct TimerMeter {
     pub(super) next_check_event_count: u64,
+    /// They start no probe. Settlement still judges them.
+    pub(super) polling_timers: Vec<TimerClass>,
     firings_per_minute: u64,
     window_start: VirtualTime,
     initial_edit_count: usize,
@@ -108,6 +152,7 @@ impl TimerMeter {
         });
         Self {
             next_check_event_count: 0,
+            polling_timers: Vec::new(),
             firings_per_minute: contract.idle_budget.into(),
             window_start: VirtualTime::default(),
             initial_edit_count: 0,
@@ -126,7 +171,7 @@ impl TimerMeter {
 
     /// The backend's budget is for each membership, so its firing counts once for each peer.
     #[inline]
-    pub(super) fn record_timer(&mut self, timer: &Timer, handler: &RunningHandler) {
+    pub(super) fn record_timer(&mut self, timer: &Timer, handler: &RunningHandler, has_edit: bool) {
         let process = &mut self.processes[timer.process];
         let count = match process.is_backend {
             true => handler.output.peer_count.max(1).into(),
@@ -155,6 +200,12 @@ impl TimerMeter {
         load.edit_firing_count += count * u64::from(is_from_edit);
         load.loop_firing_count += u64::from(is_in_loop);
         load.edit_loop_firing_count += u64::from(is_in_loop && is_from_edit);
+        if !has_edit && load.firing_count >= EARLY_POLL_COUNT {
+            let class = load.get_class(process.is_backend);
+            if !self.polling_timers.contains(&class) {
+                self.polling_timers.push(class);
+            }
+        }
     }
 
     /// Returns the count of fast cycles of a timer that `handler` sets with a `delay` above 0.
@@ -174,30 +225,50 @@ impl TimerMeter {
 }
 
 impl TimerLoad {
-    /// Returns pairs of a count of firings and the multiple of the budget that it may reach.
-    /// `change_count` is the number of changes of this process's and of the backend's disk.
-    fn list_limits(&self, process: &ProcessLoad, change_count: u64) -> [(u64, u64); 3] {
+    fn get_class(&self, is_backend: bool) -> TimerClass {
+        TimerClass {
+            is_backend,
+            name: self.name,
+            delay_magnitude: self.delay_magnitude,
+        }
+    }
+
+    /// Returns the limits, the strongest first: a count of firings, and the multiple of the budget
+    /// that it may reach.
+    fn list_limits(&self, process: &ProcessLoad, is_writing: bool) -> [(Excess, u64, u64); 6] {
         let strict_multiple = process.notebook_count.max(1);
         let polling_multiple = POLLING_FACTOR * strict_multiple;
-        let is_writing = 2 * change_count >= self.firing_count;
-        let loop_limit = match is_writing {
-            true => (self.loop_firing_count, 1),
-            false => (self.edit_loop_firing_count, 1),
+        let is_yield = self.delay_magnitude <= MAX_YIELD_MAGNITUDE;
+        let loop_count = match is_writing {
+            true => self.loop_firing_count,
+            false => self.edit_loop_firing_count,
         };
-        let (edit_multiple, multiple) = if self.delay_magnitude <= MAX_YIELD_MAGNITUDE {
-            (polling_multiple, polling_multiple)
-        } else if is_writing {
+        let is_short = !is_yield && self.delay_magnitude <= MAX_LOOP_MAGNITUDE;
+        let short_loop_count = if is_short { loop_count } else { 0 };
+        let (max_multiple, base_multiple) = match is_yield {
+            true => (YIELDS_PER_POLL * polling_multiple, polling_multiple),
+            false => (polling_multiple, strict_multiple),
+        };
+        let gossip_multiple = match is_writing {
             // A client may store what each of its peers gossips.
-            let gossip_multiple = process.peer_count.clamp(strict_multiple, polling_multiple);
-            (strict_multiple, gossip_multiple)
-        } else {
-            (strict_multiple, polling_multiple)
+            true => process.peer_count.clamp(base_multiple, polling_multiple),
+            false => polling_multiple,
         };
         [
-            loop_limit,
-            (self.edit_firing_count, edit_multiple),
-            (self.firing_count, multiple),
+            (Excess::AbovePollingBudget, self.firing_count, max_multiple),
+            (Excess::AbovePollingBudget, short_loop_count, POLLING_FACTOR),
+            (Excess::AboveBudget, loop_count, 1),
+            (Excess::AboveBudget, self.edit_firing_count, base_multiple),
+            (Excess::AboveBudget, self.firing_count, gossip_multiple),
+            (Excess::Unexplained, self.firing_count, base_multiple),
         ]
+    }
+
+    /// Returns true if the timer descends from an edit and was active throughout `window`.
+    fn is_continuous(&self, window: VirtualDuration) -> bool {
+        self.delay_magnitude < MIN_SLOW_MAGNITUDE
+            && (self.edit_firing_count + 1) << self.delay_magnitude >= window.0
+            && self.edit_firing_count > 0
     }
 }
 
@@ -216,8 +287,21 @@ impl World {
         }
     }
 
-    /// Returns the timer that is furthest above its budget in the current window.
-    pub(super) fn find_overload(&self) -> Option<Overload> {
+    /// Returns true if the timer of `overload` has at least half of that rate in the current window.
+    pub(super) fn has_similar_activity(&self, overload: &Overload) -> bool {
+        let meter = &self.timer_meter;
+        let window = self.now - meter.window_start;
+        let load = &meter.processes[overload.process];
+        let expected = u128::from(overload.activity.firing_count) * u128::from(window.0);
+        load.timers.iter().any(|timer| {
+            timer.get_class(load.is_backend) == overload.class
+                && 2 * u128::from(timer.firing_count) * u128::from(overload.activity.window.0)
+                    >= expected
+        })
+    }
+
+    /// Returns the worst overload of each class of timers in the current window, the worst first.
+    pub(super) fn list_overloads(&self) -> Vec<Overload> {
         let meter = &self.timer_meter;
         let window = self.now - meter.window_start;
         let budget = u128::from(meter.firings_per_minute) * u128::from(window.0);
@@ -241,19 +325,50 @@ impl World {
             for timer in &load.timers {
                 let change_count =
                     backend_change_count + u64::from(!is_backend) * count_changes(process);
-                for (firing_count, multiple) in timer.list_limits(load, change_count) {
-                    let admitted_count = budget.saturating_mul(multiple).saturating_add(slack);
-                    overloads.extend((firing_count > admitted_count).then_some(Overload {
+                let is_writing = 2 * change_count >= timer.firing_count;
+                let limits = timer.list_limits(load, is_writing).into_iter();
+                let exceeded_limit = limits
+                    .map(|(excess, count, multiple)| {
+                        let admitted_count = budget.saturating_mul(multiple).saturating_add(slack);
+                        (excess, count, admitted_count)
+                    })
+                    .find(|(_, count, admitted_count)| count > admitted_count);
+                let rewrite_limit = (is_writing && timer.is_continuous(window)).then_some((
+                    Excess::Unexplained,
+                    timer.edit_firing_count,
+                    0,
+                ));
+                let Some((excess, firing_count, admitted_count)) = exceeded_limit.or(rewrite_limit)
+                else {
+                    continue;
+                };
+                overloads.push(Overload {
+                    class: timer.get_class(is_backend),
+                    excess,
+                    is_loop: excess != Excess::Unexplained && timer.loop_firing_count > 0,
+                    activity: TimerActivity {
                         node: self.get_node_id(process),
                         timer_name: timer.name,
                         firing_count,
                         admitted_count,
                         window,
-                    }));
-                }
+                    },
+                    window_end: self.now,
+                    process,
+                });
             }
         }
-        (overloads.into_iter())
-            .max_by_key(|overload| overload.firing_count - overload.admitted_count)
+        overloads.sort_by_key(
+            |Overload {
+                 excess, activity, ..
+             }| { Reverse((*excess, activity.firing_count - activity.admitted_count)) },
+        );
+        let mut classes = Vec::new();
+        overloads.retain(|overload| {
+            let is_first = !classes.contains(&overload.class);
+            classes.extend(is_first.then_some(overload.class));
+            is_first
+        });
+        overloads
     }
 }

@@ -2,14 +2,16 @@
 //!
 //! `meter` compares each timer's activity with the contract's idle budget. Being above it is no
 //! failure by itself, because edits and faults cause work. It is one if it lasts although no edit or
-//! fault follows. Before the barrier that is tested by a probe, which interrupts the plan.
+//! fault follows. Before the barrier that is tested by a probe, which interrupts the plan. Activity
+//! that lasts may still be a poll, which `control` decides.
 
 mod connection_leak;
+mod control;
 mod meter;
 mod probe;
 mod reconnect_loop;
 
-use self::meter::MIN_WINDOW;
+use self::meter::{Excess, MIN_SLOW_MAGNITUDE, MIN_WINDOW, Overload};
 pub(super) use self::meter::{HandlerOutput, TimerMeter};
 pub(super) use self::reconnect_loop::ReconnectMeter;
 use super::pending::{Pending, PendingKind};
@@ -18,12 +20,9 @@ use super::timers::Timer;
 use super::world::World;
 use crate::contract::Check;
 use crate::engine::Engine;
-use crate::oracle::settlement::{self, ActivityEnd, Overload};
+use crate::oracle::settlement::{self, ActivityEnd};
 use crate::time::VirtualTime;
 
-/// A timer with a delay of about 17 s or more is not metered, unless it descends from an edit. An
-/// engine may refresh each item that way, and most events of a large plan are such heartbeats.
-const MIN_EXEMPT_MAGNITUDE: u8 = 25;
 /// The meter is evaluated after this many events, plus `CHECK_EVENTS_PER_PROCESS` for each process.
 const CHECK_EVENT_COUNT: u64 = 10_000;
 const CHECK_EVENTS_PER_PROCESS: u64 = 10;
@@ -43,9 +42,11 @@ const CONFIRMING_WINDOW_COUNT: u32 = 4;
 /// What the simulation knows about activity above the idle budget.
 #[derive(Default)]
 pub(super) struct IdleState {
-    /// Set if the latest complete window, or the current one, is above the budget.
-    overload: Option<Overload>,
-    /// The events since `overload` was set, or since `fault_end` if that is later.
+    /// Those of the latest complete window, or of the current one, the worst first.
+    overloads: Vec<Overload>,
+    /// Those that outlasted settlement, and that a control run has yet to judge.
+    persistent_overloads: Vec<Overload>,
+    /// The events since there is an urgent overload, or since `fault_end` if that is later.
     overload_event_count: u64,
     /// The time and the event count of the latest evaluation.
     last_check: (VirtualTime, u64),
@@ -62,7 +63,7 @@ impl World {
             .reconnect_meter
             .record_timer(timer);
         let is_exempt =
-            timer.delay_magnitude >= MIN_EXEMPT_MAGNITUDE && !self.handler.cause.is_from_edit();
+            timer.delay_magnitude >= MIN_SLOW_MAGNITUDE && !self.handler.cause.is_from_edit();
         if !is_exempt && self.handler.output.is_active() {
             self.record_active_timer(timer);
         }
@@ -70,7 +71,9 @@ impl World {
 
     #[inline(never)]
     fn record_active_timer(&mut self, timer: &Timer) {
-        self.timer_meter.record_timer(timer, &self.handler);
+        let has_edit = !self.ledger.get_records().is_empty();
+        self.timer_meter
+            .record_timer(timer, &self.handler, has_edit);
         if self.event_count >= self.timer_meter.next_check_event_count {
             let interval =
                 CHECK_EVENT_COUNT + CHECK_EVENTS_PER_PROCESS * self.processes.len() as u64;
@@ -91,7 +94,7 @@ impl<E: Engine> Simulation<'_, E> {
     #[cold]
     pub(super) fn check_timer_activity(&mut self) -> Result<(), Abort> {
         self.evaluate_meter();
-        let Some(overload) = &self.idle.overload else {
+        let Some(overload) = self.find_urgent_overload() else {
             return Ok(());
         };
         let event_count = self.idle.overload_event_count;
@@ -114,21 +117,62 @@ impl<E: Engine> Simulation<'_, E> {
         Err(self.report_overload(overload, ActivityEnd::EventCount(event_count)))
     }
 
-    /// Runs until the activity is within the budget. Fails if it stays above it beyond `timeout`.
-    pub(super) fn wait_until_idle(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
+    /// Ends the quiescence period. Call `check_persistent_timers` after the other oracles.
+    pub(super) fn wait_for_settled_timers(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
+        self.idle.persistent_overloads = self.wait_until_idle(timeout, |_| true)?;
+        Ok(())
+    }
+
+    /// Runs until no overload that `is_selected` accepts is left. Returns those that outlast
+    /// `timeout`, or fails if no poll could explain one.
+    fn wait_until_idle(
+        &mut self,
+        timeout: VirtualTime,
+        is_selected: impl Fn(&Overload) -> bool,
+    ) -> Result<Vec<Overload>, Abort> {
         let mut late_window_count = 0;
+        let mut excessive_window_count = 0;
+        let mut persistent_overloads: Vec<Overload> = Vec::new();
         loop {
             self.evaluate_meter();
-            let Some(overload) = &self.idle.overload else {
-                return Ok(());
+            let overloads = &self.idle.overloads;
+            let excessive =
+                (overloads.first()).filter(|first| first.excess == Excess::AbovePollingBudget);
+            let has_persisted = |overload: &&Overload| {
+                let mut earlier = persistent_overloads.iter();
+                late_window_count == 0 || earlier.any(|earlier| earlier.class == overload.class)
             };
-            if late_window_count == CONFIRMING_WINDOW_COUNT {
-                let end = ActivityEnd::Timeout(self.get_settlement_timeout());
-                return Err(self.report_overload(overload, end));
+            let selected = overloads.iter().filter(|overload| is_selected(overload));
+            persistent_overloads = selected.filter(has_persisted).copied().collect();
+            match excessive {
+                Some(overload) if excessive_window_count == CONFIRMING_WINDOW_COUNT => {
+                    let end = ActivityEnd::Timeout(self.get_settlement_timeout());
+                    return Err(self.report_overload(overload, end));
+                }
+                Some(_) => excessive_window_count += u32::from(self.world.now >= timeout),
+                None if persistent_overloads.is_empty()
+                    || late_window_count >= CONFIRMING_WINDOW_COUNT =>
+                {
+                    return Ok(persistent_overloads);
+                }
+                None => excessive_window_count = 0,
             }
             late_window_count += u32::from(self.world.now >= timeout);
             self.run_until(self.world.now + MIN_WINDOW)?;
         }
+    }
+
+    /// Returns the worst overload that may be too costly to wait for: during the plan one that needs
+    /// a probe, and afterwards one that no poll could explain.
+    fn find_urgent_overload(&self) -> Option<&Overload> {
+        let polling_timers = &self.world.timer_meter.polling_timers;
+        (self.idle.overloads.iter()).find(|overload| match overload.excess {
+            Excess::AbovePollingBudget => true,
+            Excess::AboveBudget => {
+                self.idle.fault_end.is_none() && !polling_timers.contains(&overload.class)
+            }
+            Excess::Unexplained => false,
+        })
     }
 
     fn restart_idle_measurement(&mut self, fault_end: Option<VirtualTime>) {
@@ -136,6 +180,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.idle = IdleState {
             last_check: (self.world.now, self.world.event_count),
             probe_count: self.idle.probe_count,
+            persistent_overloads: std::mem::take(&mut self.idle.persistent_overloads),
             fault_end,
             ..IdleState::default()
         };
@@ -144,17 +189,22 @@ impl<E: Engine> Simulation<'_, E> {
     fn evaluate_meter(&mut self) {
         let now = self.world.now;
         let is_enabled = self.contract.is_check_enabled(Check::EndlessActivity);
-        let overload = self.world.find_overload().filter(|_| is_enabled);
+        let overloads = match is_enabled {
+            true => self.world.list_overloads(),
+            false => Vec::new(),
+        };
         let is_complete = self.world.is_meter_window_complete();
-        let idle = &mut self.idle;
-        if overload.is_some() || is_complete {
-            idle.overload = overload;
+        let get_worst_excess = |overloads: &[Overload]| Some(overloads.first()?.excess);
+        if is_complete || get_worst_excess(&overloads) >= get_worst_excess(&self.idle.overloads) {
+            self.idle.overloads = overloads;
         }
+        let is_urgent = self.find_urgent_overload().is_some();
+        let idle = &mut self.idle;
         let (last_time, last_event_count) =
             std::mem::replace(&mut idle.last_check, (now, self.world.event_count));
         let has_passed_fault_end =
             (idle.fault_end).is_some_and(|end| (last_time..now).contains(&end));
-        if idle.overload.is_none() || has_passed_fault_end {
+        if !is_urgent || has_passed_fault_end {
             idle.overload_event_count = 0;
         } else {
             idle.overload_event_count += self.world.event_count - last_event_count;
@@ -164,17 +214,21 @@ impl<E: Engine> Simulation<'_, E> {
         }
     }
 
-    fn compute_convergence_event_limit(&self) -> u64 {
+    /// Returns the number of pairs of an edit so far and a member of its notebook.
+    pub(super) fn count_edit_deliveries(&self) -> u64 {
         let records = self.world.ledger.get_records().iter();
-        let delivery_count: usize = records
-            .map(|record| self.groups[&record.notebook].len())
-            .sum();
+        records
+            .map(|record| self.groups[&record.notebook].len() as u64)
+            .sum()
+    }
+
+    pub(super) fn compute_convergence_event_limit(&self) -> u64 {
         CONVERGENCE_EVENT_COUNT
             + CONVERGENCE_EVENTS_PER_CLIENT * self.plan.clients.len() as u64
-            + CONVERGENCE_EVENTS_PER_DELIVERY * delivery_count as u64
+            + CONVERGENCE_EVENTS_PER_DELIVERY * self.count_edit_deliveries()
     }
 
     fn report_overload(&self, overload: &Overload, end: ActivityEnd) -> Abort {
-        settlement::report_endless_activity(overload, self.world.now, end).into()
+        settlement::report_endless_activity(&overload.activity, overload.window_end, end).into()
     }
 }

@@ -1,10 +1,11 @@
 //! Interrupting a plan to see whether activity above the idle budget ends without edits and faults.
 //!
 //! A probe is an early barrier. A livelock fails there, before it has filled the memory. Any other
-//! engine becomes idle, and the plan continues, delayed by the length of the probe.
+//! engine becomes idle or is found to poll, and the plan continues, delayed by the length of the probe.
 
 use std::mem::take;
 
+use super::meter::Excess;
 use crate::engine::Engine;
 use crate::plan::{Action, Plan};
 use crate::simulator::pending::{Internal, PendingKind};
@@ -29,10 +30,19 @@ impl<E: Engine> Simulation<'_, E> {
             .map(|process| take(&mut process.armed_crashes))
             .collect();
 
-        let overload = self.idle.overload.take();
+        let overloads = take(&mut self.idle.overloads);
         let timeout = self.end_faults()?;
-        self.idle.overload = overload;
-        self.wait_until_idle(timeout)?;
+        self.idle.overloads = overloads;
+        let polling_timers = self.world.timer_meter.polling_timers.clone();
+        let overloads = self.wait_until_idle(timeout, |overload| {
+            overload.excess != Excess::Unexplained && !polling_timers.contains(&overload.class)
+        })?;
+        let classes = overloads.iter().map(|overload| overload.class);
+        self.world.timer_meter.polling_timers.extend(classes);
+        // The plan can continue after a control run only if the engine survives its restarts.
+        if self.survives_all_crashes() {
+            self.run_controls(overloads)?;
+        }
 
         self.begin_phase("plan");
         self.restart_idle_measurement(None);

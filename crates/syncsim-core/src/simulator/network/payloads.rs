@@ -8,6 +8,8 @@ const MAX_REUSED_CAPACITY: usize = 1024;
 const MAX_INLINE_BYTES: usize = 7;
 /// The last byte of the ID of a payload that is not inline.
 const BUFFER_MARKER: u8 = u8::MAX;
+/// About the memory that a message needs besides its payload.
+const MESSAGE_OVERHEAD_BYTES: u64 = 64;
 
 /// An inline payload with its length in the last byte, or a buffer's index in the first four bytes.
 #[derive(Clone, Copy)]
@@ -35,11 +37,19 @@ impl PayloadId {
 pub(in crate::simulator) struct Payloads {
     buffers: Vec<Vec<u8>>,
     free_indexes: Vec<u32>,
+    backlog_bytes: u64,
 }
 
 impl Payloads {
+    /// Returns about the memory of all messages that have not been delivered or dropped.
+    #[inline(always)]
+    pub(in crate::simulator) fn get_backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+
     #[inline(always)]
     pub(in crate::simulator) fn insert(&mut self, payload: &[u8]) -> PayloadId {
+        self.backlog_bytes += MESSAGE_OVERHEAD_BYTES;
         let get_shifted_byte = |index: usize| u64::from(payload[index]) << (8 * index);
         let content = match payload.len() {
             // These lengths are common and unpredictable, so they share one path without a loop.
@@ -60,6 +70,7 @@ impl Payloads {
 
     #[inline]
     fn insert_buffer(&mut self, payload: &[u8]) -> PayloadId {
+        self.backlog_bytes += payload.len() as u64;
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.buffers.push(Vec::new());
             self.buffers.len() as u32 - 1
@@ -70,6 +81,7 @@ impl Payloads {
 
     pub(super) fn duplicate(&mut self, id: PayloadId) -> PayloadId {
         let Some(buffer) = self.take(id) else {
+            self.backlog_bytes += MESSAGE_OVERHEAD_BYTES;
             return id;
         };
         let copy = self.insert(&buffer);
@@ -92,9 +104,11 @@ impl Payloads {
 
     #[inline(always)]
     pub(in crate::simulator) fn release(&mut self, id: PayloadId, buffer: Option<Vec<u8>>) {
+        self.backlog_bytes -= MESSAGE_OVERHEAD_BYTES;
         let Some(mut buffer) = buffer else {
             return;
         };
+        self.backlog_bytes -= buffer.len() as u64;
         if buffer.capacity() <= MAX_REUSED_CAPACITY {
             buffer.clear();
             self.buffers[id.get_buffer_index() as usize] = buffer;
