@@ -35,7 +35,9 @@ since the last step or delayed timer; past 5,000, or 20 an edit, it is a `settle
 The limit was 50,000 at first, but automerge-repo takes about 10 ms an event, so 3 of 2,000 seeds with
 a real message loop reached the 5-minute CPU timeout instead of failing `settlement`. The drain
 limit reports the same kind, because shrinking moves a loop from one limit to the other. A flood that
-doubles at each hop before the barrier still ends as `event_limit` or `memory_limit`.
+doubles at each hop before the barrier is found by the messages in flight. Their count alone would fail the retries
+that pile up during a delay of hours, so only those at a depth of 6 or more count: a retry, its sync, its broadcast and their
+acknowledgements stay below that. That alone missed 50 replies to each message, which are 6 million at depth 4, so depth 3 has higher limits. The queue is scanned only when the backlog has grown by a quarter, from 8 MiB on.
 
 ## Recovery
 
@@ -87,8 +89,8 @@ The budget scales with a client's notebooks, because each may have its own timer
 with 50 notebooks, so a causal path that has alternated 255 times between a message and a short timer gets no scaling.
 Sends on broken connections are not counted, or retries during a half-open period would be.
 
-What remains ambiguous: a poll faster than 0.67 s whose timer an edit restarts fails, and a resend without writes on a
-periodic timer slower than 67 ms passes, because it is gossip.
+Rate and descent still failed a 500 ms poll whose timer an edit restarts or that writes, and passed a resend on a timer that had run
+since the start. See "Control runs" below.
 
 A busy plan never has 10 quiet minutes before its barrier, and retries under faults can reach any rate, so no threshold can
 judge it there. Moving the barrier forward can, but an engine that then calms down needs the rest of its plan. Executing
@@ -98,3 +100,23 @@ and the later steps are delayed. Each probe that finds nothing doubles the thres
 Four executions of full_scale.toml took 6,964 million instructions before these changes and 7,382 million with their first
 version. One recovery stage and a `Cause` of two words gave 7,196. Not metering slow timers that descend from no edit gave
 7,082, which is 1.7% more than before.
+
+## Control runs
+
+A poll and a livelock can have the same rate, descent and writes. They differ in whether the activity needs an edit.
+
+| Option | Result |
+| --- | --- |
+| Excuse a timer that was active before the first edit | The first edit may come at once, and shrinking moves it there. Kept only to spare such timers the probe. |
+| Excuse a timer that was ever set outside an edit's causal path | An echo that a reconnect restarts would pass. |
+| A second simulation without edits | It would share statics and the child process with the first. |
+| Restart everything on empty disks, and compare the timer's rate | Chosen. |
+
+Gossip that skips empty notebooks is silent in that run, so a second one keeps the backend's disk. At settlement the runs follow the
+other oracles, because restarts would repair what those look for. A probe cannot wait, since an echo would fill the memory: it restores
+the disks afterwards, which the oracles see as a crash and a restore of every device.
+
+Failing every resend that needs an edit, at any rate, was rejected: sending one's own operations again every few seconds is a correct
+design without acknowledgements. Endless writes have no such excuse, and fail from one in 17 s on.
+
+The same restart finds a backend that reads its storage and serves a static: its clients show items that no disk holds.

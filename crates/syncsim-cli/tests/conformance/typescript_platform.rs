@@ -26,6 +26,8 @@ const LOCAL_STORAGE_ADAPTER: &str = r#"
     sync: () => DELAY,
   };"#;
 
+const SCENARIO_WITHOUT_FAULTS: &str = "version = 1\nclient_count = 2\nedit_count = 10\nduration = \"10m\"\n[[notebooks]]\nnotebook_count = 1";
+
 fn run_command(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -124,5 +126,54 @@ fn row_that_is_listed_twice_fails() {
     assert_eq!(
         (violation.oracle, &*violation.kind),
         (Oracle::Model, "duplicated_item")
+    );
+}
+
+#[test]
+fn backend_that_never_loads_what_it_has_stored_fails() {
+    let mut executor = start_template_variant(
+        "function startBackend(node: BackendNode): void {",
+        "function startBackend(node: BackendNode): void {
+           const written = new Map<string, string>();
+           const { storage } = node;
+           node = { ...node, serveHttp: node.serveHttp.bind(node), storage: {
+             getText: (key) => written.get(key),
+             put: (key, value) => { written.set(key, value); storage.put(key, value); },
+             sync: () => storage.sync(),
+           } };",
+    );
+    let scenario = Scenario::parse(SCENARIO_WITHOUT_FAULTS).unwrap();
+    let (_, violation) = find_failure(&mut executor, &scenario, 1);
+    assert_eq!(
+        (violation.oracle, &*violation.kind),
+        (Oracle::Recovery, "new_client_differs")
+    );
+}
+
+#[test]
+fn note_with_a_repeated_tag_fails() {
+    let mut executor = start_template_variant(
+        "export default defineEngine({",
+        r#"export default defineEngine({
+             name: "repeated-tag",
+             model: "notebook",
+             contract: { editKinds: ["create_note"] },
+             startBackend() {},
+             startClient() {
+               const ids = [];
+               return {
+                 applyEdit: (_, edit) => void ids.push(edit.note),
+                 listItems: () => ids,
+                 readItem: () => ({ title: "", tags: ["a", "b", "a"], counter: 0, parent: null, body: "" }),
+               };
+             },
+           });
+           const unusedDefinition = ({"#,
+    );
+    let scenario = Scenario::parse(SCENARIO_WITHOUT_FAULTS).unwrap();
+    let (_, violation) = find_failure(&mut executor, &scenario, 1);
+    assert_eq!(
+        (violation.oracle, &*violation.kind),
+        (Oracle::Model, "duplicated_value")
     );
 }

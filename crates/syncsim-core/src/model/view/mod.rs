@@ -46,7 +46,7 @@ type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
 type ReadCells<I> = fn(&ItemCells, &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
 
 /// The circumstances of one read.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Reader {
     pub client: ClientId,
     pub process: ProcessIndex,
@@ -62,10 +62,11 @@ pub(crate) struct Reader {
 
 /// What one read showed of one item.
 pub(crate) struct ItemRead {
-    pub reader: Reader,
+    /// The index in `ViewLog::readers`. The items of one notebook read share it.
+    pub reader_index: u32,
     pub item: ItemId,
     /// The values of the item's leading cells in `ViewLog::values`. An absent item has only one.
-    values: Range<usize>,
+    values: Range<u32>,
 }
 
 /// The writes and the reads of one execution.
@@ -78,6 +79,7 @@ pub(crate) struct ViewLog {
     /// By ledger index, the item of each edit.
     pub edited_items: Vec<ItemId>,
     pub reads: Vec<ItemRead>,
+    readers: Vec<Reader>,
     values: Vec<Value>,
     /// The first read that is wrong whatever happens later.
     pub invalid_read: Option<(Reader, ItemId, InvalidValue)>,
@@ -93,7 +95,22 @@ impl ViewLog {
     }
 
     pub fn get_values(&self, read: &ItemRead) -> &[Value] {
-        &self.values[read.values.clone()]
+        &self.values[read.values.start as usize..read.values.end as usize]
+    }
+
+    pub fn get_reader(&self, read: &ItemRead) -> &Reader {
+        &self.readers[read.reader_index as usize]
+    }
+
+    fn push_read(&mut self, reader: Reader, item: ItemId, values: Range<u32>) {
+        if self.readers.last() != Some(&reader) {
+            self.readers.push(reader);
+        }
+        self.reads.push(ItemRead {
+            reader_index: self.readers.len() as u32 - 1,
+            item,
+            values,
+        });
     }
 
     /// Records the edit with the ledger index `index`. Its author has just read `seen_items`.
@@ -159,18 +176,14 @@ impl ViewLog {
         let previous = self.items.get(&id).and_then(|cells| cells.latest_read);
         if let Some((_, index)) = previous.filter(|previous| previous.0 == hash) {
             let read = &self.reads[index];
+            let earlier = self.get_reader(read);
             // Whether text may end inside an atom depends on the reading process.
-            let is_same_start = read.reader.client == reader.client
-                && read.reader.start_count == reader.start_count;
-            if read.reader.notebook == reader.notebook
+            let is_same_start =
+                earlier.client == reader.client && earlier.start_count == reader.start_count;
+            if earlier.notebook == reader.notebook
                 && (is_same_start || !self.get_values(read).contains(&Value::UNDETERMINED))
             {
-                let values = read.values.clone();
-                return self.reads.push(ItemRead {
-                    reader,
-                    item: id,
-                    values,
-                });
+                return self.push_read(reader, id, read.values.clone());
             }
         }
         let index = self.reads.len();
@@ -231,11 +244,7 @@ impl ViewLog {
             }
         };
         match result {
-            Ok(()) => self.reads.push(ItemRead {
-                reader,
-                item: id,
-                values: start..self.values.len(),
-            }),
+            Ok(()) => self.push_read(reader, id, start as u32..self.values.len() as u32),
             Err(invalid_value) => {
                 self.values.truncate(start);
                 self.invalid_read.get_or_insert((reader, id, invalid_value));

@@ -89,9 +89,8 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
     let mut latest_reader = None;
     let mut is_loaded = false;
     for read in &log.reads {
-        let reader = read.reader;
-        let instant = Some((reader.client, reader.start_count, reader.time));
-        if std::mem::replace(&mut latest_reader, instant) != instant {
+        let reader = *log.get_reader(read);
+        if latest_reader.replace(read.reader_index) != Some(read.reader_index) {
             is_loaded = evidence.is_loaded(reader.client, reader.start_count, reader.time);
         }
         let key = (reader.process, read.item);
