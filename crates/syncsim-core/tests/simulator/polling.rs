@@ -73,7 +73,7 @@ fn create_script(poll: Poll) -> impl Fn(&mut State, &mut Context<'_>, Call<'_>) 
                 match call {
                     Call::Start => _ = authors.borrow_mut().remove(&node),
                     Call::Edit(_) => _ = authors.borrow_mut().insert(node),
-                    Call::Event(_) => {}
+                    _ => {}
                 }
                 matches!(call, Call::Event(Event::ConnectionOpened { .. }))
                     || (matches!(call, Call::Edit(_)) && poll.is_restarted_by_edit)
