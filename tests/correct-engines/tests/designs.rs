@@ -53,6 +53,7 @@ test_designs! {
     last_writer_wins_rows,
     lazy_loading,
     live_query,
+    live_query_server_wins,
     long_backoff,
     memory_only,
     peer_to_peer,

@@ -132,6 +132,9 @@ impl<E: Engine> Simulation<'_, E> {
         let rejected_count = count_edits(Requirement::Rejected);
         // An engine may reject whatever is done offline.
         let min_count = MIN_CONCLUSIVE_EDIT_COUNT + self.world.activity.offline_edit_count as usize;
+        // Without optimistic reads, a crash can take any number of edits before one is visible.
+        let must_show_optional_edits =
+            records.len() >= min_count && self.get_evidence().promises_optimistic_reads();
         let message = if executed_count != planned_count {
             format!("only {executed_count} of the plan's {planned_count} edits were executed")
         } else if !has_required_edit && rejected_count >= min_count {
@@ -139,7 +142,7 @@ impl<E: Engine> Simulation<'_, E> {
                 "the engine rejected {rejected_count} of the plan's {planned_count} edits and kept none, so nothing was checked"
             )
         } else if !self.has_visible_edit
-            && (has_required_edit || records.is_empty() || records.len() >= min_count)
+            && (has_required_edit || records.is_empty() || must_show_optional_edits)
         {
             format!("none of the plan's {planned_count} edits was ever visible on a client")
         } else {

@@ -9,6 +9,7 @@ mod last_writer_wins_columns;
 mod last_writer_wins_rows;
 mod lazy_loading;
 mod live_query;
+mod live_query_server_wins;
 mod long_backoff;
 mod memory_only;
 mod peer_to_peer;
@@ -72,6 +73,7 @@ pub const DESIGNS: &[DesignEntry] = list_designs! {
     last_writer_wins_rows: ROW_MODEL,
     lazy_loading: ALL_MODELS,
     live_query: ALL_MODELS,
+    live_query_server_wins: ALL_MODELS,
     long_backoff: ALL_MODELS,
     memory_only: ALL_MODELS,
     peer_to_peer: ALL_MODELS,

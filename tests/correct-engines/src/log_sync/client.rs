@@ -312,7 +312,8 @@ impl RecordClient for LogClient {
             .options
             .uses_hybrid_clock
             .then(|| self.read_hybrid_clock(context, id));
-        let base_version = self.get_view(id).get_version(item);
+        let deletion = self.deletion;
+        let base_version = self.get_notebook(id).replica.get_version(item, deletion);
         let redundant_operations = if self.options.coalesces_outbox {
             self.notebooks[&id].list_redundant_operations(item, &change)
         } else {

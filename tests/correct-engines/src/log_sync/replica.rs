@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use syncsim::{DeletionPolicy, EditId};
+use syncsim::{DeletionPolicy, EditId, ItemId};
 
 use super::{Operation, Page, Snapshot};
 
@@ -30,6 +30,15 @@ pub(super) struct Replica {
 impl Replica {
     pub fn hide_edit(&mut self, edit: EditId) {
         self.hidden_edits.insert(edit);
+    }
+
+    /// Returns the last edit of `item`, whether the view shows it or not.
+    pub fn get_version(&mut self, item: ItemId, deletion: DeletionPolicy) -> Option<EditId> {
+        let last_operation = self.outbox.iter().rfind(|operation| operation.item == item);
+        let hidden_edit = last_operation
+            .map(|operation| operation.edit)
+            .filter(|edit| self.hidden_edits.contains(edit));
+        hidden_edit.or_else(|| self.get_view(deletion).get_version(item))
     }
 
     pub fn show_edit(&mut self, edit: EditId) {

@@ -193,7 +193,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         report: &mut Report<'_>,
     ) {
         let actual = Some(F::hash_version(item));
-        match order.resolve_value(&actual, report) {
+        match order.resolve_version(&actual, report) {
             Resolution::Stale { superseding, .. } if superseding.value.is_none() => {
                 self.report_resurrection(superseding.edit, report);
             }

@@ -4,6 +4,7 @@
 //! write that is merely concurrent with it may have lost the conflict.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
 use super::happens_before::HappensBefore;
 use super::{FailureKind, ReadSemantics, Register, Report, Write, quote_text};
@@ -251,6 +252,57 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
         if let (Some(&index @ 1..), None) = (indexes.next(), indexes.next()) {
             report.count_checked(self.register.writes[index].edit);
         }
+    }
+}
+
+impl<'a> WriteOrder<'a, Option<u128>> {
+    /// Judges the final version of an item, which any undetermined update may have produced.
+    pub fn resolve_version(
+        &self,
+        version: &Option<u128>,
+        report: &Report<'_>,
+    ) -> Resolution<'a, Option<u128>> {
+        let resolution = self.resolve_value(version, report);
+        let is_explained = || {
+            let indexes = self.list_undetermined_updates(report).into_iter();
+            let may_be_ignored = |write: &Write<_>| !(self.is_always_applied)(&write.value);
+            matches!(
+                self.resolve_writes(indexes, report, may_be_ignored),
+                Resolution::Valid
+            )
+        };
+        if !matches!(resolution, Resolution::Valid) && is_explained() {
+            Resolution::Valid
+        } else {
+            resolution
+        }
+    }
+
+    /// Returns the updates whose read lacked their process's previous update, before that was due.
+    /// The engine may have applied one on top of the other, which gives an unrecorded version.
+    fn list_undetermined_updates(&self, report: &Report<'_>) -> Vec<usize> {
+        let writes = &self.register.writes;
+        let mut last_updates = BTreeMap::<_, (&Write<_>, bool)>::new();
+        let mut indexes = Vec::new();
+        for (index, write) in writes
+            .iter()
+            .enumerate()
+            .filter(|(_, write)| write.value.is_some())
+        {
+            let author = report.find_author(write.edit);
+            let seen_version = write.base_index.and_then(|index| writes[index].value);
+            let is_undetermined =
+                last_updates
+                    .get(&author)
+                    .is_some_and(|&(previous, was_undetermined)| {
+                        (was_undetermined || seen_version != previous.value)
+                            && report.has_same_process(previous.edit, write.edit)
+                            && !report.is_due_before(previous.edit, write.edit)
+                    });
+            indexes.extend(is_undetermined.then_some(index));
+            last_updates.insert(author, (write, is_undetermined));
+        }
+        indexes
     }
 }
 

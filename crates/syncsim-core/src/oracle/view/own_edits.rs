@@ -17,7 +17,7 @@ const REFRESH_TIMEOUT: VirtualDuration = VirtualDuration::from_millis(100);
 impl Evidence<'_> {
     /// Returns true if the contract obliges a client to show an edit that the backend lacks. One
     /// that acknowledges only at the `backend` level may wait for that acknowledgement.
-    pub(super) fn promises_optimistic_reads(&self) -> bool {
+    pub(crate) fn promises_optimistic_reads(&self) -> bool {
         let levels = &self.contract.acknowledgement_levels;
         levels.contains(&AcknowledgementLevel::Local) || levels.is_empty()
     }
