@@ -20,7 +20,8 @@ The relation is derived at the end because it depends on the ledger: a rejected 
 it replaced. It is derived only for a register whose final value is not that of its last write, or when a move or deletion needs
 it. During the execution a read costs one lookup for each register that has been written twice.
 
-A read of a repeated value has several explanations. Those whose replacement the process knew are dropped, and the process learns
+A read of a repeated value has several explanations. Those whose replacement the process knew are dropped (for its own replacement, see
+[correct-engines.md](correct-engines.md)), and the process learns
 the intersection of the rest. So two clients that toggle a value in turns are totally ordered, and two equal concurrent writes are not.
 
 A set keeps the latest 4,096 writes, so a register with a million writes needs linear memory. A stale value is still found,

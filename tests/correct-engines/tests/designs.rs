@@ -6,6 +6,7 @@ use syncsim::model::rows::RowModel;
 use syncsim::testing::TestRunner;
 use syncsim_correct_engines::DESIGNS;
 
+const NOTEBOOK_RUNNER_PATH: &str = env!("CARGO_BIN_EXE_correct-notebook-engine");
 const DEFAULT_SEED_COUNT: u64 = 200;
 
 fn assert_design_passes(name: &str) {
@@ -15,13 +16,25 @@ fn assert_design_passes(name: &str) {
     let entry = DESIGNS.iter().find(|entry| entry.name == name).unwrap();
     for &model in entry.models {
         let runner_path = match model {
-            NotebookModel::NAME => env!("CARGO_BIN_EXE_correct-notebook-engine"),
+            NotebookModel::NAME => NOTEBOOK_RUNNER_PATH,
             RowModel::NAME => env!("CARGO_BIN_EXE_correct-row-engine"),
             _ => panic!("no runner has the model {model}"),
         };
         TestRunner::start(runner_path, &[("design", name)])
             .assert_seeds_pass("quick", 0..seed_count);
     }
+}
+
+/// Each file records its design. These plans are too rare for `DEFAULT_SEED_COUNT` seeds.
+#[test]
+fn plans_of_former_false_alarms_pass() {
+    TestRunner::start(NOTEBOOK_RUNNER_PATH, &[]).assert_saved_failures_pass("regressions");
+}
+
+#[test]
+fn pessimistic_engine_may_lose_every_unacknowledged_edit() {
+    TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", "pessimistic")])
+        .assert_seeds_pass("tests/unreachable_backend.toml", 0..20);
 }
 
 macro_rules! test_designs {

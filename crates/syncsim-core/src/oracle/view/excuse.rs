@@ -22,6 +22,7 @@ impl ReadContext<'_> {
             || self.may_lack_item(index)
             || self.may_be_destroyed(cell.writes[0].origin)
             || self.may_lack_dependency(cell, expectation)
+            || self.may_follow_dropped_move(write)
             || self.may_be_replaced(cell, write_index, value)
             || match cell.kind {
                 CellKind::Presence => value == Value::PRESENT && self.may_survive_deletion(write),
@@ -152,6 +153,19 @@ impl ReadContext<'_> {
                 || self.may_be_destroyed(update)
         };
         !is_final && self.list_edits().skip(1).any(may_win)
+    }
+
+    /// Returns true if the backend may have dropped `write` together with an earlier move of the item
+    /// that it could not apply.
+    fn may_follow_dropped_move(&self, write: &Write) -> bool {
+        let cell = (self.item.cells.iter()).find(|cell| cell.kind == CellKind::Parent);
+        let mut moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
+        self.evidence.contract.conflict_policy.scope == ConflictScope::ServerWins
+            && moves.any(|earlier| {
+                earlier.origin.index < write.origin.index
+                    && earlier.origin.client == write.origin.client
+                    && self.may_ignore_move(earlier)
+            })
     }
 
     /// Returns true if the parent of `write` may be absent, or may descend from the item.
