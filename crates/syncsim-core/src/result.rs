@@ -1,6 +1,7 @@
 //! What one execution yields. Every field is a function of the build and the plan.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,63 @@ pub enum Outcome {
     Pass,
     Fail(Box<Violation>),
     HarnessError(HarnessError),
+}
+
+/// An [`Outcome`] without its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutcomeKind {
+    Pass,
+    Fail(Oracle),
+    HarnessError(HarnessErrorReason),
+}
+
+/// The part of a result that all executions of one plan on one build must agree on.
+///
+/// `Kind` is [`OutcomeKind`], or its counterpart in a versioned encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint<Kind = OutcomeKind> {
+    pub outcome: Kind,
+    pub trace_hash: TraceHash,
+}
+
+impl Outcome {
+    /// Returns the variant, with its oracle or reason.
+    pub fn get_kind(&self) -> OutcomeKind {
+        match self {
+            Self::Pass => OutcomeKind::Pass,
+            Self::Fail(violation) => OutcomeKind::Fail(violation.oracle),
+            Self::HarnessError(error) => OutcomeKind::HarnessError(error.reason),
+        }
+    }
+}
+
+impl<Kind: From<OutcomeKind>> Fingerprint<Kind> {
+    /// Returns the fingerprint of an execution that ended with `outcome` and `trace_hash`.
+    pub fn new(outcome: &Outcome, trace_hash: TraceHash) -> Self {
+        let outcome = outcome.get_kind().into();
+        Self {
+            outcome,
+            trace_hash,
+        }
+    }
+}
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.outcome {
+            OutcomeKind::Pass => write!(formatter, "pass"),
+            OutcomeKind::Fail(oracle) => write!(formatter, "fail ({oracle})"),
+            OutcomeKind::HarnessError(reason) => write!(formatter, "harness error ({reason})"),
+        }?;
+        write!(formatter, ", trace hash {}", self.trace_hash)
+    }
+}
+
+impl ExecutionResult {
+    /// Two executions agree if their fingerprints are equal.
+    pub fn get_fingerprint(&self) -> Fingerprint {
+        Fingerprint::new(&self.outcome, self.trace_hash)
+    }
 }
 
 /// The judges of an execution.
@@ -68,6 +126,20 @@ impl Violation {
             witness: Witness::default(),
             details: Vec::new(),
         })
+    }
+
+    /// Returns true if `other` has the same oracle and failure kind.
+    pub fn is_same_failure(&self, other: &Self) -> bool {
+        self.oracle == other.oracle && self.kind == other.kind
+    }
+
+    /// Returns the fingerprint of an execution that ended with this violation and `trace_hash`.
+    pub fn get_fingerprint(&self, trace_hash: TraceHash) -> Fingerprint {
+        let outcome = OutcomeKind::Fail(self.oracle);
+        Fingerprint {
+            outcome,
+            trace_hash,
+        }
     }
 }
 

@@ -138,7 +138,7 @@ impl Executor {
             if let Attempt::Completed(report) =
                 self.session.execute_to_end(source, settings, |_| {})?
                 && let Outcome::Fail(other) = report.result.outcome
-                && (other.oracle, &other.kind) == (violation.oracle, &violation.kind)
+                && other.is_same_failure(violation)
             {
                 failure_count += 1;
             }

@@ -16,8 +16,7 @@
 //! `nondeterminism`.
 
 use serde::{Deserialize, Serialize};
-use syncsim_core::id::TraceHash;
-use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
+use syncsim_core::result::{self, HarnessErrorReason, Oracle, Outcome, OutcomeKind};
 
 use crate::encoding::core_value;
 use crate::limits::MAX_ATTEMPT_COUNT;
@@ -41,11 +40,7 @@ impl Verdict {
 
     /// Returns the verdict that enough results with this outcome give.
     pub fn from_outcome(outcome: &Outcome) -> Self {
-        match outcome {
-            Outcome::Pass => Self::Pass,
-            Outcome::Fail(violation) => Self::Fail(violation.oracle),
-            Outcome::HarnessError(error) => Self::HarnessError(error.reason),
-        }
+        outcome.get_kind().into()
     }
 
     /// Returns `pass`, `fail` or `harness_error`.
@@ -58,19 +53,22 @@ impl Verdict {
     }
 }
 
-/// The part of a result that all executions of a seed must agree on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint {
-    pub outcome: Verdict,
-    pub trace_hash: TraceHash,
+impl From<OutcomeKind> for Verdict {
+    fn from(kind: OutcomeKind) -> Self {
+        match kind {
+            OutcomeKind::Pass => Self::Pass,
+            OutcomeKind::Fail(oracle) => Self::Fail(oracle),
+            OutcomeKind::HarnessError(reason) => Self::HarnessError(reason),
+        }
+    }
 }
+
+/// A result's fingerprint in the farm's encoding.
+pub type Fingerprint = result::Fingerprint<Verdict>;
 
 impl From<&ResultRecord> for Fingerprint {
     fn from(record: &ResultRecord) -> Self {
-        Self {
-            outcome: Verdict::from_outcome(&record.outcome),
-            trace_hash: record.trace_hash,
-        }
+        Self::new(&record.outcome, record.trace_hash)
     }
 }
 
@@ -120,6 +118,7 @@ pub fn count_missing_results(execution_count: u8, results: &[Fingerprint]) -> u8
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use syncsim_core::id::TraceHash;
 
     use super::*;
 

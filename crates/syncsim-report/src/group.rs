@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
-use syncsim_runner::failure::{Failure, FailureGroupKey};
+use syncsim_runner::failure::{Failure, FailureGroupKey, compute_example_rank};
 
 use crate::summary::MAX_LISTED_SEED_COUNT;
 
@@ -22,7 +22,7 @@ pub struct CollectedGroup {
     pub failure_count: u64,
     /// The first seeds that were added.
     pub seeds: Vec<Seed>,
-    /// The failure with the smallest shrunk plan; of equal ones, the first that was added.
+    /// The failure with the smallest shrunk plan; of equal ones, the one with the lowest seed.
     pub smallest_failure: Failure,
 }
 
@@ -48,7 +48,7 @@ impl FailureGrouper {
         if group.seeds.len() < MAX_LISTED_SEED_COUNT {
             group.seeds.push(failure.seed);
         }
-        if measure_plan(failure) < measure_plan(&group.smallest_failure) {
+        if get_rank(failure) < get_rank(&group.smallest_failure) {
             group.smallest_failure = failure.clone();
         }
     }
@@ -59,16 +59,9 @@ impl FailureGrouper {
     }
 }
 
-fn measure_plan(failure: &Failure) -> (usize, usize) {
-    failure
-        .shrunk_failure
-        .as_ref()
-        .map_or((usize::MAX, 0), |shrunk_failure| {
-            (
-                shrunk_failure.plan.steps.len(),
-                shrunk_failure.plan.clients.len(),
-            )
-        })
+fn get_rank(failure: &Failure) -> (u64, Seed) {
+    let step_count = (failure.shrunk_failure.as_ref()).map(|shrunk| shrunk.plan.steps.len() as u32);
+    (compute_example_rank(step_count), failure.seed)
 }
 
 /// Starts with the largest group, and then repeatedly takes the group that differs most from all

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::CloseReason;
 use syncsim_core::id::TraceHash;
-use syncsim_core::result::Outcome;
+use syncsim_core::result::{Fingerprint, Outcome};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_runner::Divergence;
 
@@ -227,13 +227,7 @@ pub(crate) fn decode_text_payload(payload: &[u8], max_size_bytes: usize) -> Opti
 
 /// Returns the outcome with its oracle or reason, and the trace hash.
 pub fn describe_result(outcome: &Outcome, trace_hash: TraceHash) -> String {
-    match outcome {
-        Outcome::Pass => format!("pass, trace hash {trace_hash}"),
-        Outcome::Fail(violation) => format!("fail ({}), trace hash {trace_hash}", violation.oracle),
-        Outcome::HarnessError(error) => {
-            format!("harness error ({}), trace hash {trace_hash}", error.reason)
-        }
-    }
+    <Fingerprint>::new(outcome, trace_hash).to_string()
 }
 
 pub fn describe_divergence_location(divergence: &Divergence) -> String {

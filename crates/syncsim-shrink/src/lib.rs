@@ -12,7 +12,7 @@ use syncsim_core::result::ExecutionResult;
 use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 
-use self::search::{Execute, ExecutionKind, Search, Stopped};
+use self::search::{Execute, ExecutionKind, Mismatch, Search, Stopped};
 
 /// Executes candidate plans for the shrinker.
 pub trait CandidateExecutor {
@@ -76,7 +76,9 @@ pub fn shrink_plan<X: CandidateExecutor>(
     };
     let outcome = match run_search(&mut execute, contract, plan, options) {
         Ok(shrunk_failure) => ShrinkOutcome::Shrunk(Box::new(shrunk_failure)),
-        Err(message) => ShrinkOutcome::Nondeterministic { message },
+        Err(mismatch) => ShrinkOutcome::Nondeterministic {
+            message: mismatch.to_string(),
+        },
     };
     executor_error.map_or(Ok(outcome), Err)
 }
@@ -86,7 +88,7 @@ fn run_search(
     contract: Contract,
     plan: &Plan,
     options: ShrinkOptions,
-) -> Result<ShrunkFailure, String> {
+) -> Result<ShrunkFailure, Mismatch> {
     let mut search = Search::start(execute, contract, plan, options)?;
     let status = if search.run_with_budget(100, |search| passes::run_passes(search, options)) {
         ShrinkStatus::Complete

@@ -6,7 +6,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::id::StepId;
 use syncsim_core::plan::{Plan, Step};
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::{ExecutionResult, Outcome, Violation, Witness};
+use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation, Witness};
 use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use xxhash_rust::xxh3::xxh3_128;
@@ -70,7 +70,7 @@ impl<'a, 'e> Search<'a, 'e> {
         contract: Contract,
         plan: &Plan,
         options: ShrinkOptions,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, Mismatch> {
         let result = execute(plan, ExecutionKind::FailingPlan).ok().flatten();
         let Some(ExecutionResult {
             outcome: Outcome::Fail(violation),
@@ -78,10 +78,7 @@ impl<'a, 'e> Search<'a, 'e> {
             ..
         }) = result
         else {
-            return Err(format!(
-                "the original plan did not fail again; it {}",
-                describe_result(&result)
-            ));
+            return Err(Mismatch::OriginalPlan(Box::new(result)));
         };
         let factor = if options.is_thorough {
             THOROUGH_BUDGET_FACTOR
@@ -193,7 +190,7 @@ impl<'a, 'e> Search<'a, 'e> {
                 outcome: Outcome::Fail(violation),
                 event_count,
                 ..
-            }) if self.is_same_failure(&violation) => {
+            }) if self.best.violation.is_same_failure(&violation) => {
                 self.replace_best(FailingPlan {
                     plan: candidate,
                     violation: *violation,
@@ -298,48 +295,53 @@ impl<'a, 'e> Search<'a, 'e> {
         Ok(result)
     }
 
-    fn is_same_failure(&self, violation: &Violation) -> bool {
-        violation.oracle == self.best.violation.oracle && violation.kind == self.best.violation.kind
-    }
-
     /// Executes the best plan twice. The error says how the executions differed.
-    pub fn verify_result(mut self, status: ShrinkStatus) -> Result<ShrunkFailure, String> {
+    pub fn verify_result(mut self, status: ShrinkStatus) -> Result<ShrunkFailure, Mismatch> {
         let plan = self.best.plan.clone();
         let [first, second] = [(); 2].map(|()| {
             self.execute_counted(&plan, ExecutionKind::FailingPlan)
                 .ok()
                 .flatten()
         });
-        match (&first, &second) {
-            (
-                Some(ExecutionResult {
-                    outcome: Outcome::Fail(violation),
-                    trace_hash,
-                    ..
-                }),
-                Some(repetition),
-            ) if self.is_same_failure(violation)
-                && repetition.trace_hash == *trace_hash
-                && matches!(&repetition.outcome, Outcome::Fail(other) if self.is_same_failure(other)) =>
-            {
-                Ok(ShrunkFailure {
-                    status,
-                    plan,
-                    violation: (**violation).clone(),
-                    trace_hash: *trace_hash,
-                    execution_count: self.execution_count,
-                    event_count: self.event_count,
-                })
-            }
-            _ => Err(format!(
-                "a plan of {} steps failed `{}` while shrinking; its next execution {}, and the one after that {}",
-                plan.steps.len(),
-                self.best.violation.oracle,
-                describe_result(&first),
-                describe_result(&second),
-            )),
+        if let (Some(first), Some(second)) = (&first, &second)
+            && first.get_fingerprint() == second.get_fingerprint()
+            && let (Outcome::Fail(violation), Outcome::Fail(repetition)) =
+                (&first.outcome, &second.outcome)
+            && self.best.violation.is_same_failure(violation)
+            && self.best.violation.is_same_failure(repetition)
+        {
+            return Ok(ShrunkFailure {
+                status,
+                plan,
+                violation: (**violation).clone(),
+                trace_hash: first.trace_hash,
+                execution_count: self.execution_count,
+                event_count: self.event_count,
+            });
         }
+        Err(Mismatch::ShrunkPlan {
+            step_count: plan.steps.len(),
+            oracle: self.best.violation.oracle,
+            results: Box::new([first, second]),
+        })
     }
+}
+
+/// An execution that contradicts an earlier failure. A result is `None` if the execution had none.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Mismatch {
+    #[error("the original plan did not fail again; it {}", describe_result(.0))]
+    OriginalPlan(Box<Option<ExecutionResult>>),
+    #[error(
+        "a plan of {step_count} steps failed `{oracle}` while shrinking; its next execution {}, and the one after that {}",
+        describe_result(&results[0]),
+        describe_result(&results[1])
+    )]
+    ShrunkPlan {
+        step_count: usize,
+        oracle: Oracle,
+        results: Box<[Option<ExecutionResult>; 2]>,
+    },
 }
 
 fn find_unused_step_id(plan: &Plan) -> u32 {

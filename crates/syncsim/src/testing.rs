@@ -16,13 +16,13 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_core::id::Seed;
+use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessError, Outcome};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::Attempt;
 use syncsim_runner::failure::Failure;
 use syncsim_runner::hang::retry_after_hang;
-use syncsim_runner::protocol::{EngineConfiguration, TaskSettings};
+use syncsim_runner::protocol::{EngineConfiguration, RunnerError, TaskSettings};
 use syncsim_runner::server_pair::ServerPair;
 use syncsim_runner::session::{PlanSource, Session};
 use syncsim_sandbox::RunnerProcess;
@@ -153,7 +153,7 @@ impl TestRunner {
         }
     }
 
-    fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, String> {
+    fn execute_twice(&mut self, source: PlanSource<'_>) -> Result<Outcome, NoVerdict> {
         let mut execute_within = |limits| {
             let settings = TaskSettings {
                 limits,
@@ -161,21 +161,14 @@ impl TestRunner {
             };
             self.session.execute_to_end(source, settings, |_| {})
         };
-        let mut execute = || match retry_after_hang(Default::default(), &mut execute_within) {
-            Ok(Attempt::Completed(report)) => Ok(report.result),
-            Ok(Attempt::Failed(attempt)) => {
-                let error = HarnessError::from(attempt);
-                Err(format!("{}: {}", error.reason, error.message))
-            }
-            Err(error) => Err(error.to_string()),
+        let mut execute = || match retry_after_hang(Default::default(), &mut execute_within)? {
+            Attempt::Completed(report) => Ok(report.result),
+            Attempt::Failed(attempt) => Err(NoVerdict::FailedAttempt(attempt.into())),
         };
         let first = execute()?;
         let second = execute()?;
-        if first != second {
-            return Err(format!(
-                "nondeterminism: two executions differ, with the trace hashes {} and {}",
-                first.trace_hash, second.trace_hash
-            ));
+        if first.get_fingerprint() != second.get_fingerprint() {
+            return Err(NoVerdict::Mismatch(first.trace_hash, second.trace_hash));
         }
         Ok(first.outcome)
     }
@@ -183,7 +176,7 @@ impl TestRunner {
     #[track_caller]
     fn assert_outcome(
         &self,
-        outcome: Result<Outcome, String>,
+        outcome: Result<Outcome, NoVerdict>,
         expected_failure: Option<&Failure>,
         replay_arguments: &str,
     ) {
@@ -201,7 +194,7 @@ impl TestRunner {
             Ok(Outcome::HarnessError(error)) => {
                 format!("the harness error {}: {}", error.reason, error.message)
             }
-            Err(message) => format!("no verdict: {message}"),
+            Err(error) => format!("no verdict: {error}"),
         };
         let expected = expected_oracle.map_or("a pass".into(), |oracle| {
             format!("a failure of the {oracle} oracle")
@@ -240,4 +233,15 @@ fn list_failure_files(path: &Path) -> Vec<PathBuf> {
     });
     paths.sort();
     paths
+}
+
+/// Why two executions of a plan gave no outcome.
+#[derive(Debug, thiserror::Error)]
+enum NoVerdict {
+    #[error("{}: {}", .0.reason, .0.message)]
+    FailedAttempt(HarnessError),
+    #[error(transparent)]
+    Runner(#[from] RunnerError),
+    #[error("nondeterminism: two executions differ, with the trace hashes {0} and {1}")]
+    Mismatch(TraceHash, TraceHash),
 }

@@ -26,7 +26,7 @@ use crate::arguments::CheckArguments;
 use crate::engine::Engine;
 use crate::error::{CliResult, ExitStatus};
 use crate::local_farm::count_cores;
-use crate::replay::{format_finding, summarize_result};
+use crate::replay::format_finding;
 use crate::terminal::print_result;
 
 const CHECK_VERSION: u32 = 1;
@@ -169,7 +169,7 @@ fn merge_attempts(first: Attempt, second: Attempt) -> Outcome {
     let (reason, message) = match (first, second) {
         (Attempt::Completed(first), Attempt::Completed(second)) => {
             let [first, second] = [first, second].map(|report| report.result);
-            if summarize_result(&first) == summarize_result(&second)
+            if first.get_fingerprint() == second.get_fingerprint()
                 || matches!(first.outcome, Outcome::HarnessError(_))
             {
                 return first.outcome;

@@ -16,7 +16,7 @@ use syncsim_runner::{Attempt, ExecutionLimits};
 pub use self::filter::TraceFilter;
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};
 pub use self::text::{format_divergence, format_finding, format_replay, format_replay_line};
-pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson, summarize_result};
+pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson};
 use crate::engine::Engine;
 use crate::error::{CliError, CliResult};
 

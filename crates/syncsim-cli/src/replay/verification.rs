@@ -8,7 +8,9 @@ use std::path::Path;
 use serde::Serialize;
 use syncsim_core::contract::Check;
 use syncsim_core::id::{Seed, TraceHash};
-use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason, Oracle, Outcome};
+use syncsim_core::result::{
+    ExecutionResult, Fingerprint, HarnessError, HarnessErrorReason, Oracle, Outcome, OutcomeKind,
+};
 use syncsim_executor::locate_divergence;
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
@@ -126,10 +128,10 @@ impl<'a> Replay<'a> {
         match attempt {
             Attempt::Failed(attempt) => self.outcome = Outcome::HarnessError(attempt.into()),
             Attempt::Completed(report)
-                if summarize_result(&report.result) != summarize_result(first) =>
+                if report.result.get_fingerprint() != first.get_fingerprint() =>
             {
-                let first = summarize_result(first);
-                let second = summarize_result(&report.result);
+                let first = first.get_fingerprint();
+                let second = report.result.get_fingerprint();
                 let message = format!(
                     "Two executions of the plan differed.\nOne: {first}\nAnother: {second}"
                 );
@@ -171,11 +173,6 @@ fn create_error(reason: HarnessErrorReason, message: String) -> Outcome {
     Outcome::HarnessError(HarnessError { reason, message })
 }
 
-/// Returns what two executions must agree on: the outcome with its oracle or reason, and the hash.
-pub fn summarize_result(result: &ExecutionResult) -> String {
-    describe_result(&result.outcome, result.trace_hash)
-}
-
 fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) -> Outcome {
     let Some((violation, trace_hash)) = subject
         .get_saved_result()
@@ -183,14 +180,14 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
     else {
         return result.outcome.clone();
     };
-    let saved = describe_result(&Outcome::Fail(Box::new(violation.clone())), trace_hash);
-    let actual = summarize_result(result);
+    let saved = violation.get_fingerprint(trace_hash);
+    let actual = result.get_fingerprint();
     if matches!(result.outcome, Outcome::HarnessError(_)) {
         return result.outcome.clone();
     }
     if saved == actual {
         return match compare_with_saved_verdict(subject) {
-            Some(Err(message)) => create_error(HarnessErrorReason::Nondeterminism, message),
+            Some(Err(error)) => create_error(HarnessErrorReason::Nondeterminism, error.to_string()),
             _ => result.outcome.clone(),
         };
     }
@@ -201,32 +198,42 @@ fn compare_with_saved_result(subject: &ReplaySubject, result: &ExecutionResult) 
     create_error(HarnessErrorReason::Nondeterminism, message)
 }
 
+/// A failure file whose top-level result is not that of its seed's verdict.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "The failure file differs from the line of seed {seed} in {VERDICTS_FILE_NAME}.\nFile:    {file}\n\
+     Verdict: {verdict}\nOne of them was edited; --original executes the whole plan."
+)]
+struct VerdictMismatch {
+    seed: Seed,
+    file: Fingerprint,
+    verdict: Fingerprint,
+}
+
 /// Checks the top-level result of a failure file, which executing its shrunk plan does not verify.
 /// Returns `None` if the campaign saved no pass or failure to compare it with.
-fn compare_with_saved_verdict(subject: &ReplaySubject) -> Option<Result<(), String>> {
+fn compare_with_saved_verdict(subject: &ReplaySubject) -> Option<Result<(), Box<VerdictMismatch>>> {
     subject.get_shrunk_failure()?;
     let (_, failure) = subject.saved_failure.as_ref()?;
     let line = subject.saved_verdict.as_ref()?;
-    let verdict_hash = line.trace_hash?;
-    let verdict = match line.oracle {
-        Some(oracle)
-            if (oracle, verdict_hash) == (failure.violation.oracle, failure.trace_hash) =>
-        {
-            return Some(Ok(()));
-        }
-        Some(oracle) => format!("fail ({oracle})"),
-        None if line.verdict == Verdict::Pass.get_name() => line.verdict.clone(),
-        None => return None,
+    let verdict = Fingerprint {
+        outcome: match line.oracle {
+            Some(oracle) => OutcomeKind::Fail(oracle),
+            None if line.verdict == Verdict::Pass.get_name() => OutcomeKind::Pass,
+            None => return None,
+        },
+        trace_hash: line.trace_hash?,
     };
-    let saved = describe_result(
-        &Outcome::Fail(Box::new(failure.violation.clone())),
-        failure.trace_hash,
-    );
-    Some(Err(format!(
-        "The failure file differs from the line of seed {} in {VERDICTS_FILE_NAME}.\nFile:    {saved}\n\
-         Verdict: {verdict}, trace hash {verdict_hash}\nOne of them was edited; --original executes the whole plan.",
-        failure.seed
-    )))
+    let file = failure.violation.get_fingerprint(failure.trace_hash);
+    if file == verdict {
+        return Some(Ok(()));
+    }
+    let seed = failure.seed;
+    Some(Err(Box::new(VerdictMismatch {
+        seed,
+        file,
+        verdict,
+    })))
 }
 
 /// The output of `replay --json`, and the last line of `trace --json`.

@@ -58,17 +58,29 @@ pub struct FailureGroupKey {
     pub step_kinds: BTreeSet<String>,
 }
 
-impl ShrunkFailure {
-    pub fn get_group_key(&self) -> FailureGroupKey {
-        let name_kind = |step: &Step| match step.action.get_edit() {
+impl FailureGroupKey {
+    /// Returns the key of a failure with `violation`, whose shrunk plan has `shrunk_steps`.
+    pub fn new(violation: &Violation, shrunk_steps: &[Step]) -> Self {
+        let get_kind_name = |step: &Step| match step.action.get_edit() {
             Some(edit) => edit.kind.to_string(),
             None => step.action.get_kind_name().to_owned(),
         };
-        FailureGroupKey {
-            oracle: self.violation.oracle,
-            kind: self.violation.kind.clone(),
-            step_kinds: self.plan.steps.iter().map(name_kind).collect(),
+        Self {
+            oracle: violation.oracle,
+            kind: violation.kind.clone(),
+            step_kinds: shrunk_steps.iter().map(get_kind_name).collect(),
         }
+    }
+}
+
+/// Orders the members of a group. The one with the lowest rank, and then seed, is its example.
+pub fn compute_example_rank(shrunk_step_count: Option<u32>) -> u64 {
+    shrunk_step_count.map_or(u64::MAX, u64::from)
+}
+
+impl ShrunkFailure {
+    pub fn get_group_key(&self) -> FailureGroupKey {
+        FailureGroupKey::new(&self.violation, &self.plan.steps)
     }
 }
 
@@ -89,11 +101,7 @@ impl Failure {
     pub fn get_group_key(&self) -> FailureGroupKey {
         match &self.shrunk_failure {
             Some(shrunk_failure) => shrunk_failure.get_group_key(),
-            None => FailureGroupKey {
-                oracle: self.violation.oracle,
-                kind: self.violation.kind.clone(),
-                step_kinds: BTreeSet::new(),
-            },
+            None => FailureGroupKey::new(&self.violation, &[]),
         }
     }
 }

@@ -14,8 +14,8 @@ use tokio::time::Instant;
 
 use super::event::{CampaignDefinition, PendingShrink, SeedProgress};
 use super::machine_health::MachineTable;
-use super::range_set::RangeSet;
 use super::task_table::{Exclusion, Requester, TaskClass, TaskRun, TaskState, TaskTable};
+use super::untouched_seeds::UntouchedSeeds;
 
 /// The measured work in a lease, unless a single execution takes longer.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ pub(super) struct Campaign {
     pub thorough_lease_count: u64,
     pub machines: MachineTable,
     /// The indexes of the seeds that have had neither a lease nor a record.
-    untouched: RangeSet,
+    untouched: UntouchedSeeds,
     executions: TaskTable,
     shrinks: TaskTable,
     failure_counts: BTreeMap<(Oracle, String), u64>,
@@ -58,7 +58,7 @@ impl Campaign {
     pub fn new(definition: CampaignDefinition, now: Instant) -> Self {
         Self {
             build_key: BuildKey::from(&definition.spec),
-            untouched: RangeSet::from_range(0..definition.spec.seeds.count),
+            untouched: UntouchedSeeds::new(definition.spec.seeds.count),
             definition,
             timing: Timing::default(),
             lease_count: 0,

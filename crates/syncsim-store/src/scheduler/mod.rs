@@ -11,13 +11,13 @@ mod event;
 mod lease;
 mod machine_health;
 mod preemption;
-mod range_set;
 mod reconciliation;
 mod state;
 mod task_table;
 #[cfg(test)]
 mod tests;
 mod timeouts;
+mod untouched_seeds;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};

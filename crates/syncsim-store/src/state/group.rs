@@ -9,7 +9,7 @@ use syncsim_farm::id::{CampaignId, Digest};
 use syncsim_farm::message::{FailureGroup, HarnessErrorGroup, ShrinkState};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_farm::verdict::Verdict;
-use syncsim_runner::failure::FailureGroupKey;
+use syncsim_runner::failure::{FailureGroupKey, compute_example_rank};
 
 use super::key::{self, CampaignData};
 use super::rows::Rows;
@@ -57,12 +57,8 @@ impl Membership {
                     group, step_count, ..
                 }),
             ) => (GroupKey::Failure(group.clone()), Some(*step_count)),
-            (Verdict::Fail(oracle), _) => {
-                let key = FailureGroupKey {
-                    oracle,
-                    kind: detail.get_violation()?.kind.clone(),
-                    step_kinds: Default::default(),
-                };
+            (Verdict::Fail(_), _) => {
+                let key = FailureGroupKey::new(detail.get_violation()?, &[]);
                 (GroupKey::Failure(key), None)
             }
         };
@@ -91,7 +87,7 @@ impl Rows {
             _ => self.put(group_key, &group),
         }
         let prefix = key::encode_group_data(campaign, CampaignData::GroupMembers, &digest);
-        let rank = membership.step_count.map_or(u64::MAX, u64::from);
+        let rank = compute_example_rank(membership.step_count);
         let member_key = key::append_number(key::append_number(prefix, rank), seed.0);
         match difference {
             1 => self.put(member_key, &membership.step_count),

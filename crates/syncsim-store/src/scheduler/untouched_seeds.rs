@@ -1,20 +1,24 @@
-//! A set of seed indexes, stored as disjoint ranges.
+//! The indexes of a campaign's seeds that have had neither a lease nor a record.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-#[derive(Debug, Default)]
-pub(super) struct RangeSet {
-    /// The end of each range, by its start.
-    ends: BTreeMap<u64, u64>,
+use rangemap::RangeSet;
+
+#[derive(Debug)]
+pub(super) struct UntouchedSeeds {
+    indexes: RangeSet<u64>,
     index_count: u64,
 }
 
-impl RangeSet {
-    pub fn from_range(range: Range<u64>) -> Self {
-        let mut set = Self::default();
-        set.insert_disjoint(range);
-        set
+impl UntouchedSeeds {
+    pub fn new(seed_count: u64) -> Self {
+        Self {
+            indexes: (seed_count > 0)
+                .then_some(0..seed_count)
+                .into_iter()
+                .collect(),
+            index_count: seed_count,
+        }
     }
 
     pub fn count_indexes(&self) -> u64 {
@@ -23,38 +27,26 @@ impl RangeSet {
 
     /// Removes `range` and returns the parts of it that were in the set.
     pub fn remove(&mut self, range: Range<u64>) -> Vec<Range<u64>> {
-        let mut removed = Vec::new();
-        while let Some((&start, &end)) = self.ends.range(..range.end).next_back() {
-            let overlap = start.max(range.start)..end.min(range.end);
-            if overlap.is_empty() {
-                break;
-            }
-            self.ends.remove(&start);
-            self.index_count -= end - start;
-            self.insert_disjoint(start..overlap.start);
-            self.insert_disjoint(overlap.end..end);
-            removed.push(overlap);
+        if range.is_empty() {
+            return Vec::new();
         }
+        let clamp_run = |run: &Range<u64>| run.start.max(range.start)..run.end.min(range.end);
+        let removed: Vec<_> = self.indexes.overlapping(&range).map(clamp_run).collect();
+        self.index_count -= removed.iter().map(|run| run.end - run.start).sum::<u64>();
+        self.indexes.remove(range);
         removed
     }
 
     /// Returns the lowest run of at most `max_count` consecutive indexes.
     pub fn get_lowest(&self, max_count: u64) -> Option<Range<u64>> {
-        let (&start, &end) = self.ends.first_key_value()?;
-        Some(start..end.min(start + max_count))
+        let run = self.indexes.first()?;
+        Some(run.start..run.end.min(run.start + max_count))
     }
 
     /// Returns the highest run of at most `max_count` consecutive indexes.
     pub fn get_highest(&self, max_count: u64) -> Option<Range<u64>> {
-        let (&start, &end) = self.ends.last_key_value()?;
-        Some(start.max(end.saturating_sub(max_count))..end)
-    }
-
-    fn insert_disjoint(&mut self, range: Range<u64>) {
-        if !range.is_empty() {
-            self.ends.insert(range.start, range.end);
-            self.index_count += range.end - range.start;
-        }
+        let run = self.indexes.last()?;
+        Some(run.start.max(run.end.saturating_sub(max_count))..run.end)
     }
 }
 
@@ -71,7 +63,7 @@ mod tests {
         fn behaves_like_a_set_of_indexes(
             removals in prop::collection::vec((0..70u64, 0..20u64), 0..20),
         ) {
-            let mut set = RangeSet::from_range(0..64);
+            let mut set = UntouchedSeeds::new(64);
             let mut expected: BTreeSet<u64> = (0..64).collect();
             for (start, count) in removals {
                 let range = start..start + count;
