@@ -6,7 +6,8 @@ use syncsim_runner::ContainmentLevel;
 use syncsim_runner::layout::Codec;
 use syncsim_runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
 use syncsim_runner::session::{TaskRunner, TaskStream};
-use syncsim_runner::termination::{SourceFrame, Termination};
+use syncsim_runner::source_path::SourceFrame;
+use syncsim_runner::termination::Termination;
 use syncsim_sandbox::RunnerProcess;
 
 use crate::confinement::create_runner_command;

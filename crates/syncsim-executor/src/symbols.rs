@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
-use syncsim_runner::termination::{SourceFrame, Termination, TerminationCause};
+use syncsim_runner::source_path::SourceFrame;
+use syncsim_runner::termination::{Termination, TerminationCause};
 
 use crate::Build;
 

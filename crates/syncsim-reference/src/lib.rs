@@ -21,6 +21,7 @@ mod encoding;
 mod engine;
 mod log_file;
 mod operation;
+mod probes;
 mod protocol;
 
 pub use self::backend::ReferenceBackend;

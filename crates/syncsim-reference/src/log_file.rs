@@ -6,7 +6,7 @@ use syncsim::{Context, EngineResult, FileId, NotebookId, SyncId, SyncScope};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::append_encoded;
-use crate::engine::{fault_point, sometimes};
+use crate::probes::{fault_point, sometimes};
 
 /// A record's header: the length of its payload (4 bytes) and the payload's checksum (8 bytes).
 const HEADER_BYTES: usize = 12;

@@ -6,8 +6,8 @@ use syncsim_core::id::{EditId, StepId};
 use syncsim_core::plan::{Plan, Step};
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
+use crate::text::get_level_name;
 use crate::text::{escape_control_characters, format_timestamp, truncate_text};
-use crate::trace_text::get_level_name;
 
 const MAX_EDIT_CHARACTER_COUNT: usize = 200;
 

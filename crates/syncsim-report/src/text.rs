@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use syncsim_core::contract::AcknowledgementLevel;
+
 /// Returns true for characters that control a terminal, reorder text or are illegal in XML.
 fn needs_escape(character: char) -> bool {
     character.is_control()
@@ -117,6 +119,13 @@ pub fn quote_argument(argument: &str) -> Cow<'_, str> {
 pub fn join_items<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();
     items.join(", ")
+}
+
+pub(crate) fn get_level_name(level: AcknowledgementLevel) -> &'static str {
+    match level {
+        AcknowledgementLevel::Local => "local",
+        AcknowledgementLevel::Backend => "backend",
+    }
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::CloseReason;
 use syncsim_core::id::TraceHash;
 use syncsim_core::result::{Fingerprint, Outcome};
@@ -10,6 +9,7 @@ use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_runner::Divergence;
 
 use crate::explanation::NumberedSteps;
+use crate::text::get_level_name;
 use crate::text::{escape_control_characters, escape_lines, format_quantity, format_timestamp};
 
 /// The number of payload bytes that a line shows. JSON Lines output has all of them.
@@ -276,13 +276,6 @@ pub fn describe_divergence_record(record: &Option<TraceRecord<'_>>) -> String {
                 EventText(&record.event)
             )
         })
-}
-
-pub(crate) fn get_level_name(level: AcknowledgementLevel) -> &'static str {
-    match level {
-        AcknowledgementLevel::Local => "local",
-        AcknowledgementLevel::Backend => "backend",
-    }
 }
 
 pub(crate) fn describe_close_reason(reason: Option<CloseReason>) -> &'static str {

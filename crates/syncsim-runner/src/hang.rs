@@ -5,9 +5,9 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::trace::HandlerFrame;
 
-use super::termination::SourceFrame;
 use super::watchdog::HandlerLimit;
 use super::{Attempt, ExecutionLimits};
+use crate::source_path::SourceFrame;
 
 /// The failure kind under which a shrunk hang is saved.
 pub const HANG_KIND: &str = "hang";

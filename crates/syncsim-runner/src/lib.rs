@@ -3,6 +3,7 @@
 
 mod digest;
 mod divergence;
+mod encoding;
 pub mod failure;
 pub mod hang;
 pub mod layout;
@@ -10,7 +11,7 @@ pub mod protocol;
 mod scenario_digest;
 pub mod server_pair;
 pub mod session;
-mod source_path;
+pub mod source_path;
 pub mod termination;
 pub mod watchdog;
 

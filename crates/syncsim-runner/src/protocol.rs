@@ -19,6 +19,7 @@ use syncsim_generator::scenario::Scenario;
 
 use super::termination::Termination;
 use super::{ContainmentLevel, ExecutionLimits, MechanismStatus};
+pub use crate::encoding::encode_value;
 
 /// Incremented when the framing, the encoding of a layout or the progress image changes. New fields
 /// and variants need no new version. An executor starts the runners of every earlier version.
@@ -170,11 +171,6 @@ impl From<EngineError> for RunnerError {
     fn from(error: EngineError) -> Self {
         Self::InvalidInput(format!("the engine rejected its configuration: {error}"))
     }
-}
-
-/// Returns the postcard encoding of `value`.
-pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("protocol types have a postcard encoding")
 }
 
 pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, RunnerError> {

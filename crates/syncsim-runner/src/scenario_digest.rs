@@ -2,8 +2,8 @@
 
 use syncsim_generator::scenario::Scenario;
 
+use crate::encoding::encode_value;
 use crate::layout::Codec;
-use crate::protocol::encode_value;
 
 /// Returns the BLAKE3 digest of the values of `scenario`. A key that was added after protocol
 /// version 1 counts only if it differs from its default, so that adding one changes no digest.

@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout::Codec;
-use super::protocol::{PlanRequest, RunnerError, TaskRequest, encode_value};
 use super::session::{TaskRunner, TaskStream};
-use super::termination::{SourceFrame, Termination};
+use crate::encoding::encode_value;
+use crate::protocol::{PlanRequest, RunnerError, TaskRequest};
+use crate::source_path::SourceFrame;
+use crate::termination::Termination;
 
 /// With more inputs than this, both servers are replaced, so that the inputs can be forgotten.
 const MAX_INPUT_COUNT: usize = 500_000;

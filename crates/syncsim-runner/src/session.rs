@@ -13,8 +13,9 @@ use super::protocol::{
     EngineConfiguration, MessageBuffer, PlanRequest, RunnerError, TaskInput, TaskMessage,
     TaskOutput, TaskRequest, TaskSettings,
 };
-use super::termination::{SourceFrame, Termination, TerminationCause};
 use super::{Attempt, ContainmentLevel, EngineDescription};
+use crate::source_path::SourceFrame;
+use crate::termination::{Termination, TerminationCause};
 
 /// What to execute.
 #[derive(Clone, Copy, Debug)]

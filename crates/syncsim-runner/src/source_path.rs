@@ -2,6 +2,9 @@
 //!
 //! Failure files are committed, and failure kinds are compared between machines.
 
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
 use syncsim_core::result::Outcome;
 
 /// Rewrites every absolute source location in the text of `outcome`.
@@ -88,6 +91,37 @@ fn shorten_path(path: &str) -> String {
         components.len()
     };
     components[start.min(components.len().saturating_sub(1))..].join("/")
+}
+
+/// A resolved frame of a backtrace.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SourceFrame {
+    pub function: String,
+    /// `file:line`, if the runner has line tables.
+    pub location: Option<String>,
+    /// False for frames of the standard library and of dependencies from a registry.
+    pub is_engine_code: bool,
+}
+
+impl SourceFrame {
+    /// Returns the location without its line number.
+    pub fn get_file(&self) -> Option<&str> {
+        let location = self.location.as_deref()?;
+        Some(location.rsplit_once(':').map_or(location, |(file, _)| file))
+    }
+
+    pub fn is_same_function(&self, other: &Self) -> bool {
+        self.function == other.function && self.get_file() == other.get_file()
+    }
+}
+
+impl fmt::Display for SourceFrame {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.location {
+            Some(location) => write!(formatter, "{} at {location}", self.function),
+            None => formatter.write_str(&self.function),
+        }
+    }
 }
 
 #[cfg(test)]

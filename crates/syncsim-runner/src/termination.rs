@@ -1,7 +1,5 @@
 //! How a task's process or wasm instance ended, and the attempt that follows from it.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::{NodeId, TraceHash};
 use syncsim_core::result::{
@@ -12,10 +10,11 @@ use syncsim_core::trace::progress::ProgressSnapshot;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::hang::Hang;
-use super::protocol::encode_value;
 use super::source_path::{remove_machine_paths, shorten_locations};
 use super::watchdog::HandlerLimit;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
+use crate::encoding::encode_value;
+use crate::source_path::SourceFrame;
 
 /// A part of the path of every source file of this crate, also in a vendored copy.
 const HARNESS_SOURCE_DIRECTORIES: [&str; 3] = [
@@ -117,37 +116,6 @@ impl TerminationCause {
                 format!("{}:{}", location.file(), location.line())
             }),
             message: format!("{:.4000}", panic.payload_as_str().unwrap_or("no message")),
-        }
-    }
-}
-
-/// A resolved frame of a backtrace.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SourceFrame {
-    pub function: String,
-    /// `file:line`, if the runner has line tables.
-    pub location: Option<String>,
-    /// False for frames of the standard library and of dependencies from a registry.
-    pub is_engine_code: bool,
-}
-
-impl SourceFrame {
-    /// Returns the location without its line number.
-    pub fn get_file(&self) -> Option<&str> {
-        let location = self.location.as_deref()?;
-        Some(location.rsplit_once(':').map_or(location, |(file, _)| file))
-    }
-
-    pub fn is_same_function(&self, other: &Self) -> bool {
-        self.function == other.function && self.get_file() == other.get_file()
-    }
-}
-
-impl fmt::Display for SourceFrame {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.location {
-            Some(location) => write!(formatter, "{} at {location}", self.function),
-            None => formatter.write_str(&self.function),
         }
     }
 }

@@ -3,9 +3,8 @@
 use std::net::{Ipv4Addr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::path::Path;
 use std::process::Child;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rustix::process::Signal;
 use syncsim_farm::authority::{Authority, DEFAULT_VALIDITY};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{
@@ -14,14 +13,13 @@ use syncsim_farm::config::{
 use syncsim_farm::id::generate_random_u64;
 
 use super::farm_authority::run_authority_command;
+use super::farm_processes::{POLL_INTERVAL, stop_processes, wait_until};
 use super::farm_status::{find_status_config, is_revoked, print_farm_status};
 use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments};
 use crate::campaign::renew_local_farm;
 use crate::confinement::warn_if_unconfined;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::local_farm::{
-    LocalNode, NodeProcess, create_farm, list_node_processes, list_worker_nodes,
-};
+use crate::local_farm::{LocalNode, create_farm, list_node_processes, list_worker_nodes};
 use crate::output::sync_tree;
 use crate::terminal::{print_line, print_warning, quote_path};
 
@@ -29,11 +27,8 @@ const DEFAULT_STORE_COUNT: u64 = 3;
 const MAX_STORE_COUNT: u64 = 5;
 /// Below the ephemeral ports of Linux and macOS, so that no outgoing connection takes a stopped node's port.
 const LOOPBACK_PORTS: std::ops::Range<u64> = 10_000..32_000;
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long nodes are watched for an early exit if there is no leader to wait for.
 const STARTUP_PERIOD: Duration = Duration::from_millis(500);
-/// How long nodes get to start, or to end after each signal.
-const PROCESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
     match command {
@@ -260,32 +255,4 @@ async fn stop_farm(directory: &Path) -> CliResult<()> {
     } else {
         format!("Stopped {}", names.join(", "))
     })
-}
-
-/// Returns when `processes`, which are nodes of `directory`, have ended.
-pub(super) async fn stop_processes(directory: &Path, processes: &[NodeProcess]) -> CliResult<()> {
-    for signal in [Signal::TERM, Signal::KILL] {
-        processes
-            .iter()
-            .for_each(|process| process.send_signal(signal));
-        if wait_until(|| !processes.iter().any(NodeProcess::is_running)).await {
-            return Ok(());
-        }
-    }
-    Err(CliError::Incomplete(format!(
-        "some nodes of {} are still running; see syncsim farm status",
-        directory.display()
-    )))
-}
-
-/// Returns whether `condition` became true within `PROCESS_TIMEOUT`.
-async fn wait_until(condition: impl Fn() -> bool) -> bool {
-    let start = Instant::now();
-    while !condition() {
-        if start.elapsed() > PROCESS_TIMEOUT {
-            return false;
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    true
 }

@@ -14,7 +14,7 @@ use syncsim_report::text::escape_control_characters;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::farm::stop_processes;
+use super::farm_processes::stop_processes;
 use crate::arguments::AuthorityCommand;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::local_farm::list_node_processes;

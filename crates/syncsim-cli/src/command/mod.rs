@@ -5,6 +5,7 @@ mod campaign;
 mod check;
 mod farm;
 mod farm_authority;
+mod farm_processes;
 mod farm_status;
 mod init;
 mod node;

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use syncsim_core::id::Seed;
 use syncsim_farm::id::SeedRange;
 
-use super::directory::*;
 use super::file::{remove_files, remove_path};
-use super::hangs::{HANGS_DIRECTORY_NAME, get_relative_hang_path};
+use super::paths::*;
+use super::paths::{HANGS_DIRECTORY_NAME, get_relative_hang_path};
+use super::record::CampaignRecord;
 use crate::error::{CliError, CliResult};
 use crate::local_farm::delete_local_farm;
 

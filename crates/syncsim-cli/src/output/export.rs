@@ -18,11 +18,12 @@ use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions
 use syncsim_report::untested::list_untested_features;
 use syncsim_runner::failure::Failure;
 
-use super::directory::*;
+use super::directory::OutputDirectory;
 use super::file::{AtomicFile, StagedFile, commit_staged_files, remove_path};
 use super::groups::GroupAnalyzer;
 use super::hangs::write_hang_file;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
+use super::paths::*;
 use super::verdicts::{VerdictTally, write_verdicts};
 use crate::campaign::{CampaignInput, check_identity, get_elapsed_seconds, parse_document};
 use crate::error::{CliError, CliResult};

@@ -17,9 +17,10 @@ use syncsim_report::text::format_quantity;
 use syncsim_runner::failure::{Failure, ShrinkStatus};
 use syncsim_runner::{ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
 
-use super::directory::{OutputDirectory, SCENARIO_FILE_NAME, get_relative_failure_path};
-use super::hangs::get_relative_hang_path;
+use super::directory::OutputDirectory;
 use super::harness_error::{CollectedHarnessErrors, HarnessErrorCause};
+use super::paths::get_relative_hang_path;
+use super::paths::{SCENARIO_FILE_NAME, get_relative_failure_path};
 use crate::campaign::CampaignInput;
 use crate::engine::Engine;
 use crate::replay::{DIVERGENCE_ATTEMPT_COUNT, MAX_EXPLAINED_STEP_COUNT, draw_failure};

@@ -2,7 +2,7 @@
 //!
 //! They are failure files, but are kept apart from `failures/`, which has one for each `fail`.
 
-use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::id::TraceHash;
 use syncsim_farm::message::{FailureEntry, ShrinkState};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_farm::verdict::Verdict;
@@ -10,14 +10,9 @@ use syncsim_runner::failure::{Failure, ShrunkFailure};
 
 use super::directory::OutputDirectory;
 use super::file::{sync_path, write_file_atomically};
+use super::paths::{HANGS_DIRECTORY_NAME, get_relative_hang_path};
 use crate::campaign::{CampaignInput, parse_document};
 use crate::error::{CliError, CliResult};
-
-pub const HANGS_DIRECTORY_NAME: &str = "hangs";
-
-pub fn get_relative_hang_path(seed: Seed) -> String {
-    format!("{HANGS_DIRECTORY_NAME}/{seed}.json")
-}
 
 /// Writes the file of `entry` if it is a shrunk hang, and returns its number of steps.
 pub fn write_hang_file(

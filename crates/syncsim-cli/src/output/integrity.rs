@@ -9,7 +9,8 @@ use rayon::prelude::*;
 use syncsim_farm::id::Digest;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary};
 
-use super::directory::*;
+use super::paths::*;
+use super::record::CampaignRecord;
 use super::saved_verdict::SavedVerdict;
 use crate::error::ExitStatus;
 use crate::input::load_failure;

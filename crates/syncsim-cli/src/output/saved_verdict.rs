@@ -9,7 +9,7 @@ use serde::Deserialize;
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Oracle;
 
-use super::directory::VERDICTS_FILE_NAME;
+use super::paths::VERDICTS_FILE_NAME;
 
 /// A line has about 200 bytes.
 const MAX_LINE_BYTES: u64 = 1 << 10;

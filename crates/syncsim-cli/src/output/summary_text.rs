@@ -9,7 +9,7 @@ use syncsim_report::text::{
 };
 use syncsim_report::untested::describe_untested_features;
 
-use super::directory::HTML_REPORT_FILE_NAME;
+use super::paths::HTML_REPORT_FILE_NAME;
 use crate::error::{CliResult, ExitStatus};
 use crate::replay::format_divergence;
 use crate::terminal::{

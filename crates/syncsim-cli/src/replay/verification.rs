@@ -14,7 +14,6 @@ use syncsim_core::result::{
 use syncsim_executor::locate_divergence;
 use syncsim_farm::verdict::Verdict;
 use syncsim_report::explanation::{ExplainedStep, StepExplainer};
-use syncsim_report::trace_text::describe_result;
 use syncsim_runner::hang::retry_after_hang;
 use syncsim_runner::{Attempt, BuildDigest, Divergence};
 

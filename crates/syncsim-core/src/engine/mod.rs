@@ -4,7 +4,7 @@
 //! ordered effects through its [`Context`]. A crash inside a handler applies a prefix of them and
 //! drops the node, so the engine never sees an interrupted call.
 
-mod error;
+pub(crate) mod error;
 mod event;
 pub mod file_system;
 mod read;

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::history::quote_text;
 pub use self::view::ViewSchema;
 use crate::contract::{Contract, EditKind};
-use crate::engine::EngineResult;
+use crate::engine::error::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
 use crate::plan::{EditIntent, Plan};

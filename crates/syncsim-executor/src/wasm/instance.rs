@@ -10,13 +10,13 @@ use syncsim_core::trace::progress::Progress;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::layout::Codec;
 use syncsim_runner::termination::{Termination, TerminationCause};
+use wasmtime::InstancePre;
 use wasmtime::{
     AsContext, ExternType, Linker, Memory, Module, Store, StoreContextMut, StoreLimits,
     StoreLimitsBuilder, Trap, UpdateDeadline, WasmBacktrace, format_err,
 };
 
 use super::hang_detector::HangDetector;
-use super::module::{LinkedModule, MAX_BACKTRACE_LENGTH};
 use crate::{AbortHandle, ExecutorError};
 
 /// The instructions that one handler may execute. A budget for the whole execution would end at a
@@ -305,4 +305,16 @@ fn describe_error(error: Option<&wasmtime::Error>, backtrace_length: usize) -> T
         Some(trap) => TerminationCause::Crash(trap.to_string()),
         None => TerminationCause::Killed(format!("{error:#}")),
     }
+}
+
+pub const MAX_BACKTRACE_LENGTH: usize = 128;
+
+#[derive(Clone)]
+pub struct LinkedModule {
+    pub instantiator: InstancePre<InstanceState>,
+    /// The offset of the code section, to which the addresses in line tables are relative.
+    pub code_offset: u64,
+    /// A runner of version 1 keeps its limit on fuel, on which its saved failures may rest. Later
+    /// ones are interrupted by epochs, and have the handler timeout instead.
+    pub uses_fuel: bool,
 }

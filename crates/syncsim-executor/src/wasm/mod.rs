@@ -18,10 +18,12 @@ use syncsim_runner::protocol::{
     LAYOUT_REQUEST, PlanRequest, Request, TaskInput, TaskRequest, decode_value,
 };
 use syncsim_runner::session::{TaskRunner, TaskStream};
-use syncsim_runner::termination::{SourceFrame, Termination, TerminationCause};
+use syncsim_runner::source_path::SourceFrame;
+use syncsim_runner::termination::{Termination, TerminationCause};
 
+use self::instance::LinkedModule;
 use self::instance::{InstanceInput, run_instance};
-use self::module::{LinkedModule, MAX_NATIVE_STACK_BYTES, load_module};
+use self::module::{MAX_NATIVE_STACK_BYTES, load_module};
 use crate::symbols::Symbolizer;
 use crate::{AbortHandle, Build, ExecutorError};
 

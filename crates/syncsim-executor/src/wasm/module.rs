@@ -5,26 +5,16 @@ use std::num::NonZero;
 use std::sync::{LazyLock, Mutex};
 
 use object::{Object, ObjectSection};
-use wasmtime::{Cache, CacheConfig, Config, Engine, InstancePre, Module};
+use wasmtime::{Cache, CacheConfig, Config, Engine, Module};
 
-use super::instance::{InstanceState, create_linker};
+use super::instance::create_linker;
+use super::instance::{LinkedModule, MAX_BACKTRACE_LENGTH};
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
 
 /// So large that the module's own 1 MiB stack overflows first, which is the same on every host.
 /// Only a recursion that keeps nothing on that stack reaches this limit, at a depth that varies.
 pub const MAX_NATIVE_STACK_BYTES: usize = 32 << 20;
-pub const MAX_BACKTRACE_LENGTH: usize = 128;
 const MAX_CACHED_MODULE_COUNT: usize = 4;
-
-#[derive(Clone)]
-pub struct LinkedModule {
-    pub instantiator: InstancePre<InstanceState>,
-    /// The offset of the code section, to which the addresses in line tables are relative.
-    pub code_offset: u64,
-    /// A runner of version 1 keeps its limit on fuel, on which its saved failures may rest. Later
-    /// ones are interrupted by epochs, and have the handler timeout instead.
-    pub uses_fuel: bool,
-}
 
 static FUEL_ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| create_engine(true));
 static EPOCH_ENGINE: LazyLock<wasmtime::Result<Engine>> = LazyLock::new(|| create_engine(false));

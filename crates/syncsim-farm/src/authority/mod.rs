@@ -4,6 +4,8 @@
 //! A command opens the [`Authority`], merges what the store nodes know, makes its changes, saves
 //! them and publishes them.
 
+pub(crate) mod error;
+mod farm_setup;
 mod issuer;
 mod publication;
 mod storage;
@@ -16,6 +18,7 @@ use std::time::Duration;
 
 use rcgen::KeyPair;
 
+use self::error::AuthorityError;
 use self::issuer::{CertificateIssuer, generate_key};
 pub use self::publication::{Delivery, NodeView};
 use crate::config::{CONFIG_VERSION, ConfigError, FarmAccess, FarmDirectory, validate_access};
@@ -28,37 +31,6 @@ use crate::registry::{
 
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 86_400);
 pub const MAX_VALIDITY: Duration = Duration::from_secs(36_500 * 86_400);
-
-/// Why the authority refuses a change.
-#[derive(Debug, thiserror::Error)]
-pub enum AuthorityError {
-    #[error("the farm has no store node {id}; its nodes are 1 to {store_count}")]
-    UnknownStore { id: StoreId, store_count: u64 },
-    #[error("{0} has no valid certificate in the registry; issue one with {command}", command = get_issuing_command(.0))]
-    NoCertificate(Identity),
-    #[error("{0} has had {MAX_GENERATION} keys, which is the limit")]
-    TooManyKeys(Identity),
-    #[error("{0}")]
-    InvalidAddress(String),
-    #[error(
-        "the key of {0} is unknown, so it would be locked out; copy its certificate.pem back into \
-         its directory of the farm, or issue a new key with {command}", command = get_issuing_command(.0)
-    )]
-    UnknownKey(Identity),
-    #[error(
-        "the farm's authority has been rotated, and authority/ has an earlier key; use the \
-         authority/ directory that the rotation wrote"
-    )]
-    Superseded,
-}
-
-fn get_issuing_command(identity: &Identity) -> &'static str {
-    match identity {
-        Identity::Store(_) => "`syncsim farm replace-node`",
-        Identity::Client { .. } => "`syncsim farm add-team`",
-        Identity::Worker => "`syncsim farm renew --workers --new-key`",
-    }
-}
 
 /// The authority of a farm directory. Changes stay in memory until [`Self::save`].
 pub struct Authority {

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use rcgen::{KeyPair, PublicKeyData};
 
+use super::error::AuthorityError;
 use super::issuer::{CertificateIssuer, generate_key};
-use super::{Authority, AuthorityError, DEFAULT_VALIDITY};
+use super::{Authority, DEFAULT_VALIDITY};
 use crate::config::file::{
     Durability, PRIVATE_MODE, PUBLIC_MODE, read_certificate, read_text, read_toml, replace_file,
 };

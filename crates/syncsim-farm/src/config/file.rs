@@ -27,7 +27,7 @@ pub enum ConfigError {
     #[error("cannot create a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
     #[error(transparent)]
-    Authority(#[from] crate::authority::AuthorityError),
+    Authority(#[from] crate::authority::error::AuthorityError),
 }
 
 impl ConfigError {

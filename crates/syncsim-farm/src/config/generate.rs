@@ -10,17 +10,15 @@
 //! Each directory also has `registry.json`. It is self-contained, so a machine receives only the key
 //! of its own role.
 
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use super::file::read_toml;
+use super::is_loopback;
 use super::{
     CONFIG_VERSION, ClientConfig, ConfigError, ConfigFile, FarmAccess, StoreConfig, WorkerConfig,
-    split_address, validate_access,
+    split_address,
 };
-use crate::authority::{Authority, DEFAULT_VALIDITY};
-use crate::id::{ClusterId, StoreId, generate_random_u64};
+use crate::id::StoreId;
 use crate::identity::{Identity, TeamName};
 
 #[derive(Clone, Debug)]
@@ -76,48 +74,6 @@ impl FarmDirectory {
         self.get_worker_config_path().exists()
     }
 
-    /// Creates a new farm. It refuses to replace an existing one.
-    pub fn generate(&self, options: &FarmOptions) -> Result<(), ConfigError> {
-        self.generate_with_validity(options, DEFAULT_VALIDITY)
-    }
-
-    /// Like [`Self::generate`], with certificates that expire after `validity`.
-    pub fn generate_with_validity(
-        &self,
-        options: &FarmOptions,
-        validity: Duration,
-    ) -> Result<(), ConfigError> {
-        if self.is_generated() {
-            return Err(ConfigError::from_message(
-                &self.root,
-                "it already holds a farm",
-            ));
-        }
-        let farm = FarmAccess::new(
-            ClusterId(generate_random_u64()),
-            options.store_addresses.clone(),
-        );
-        validate_access(CONFIG_VERSION, &farm)
-            .map_err(|message| ConfigError::from_message(&self.root, message))?;
-        Authority::create(self, &farm, &options.teams, validity)?;
-        for (node_id, _) in farm.list_stores() {
-            StoreConfig::new(node_id, farm.clone()).save(&self.get_store_config_path(node_id))?;
-        }
-        for team in &options.teams {
-            self.write_client(&farm, team)?;
-        }
-        self.write_worker(farm, options.worker_port)
-    }
-
-    /// Issues a client certificate for `team` and returns the path of its configuration file.
-    pub fn add_team(&self, team: &TeamName) -> Result<PathBuf, ConfigError> {
-        let mut authority = Authority::open(self)?;
-        authority.issue_key(&Identity::Client { team: team.clone() }, None)?;
-        authority.save()?;
-        self.write_client(&authority.get_farm_access(), team)?;
-        Ok(self.get_client_config_path(team))
-    }
-
     /// Moves the store nodes to new addresses in every file. All other settings and the data stay.
     pub fn set_store_addresses(&self, addresses: &[String]) -> Result<(), ConfigError> {
         let worker_path = self.get_worker_config_path();
@@ -157,37 +113,6 @@ impl FarmDirectory {
         teams.sort();
         teams
     }
-
-    fn write_client(&self, farm: &FarmAccess, team: &TeamName) -> Result<(), ConfigError> {
-        let path = self.get_client_config_path(team);
-        let state_file = Some("state.json".into());
-        ClientConfig {
-            version: CONFIG_VERSION,
-            state_file,
-            farm: farm.clone(),
-        }
-        .save(&path)
-    }
-
-    fn write_worker(&self, farm: FarmAccess, port: u16) -> Result<(), ConfigError> {
-        let path = self.get_worker_config_path();
-        let host = if farm.is_local() {
-            "127.0.0.1"
-        } else {
-            "0.0.0.0"
-        };
-        let config = WorkerConfig {
-            version: CONFIG_VERSION,
-            job_count: None,
-            cache_directory: "cache".into(),
-            listen_address: Some(format!("{host}:{port}")),
-            advertised_host: None,
-            machine_name: None,
-            history_file: None,
-            farm,
-        };
-        config.save(&path)
-    }
 }
 
 impl StoreConfig {
@@ -203,13 +128,6 @@ impl StoreConfig {
             scheduler: Default::default(),
         }
     }
-}
-
-pub(super) fn is_loopback(address: &str) -> bool {
-    split_address(address).is_some_and(|(host, _)| {
-        let ip_address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-        host == "localhost" || ip_address.is_ok_and(|ip_address| ip_address.is_loopback())
-    })
 }
 
 /// A node whose address is on loopback binds to it; any other binds to all interfaces.

@@ -6,6 +6,7 @@
 pub(crate) mod file;
 mod generate;
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -50,7 +51,7 @@ impl FarmAccess {
 
     /// Returns whether every store node has a loopback address.
     pub fn is_local(&self) -> bool {
-        (self.store_addresses.iter()).all(|address| generate::is_loopback(address))
+        (self.store_addresses.iter()).all(|address| is_loopback(address))
     }
 
     /// Returns the ID and address of each store node.
@@ -255,6 +256,13 @@ impl ConfigFile for ClientConfig {
         self.farm.resolve_paths(directory);
         self.state_file = self.state_file.take().map(|path| directory.join(path));
     }
+}
+
+pub(super) fn is_loopback(address: &str) -> bool {
+    split_address(address).is_some_and(|(host, _)| {
+        let ip_address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || ip_address.is_ok_and(|ip_address| ip_address.is_loopback())
+    })
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 
 use super::policy::Rejection;
-use super::tls::TlsState;
+use super::tls_state::TlsState;
 use crate::identity::Identity;
 use crate::registry::Expiry;
 

@@ -7,6 +7,7 @@ mod registry_exchange;
 mod registry_files;
 mod server;
 mod tls;
+mod tls_state;
 mod verifier;
 
 pub use self::connection::{Connection, HttpTransport};

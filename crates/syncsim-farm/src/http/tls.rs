@@ -14,7 +14,7 @@ use tokio::sync::{SetOnce, watch};
 use super::admitted_peer::AdmittedPeer;
 use super::policy::{Policy, Rejection};
 use super::registry_files::RegistryFiles;
-use super::verifier::create_configs;
+use super::tls_state::TlsState;
 use crate::config::file::read_certificate;
 use crate::config::{ConfigError, FarmAccess};
 use crate::id::ClusterId;
@@ -35,52 +35,6 @@ struct SharedContext {
     /// The lock orders the changes of `state`.
     files: Mutex<RegistryFiles>,
     own_revocation: SetOnce<()>,
-}
-
-/// All that depends on the registry.
-pub(super) struct TlsState {
-    pub policy: Arc<Policy>,
-    tag: HeaderValue,
-    /// The newest certificate of this process's key.
-    certificate: Certificate,
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
-}
-
-impl TlsState {
-    fn new(
-        policy: Policy,
-        own: &Certificate,
-        key: &PrivateKeyDer<'static>,
-    ) -> Result<Arc<Self>, rustls::Error> {
-        let registry = policy.get_registry();
-        let listed = registry.and_then(|registry| registry.find_certificate(own));
-        let certificate = listed
-            .filter(|listed| listed.issuance >= own.issuance)
-            .unwrap_or(own)
-            .clone();
-        // A peer that still trusts an earlier authority needs the certificates of its successors.
-        let successors = registry
-            .iter()
-            .flat_map(|registry| registry.authorities[1..].iter().rev());
-        let chain = std::iter::once(&certificate)
-            .chain(successors)
-            .map(|it| it.der.clone())
-            .collect();
-        let tag = policy
-            .registry
-            .as_ref()
-            .map_or("none".to_owned(), SignedRegistry::compute_tag);
-        let policy = Arc::new(policy);
-        let (client, server) = create_configs(policy.clone(), chain, key)?;
-        Ok(Arc::new(Self {
-            policy,
-            tag: HeaderValue::try_from(tag).expect("a tag is ASCII"),
-            certificate,
-            client: Arc::new(client),
-            server: Arc::new(server),
-        }))
-    }
 }
 
 impl TlsContext {

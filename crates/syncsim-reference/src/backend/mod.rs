@@ -12,7 +12,7 @@ use syncsim::{
 
 use self::notebook_log::NotebookLog;
 use crate::defects::{Bug, Defects};
-use crate::engine::fault_point;
+use crate::probes::fault_point;
 use crate::protocol::{
     BackendMessage, ClientMessage, Content, Encoder, MAX_PAGE_LENGTH, Request, Update,
 };

@@ -5,9 +5,9 @@ use syncsim::{Context, EngineError, EngineResult, NotebookId, SyncId};
 
 use super::history::History;
 use crate::defects::{Bug, Defects};
-use crate::engine::sometimes;
 use crate::log_file::LogFile;
 use crate::operation::OperationReader;
+use crate::probes::sometimes;
 use crate::protocol::{Content, Page, Snapshot, VersionVector};
 
 /// Compaction keeps this many operations in memory, because a client that is a little behind is

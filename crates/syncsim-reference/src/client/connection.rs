@@ -5,7 +5,7 @@ use std::time::Duration;
 use syncsim::{ConnectionId, Context, EngineResult, NodeId, TimerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::engine::sometimes;
+use crate::probes::sometimes;
 use crate::protocol::{ClientMessage, Encoder, HEARTBEAT_TAG};
 
 pub const HEARTBEAT_TIMER: &str = "heartbeat";

@@ -18,8 +18,8 @@ pub use self::injection::InjectingClient;
 use self::subscription::Subscription;
 use crate::defects::Defects;
 use crate::document::Document;
-use crate::engine::sometimes;
 use crate::operation::AuthorId;
+use crate::probes::sometimes;
 use crate::protocol::{BackendMessage, HEARTBEAT_TAG};
 
 struct ReferenceClient {

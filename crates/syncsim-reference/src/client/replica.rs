@@ -8,9 +8,9 @@ use syncsim::{AcknowledgementLevel, Context, EditId, EngineResult, NotebookId, S
 
 use crate::defects::{Bug, Defects};
 use crate::document::Document;
-use crate::engine::sometimes;
 use crate::log_file::LogFile;
 use crate::operation::{Operation, OperationId, OperationReader};
+use crate::probes::sometimes;
 use crate::protocol::{Page, Snapshot};
 
 /// A local operation that has not yet come back in the backend's log.

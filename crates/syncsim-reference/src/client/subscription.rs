@@ -7,7 +7,7 @@ use syncsim::{Context, EngineResult, NotebookId, TimerId};
 use super::connection::Connection;
 use super::replica::Replica;
 use crate::defects::{Bug, Defects};
-use crate::engine::sometimes;
+use crate::probes::sometimes;
 use crate::protocol::{ClientMessage, Content, MAX_PAGE_LENGTH, Page, Request, Update};
 
 /// Its token is the notebook's ID.

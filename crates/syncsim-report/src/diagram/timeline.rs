@@ -14,10 +14,9 @@ use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
+use crate::text::get_level_name;
 use crate::text::{format_quantity, truncate_text};
-use crate::trace_text::{
-    EventText, decode_text_payload, describe_close_reason, describe_drop, get_level_name,
-};
+use crate::trace_text::{EventText, decode_text_payload, describe_close_reason, describe_drop};
 
 const MAX_CLIENT_LANE_COUNT: usize = 7;
 /// Bounds memory for an engine that never stops sending.

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::conversion::convert_message;
 use super::{ConversionError, Layout, Message, Omission};
-use crate::protocol::{LENGTH_PREFIX_BYTES, RunnerError, decode_value, encode_value};
+use crate::encoding::encode_value;
+use crate::protocol::{LENGTH_PREFIX_BYTES, RunnerError, decode_value};
 
 /// Translates between this release's types and a runner's encoding. Cloning it is cheap.
 #[derive(Clone, Debug, Default)]

@@ -32,10 +32,11 @@ use syncsim_generator::scenario::Scenario;
 pub use self::codec::{Codec, Converted};
 pub use self::conversion::{ConversionError, Omission};
 pub use self::unknown_members::UnknownMembers;
-use super::protocol::{
-    EngineConfiguration, Request, Response, TaskMessage, TaskRequest, TaskSettings, encode_value,
-};
 use super::termination::TerminationCause;
+use crate::encoding::encode_value;
+use crate::protocol::{
+    EngineConfiguration, Request, Response, TaskMessage, TaskRequest, TaskSettings,
+};
 
 /// The structs and enums of one release, by name. Its own encoding never changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use syncsim_generator::scenario::Scenario;
 
 use super::conversion::{UNKNOWN_VARIANT_NAME, convert_message};
 use super::{Definition, Layout, Message};
-use crate::protocol::encode_value;
+use crate::encoding::encode_value;
 
 /// The enums whose variants are the names of checks.
 const CHECK_TYPE_NAMES: [&str; 2] = ["Oracle", "Check"];

@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use syncsim_runner::termination::TerminationCause;
 
-use super::task::DATA_LIMIT_MARGIN_BYTES;
 use super::{map_memory, platform, terminate_task};
 use crate::heap::Heap;
 
@@ -267,7 +266,7 @@ pub struct Allocator;
 
 /// Reports the failure of the system's heap, which `RLIMIT_DATA` limits in an uncontained task.
 fn check_system_block(block: *mut u8) -> *mut u8 {
-    if block.is_null() && super::task::is_task() {
+    if block.is_null() && super::role::is_task() {
         terminate_task(|| TerminationCause::MemoryLimit);
     }
     block
@@ -311,3 +310,6 @@ unsafe impl GlobalAlloc for Allocator {
         }
     }
 }
+
+/// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
+pub const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;

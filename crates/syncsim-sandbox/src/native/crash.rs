@@ -3,15 +3,17 @@
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::Release;
 use std::{io, mem, ptr};
 
+use syncsim_runner::hang::SAMPLE_END;
 use syncsim_runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
+use super::role::is_task;
+use super::shared::is_stack_requested;
 use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};
-use super::stack_sampling::{SAMPLE_SIGNAL, record_sample};
-use super::task::is_task;
-use super::{check_status, debugger, map_memory, platform, run_on_observer_heap};
+use super::{check_status, map_memory, platform, role, run_on_observer_heap};
 
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 const CRASH_SIGNALS: [(c_int, &str); 7] = [
@@ -65,7 +67,7 @@ pub fn terminate_task(mut get_cause: impl FnMut() -> TerminationCause) -> ! {
         run_on_observer_heap(&mut || {
             let cause = get_cause();
             get_shared_state().set_cause(&cause);
-            debugger::stop_if_debugging(&cause);
+            role::stop_if_debugging(&cause);
             record_backtrace();
         });
     }
@@ -150,4 +152,17 @@ pub fn record_backtrace() {
     let mut frame_count = 0_usize;
     // SAFETY: the callback expects a pointer to a `usize`. A fault on a corrupt stack ends the task.
     unsafe { _Unwind_Backtrace(record_frame, (&raw mut frame_count).cast()) };
+}
+
+/// A process ignores it by default, and the filter lets the server send it.
+pub const SAMPLE_SIGNAL: c_int = libc::SIGURG;
+
+/// The task's handler of [`SAMPLE_SIGNAL`].
+pub extern "C" fn record_sample(_: c_int) {
+    let shared = get_shared_state();
+    if is_stack_requested() && shared.child_process_id.load(Relaxed) == 0 {
+        record_backtrace();
+        shared.push_backtrace_address(SAMPLE_END);
+        shared.is_stack_requested.store(false, Release);
+    }
 }

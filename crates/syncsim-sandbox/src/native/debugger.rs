@@ -2,20 +2,17 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::protocol::{TaskRequest, decode_value};
-use syncsim_runner::termination::TerminationCause;
 
+use super::role::IS_DEBUGGING;
 use super::{crash, platform, server, shared, task};
 use crate::{RunnerDefinition, TaskBytes};
 
 /// The runner's first argument for this mode. The second is a file with an encoded `TaskRequest`.
 pub const DEBUG_ARGUMENT: &str = "debug";
-
-static IS_DEBUGGING: AtomicBool = AtomicBool::new(false);
 
 pub fn run_task_file(definition: RunnerDefinition, path: &Path) -> io::Result<()> {
     let bytes = std::fs::read(path)
@@ -39,20 +36,4 @@ pub fn run_task_file(definition: RunnerDefinition, path: &Path) -> io::Result<()
         settings: request.settings,
     };
     task::enter_task(level, &request.settings, &|| (definition.run_task)(task))
-}
-
-/// Prints `reason` and stops in the attached debugger, which can continue from there.
-pub fn stop_in_debugger(reason: std::fmt::Arguments<'_>) {
-    eprintln!("syncsim: {reason}");
-    // SAFETY: both calls are valid for any signal. A debugger sees a signal even if it is ignored.
-    unsafe {
-        libc::signal(libc::SIGTRAP, libc::SIG_IGN);
-        libc::raise(libc::SIGTRAP);
-    }
-}
-
-pub fn stop_if_debugging(cause: &TerminationCause) {
-    if IS_DEBUGGING.load(Relaxed) {
-        stop_in_debugger(format_args!("the execution ends here: {cause:?}"));
-    }
 }

@@ -10,7 +10,9 @@ mod platform;
 #[cfg(target_os = "macos")]
 #[path = "macos.rs"]
 mod platform;
+mod polling;
 mod process;
+mod role;
 mod running_task;
 mod self_test;
 mod server;
@@ -23,13 +25,14 @@ use std::process::exit;
 
 pub use self::allocator::{Allocator, run_on_observer_heap};
 pub use self::crash::terminate_task;
-pub use self::debugger::{DEBUG_ARGUMENT, stop_in_debugger};
+pub use self::debugger::DEBUG_ARGUMENT;
 pub use self::platform::advise_huge_pages;
 #[doc(hidden)]
 pub use self::platform::overrides;
 pub use self::process::{AbortHandle, RunnerProcess};
+pub use self::role::stop_in_debugger;
+pub use self::shared::is_stack_requested;
 pub use self::shared::{get_progress, write_message};
-pub use self::stack_sampling::is_stack_requested;
 pub use self::task::spawn_child_process;
 use crate::RunnerDefinition;
 

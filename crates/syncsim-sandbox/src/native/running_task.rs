@@ -1,6 +1,6 @@
 //! Watches the process of one task: forwards its output, enforces its timeouts and reaps it.
 
-use std::io::{self, ErrorKind, PipeReader, Read};
+use std::io::{self, PipeReader, Read};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
@@ -10,9 +10,10 @@ use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::termination::TerminationCause;
 use syncsim_runner::watchdog::{Activity, HandlerWatchdog};
 
+use super::platform;
+use super::polling::{has_exited, poll_descriptors, retry_interrupted};
 use super::shared::get_shared_state;
 use super::stack_sampling::locate_hang;
-use super::{check_status, platform};
 
 const POLL_INTERVAL_MILLIS: u64 = 50;
 /// A short handler timeout is checked at least this often.
@@ -152,32 +153,6 @@ pub fn reap_process(
     Ok((status, usage))
 }
 
-/// Returns which descriptors are readable or closed. Negative ones are ignored.
-pub fn poll_descriptors<const N: usize>(
-    descriptors: [RawFd; N],
-    timeout_millis: u64,
-) -> io::Result<[bool; N]> {
-    let mut entries = descriptors.map(|fd| libc::pollfd {
-        fd,
-        events: libc::POLLIN,
-        revents: 0,
-    });
-    // SAFETY: the pointer and the count describe `entries`.
-    retry_interrupted(|| unsafe { libc::poll(entries.as_mut_ptr(), N as _, timeout_millis as _) })?;
-    Ok(entries.map(|entry| entry.revents != 0))
-}
-
-/// Returns true if the process has ended. It does not reap it.
-pub fn has_exited(process_id: libc::pid_t) -> io::Result<bool> {
-    // SAFETY: all zeros is a valid `siginfo_t`, and `waitid` leaves it so if nothing has ended.
-    unsafe {
-        let mut details: libc::siginfo_t = mem::zeroed();
-        let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
-        retry_interrupted(|| libc::waitid(libc::P_PID, process_id as _, &mut details, options))?;
-        Ok(details.si_pid() != 0)
-    }
-}
-
 pub struct ResourceUsage {
     pub cpu_micros: u64,
     pub peak_memory_bytes: u64,
@@ -197,13 +172,4 @@ fn wait_for_process(process_id: libc::pid_t) -> io::Result<(libc::c_int, Resourc
         peak_memory_bytes: usage.ru_maxrss as u64 * platform::MAX_RSS_UNIT_BYTES,
     };
     Ok((status, usage))
-}
-
-fn retry_interrupted(mut call: impl FnMut() -> libc::c_int) -> io::Result<libc::c_int> {
-    loop {
-        match check_status(call()) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            result => return result,
-        }
-    }
 }

@@ -13,7 +13,6 @@ use syncsim_core::trace::progress::Progress;
 use syncsim_runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
 use syncsim_runner::termination::TerminationCause;
 
-use super::stack_sampling::SAMPLE_COUNT;
 use super::{map_memory, terminate_task};
 
 const RING_BYTES: usize = 64 << 10;
@@ -156,4 +155,12 @@ impl SharedState {
             .take(self.backtrace_length.load(Acquire))
             .collect()
     }
+}
+
+/// With this many, a callee that takes 80% of a loop's time is mistaken for the loop in 1 case of 200.
+pub const SAMPLE_COUNT: usize = 24;
+
+/// Returns true in a task whose server is waiting for its stack, or for that of its child process.
+pub fn is_stack_requested() -> bool {
+    get_shared_state().is_stack_requested.load(Acquire)
 }

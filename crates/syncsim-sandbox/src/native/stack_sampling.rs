@@ -1,39 +1,22 @@
 //! Finds where a hung task is: the server signals it, and it records its own backtrace.
 
-use std::ffi::c_int;
 use std::io;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
-use syncsim_runner::hang::{Hang, SAMPLE_END};
-use syncsim_runner::termination::{SourceFrame, TerminationCause};
+use syncsim_runner::hang::Hang;
+use syncsim_runner::source_path::SourceFrame;
+use syncsim_runner::termination::TerminationCause;
 use syncsim_runner::watchdog::{Activity, HandlerLimit};
 
-use super::crash::record_backtrace;
-use super::running_task::{has_exited, poll_descriptors};
+use super::crash::SAMPLE_SIGNAL;
+use super::polling::{has_exited, poll_descriptors};
+use super::shared::SAMPLE_COUNT;
 use super::shared::get_shared_state;
+use super::shared::is_stack_requested;
 
-/// A process ignores it by default, and the filter lets the server send it.
-pub const SAMPLE_SIGNAL: c_int = libc::SIGURG;
-/// With this many, a callee that takes 80% of a loop's time is mistaken for the loop in 1 case of 200.
-pub const SAMPLE_COUNT: usize = 24;
 /// How often the server waits 1 ms for the samples, and for the stack of a child process.
 const MAX_SAMPLE_WAIT_COUNT: u32 = 1_000;
 const MAX_CHILD_WAIT_COUNT: u32 = 10_000;
-
-/// Returns true in a task whose server is waiting for its stack, or for that of its child process.
-pub fn is_stack_requested() -> bool {
-    get_shared_state().is_stack_requested.load(Acquire)
-}
-
-/// The task's handler of [`SAMPLE_SIGNAL`].
-pub extern "C" fn record_sample(_: c_int) {
-    let shared = get_shared_state();
-    if is_stack_requested() && shared.child_process_id.load(Relaxed) == 0 {
-        record_backtrace();
-        shared.push_backtrace_address(SAMPLE_END);
-        shared.is_stack_requested.store(false, Release);
-    }
-}
 
 /// Describes the running task, which has exceeded `limit`. It must be killed afterwards.
 pub fn locate_hang(process_id: libc::pid_t, limit: HandlerLimit) -> io::Result<Hang> {

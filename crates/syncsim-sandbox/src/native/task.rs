@@ -4,25 +4,16 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use syncsim_runner::ContainmentLevel;
 use syncsim_runner::protocol::TaskSettings;
 
+use super::allocator::DATA_LIMIT_MARGIN_BYTES;
+use super::role::IS_TASK;
 use super::shared::get_shared_state;
 use super::{allocator, check_status, crash, interception, platform};
 use crate::TaskBytes;
-
-/// What `RLIMIT_DATA` allows beyond the memory limit, for stacks, the observer and a runtime.
-pub const DATA_LIMIT_MARGIN_BYTES: u64 = 256 << 20;
-
-static IS_TASK: AtomicBool = AtomicBool::new(false);
-
-/// Returns false in the fork server.
-pub fn is_task() -> bool {
-    IS_TASK.load(Relaxed)
-}
 
 /// Contains this process, which must be single-threaded, and runs `body` on the engine's stack.
 pub fn enter_task(level: ContainmentLevel, settings: &TaskSettings, body: &dyn Fn()) -> ! {

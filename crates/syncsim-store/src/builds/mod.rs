@@ -1,5 +1,6 @@
 //! Builds: content-addressed files beside the database. Only their manifests go through Raft.
 
+pub(crate) mod downloads;
 pub(crate) mod file;
 pub(crate) mod replication;
 

@@ -1,10 +1,9 @@
 //! Copies builds between store nodes. A node that lacks a build downloads it from any peer.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -14,6 +13,7 @@ use syncsim_runner::BuildDigest;
 use tokio::time::{sleep, timeout};
 
 use super::UploadId;
+use super::downloads::DownloadOutcome;
 use super::file::MAX_CHUNK_BYTES;
 use crate::error::StoreError;
 use crate::node::Node;
@@ -27,14 +27,6 @@ const CONCURRENT_BUILD_COUNT: usize = 4;
 const SAVE_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum DownloadOutcome {
-    Saved,
-    /// So many nodes lack the build that it was deleted or never confirmed.
-    Absent,
-    Failed,
-}
-
 /// Whether a peer has a build.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ProbeAnswer {
@@ -42,39 +34,6 @@ enum ProbeAnswer {
     Missing,
     MissingWhileRecovering,
     Unknown,
-}
-
-/// The downloads in progress, at most one for each build. They outlive the requests for them.
-#[derive(Default)]
-pub(crate) struct Downloads(
-    Mutex<BTreeMap<BuildDigest, Shared<BoxFuture<'static, DownloadOutcome>>>>,
-);
-
-/// Returns once this node has a verified copy of the build, or cannot get one.
-async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> DownloadOutcome {
-    let build = manifest.digest;
-    let start_download = || {
-        let node_handle = node.clone();
-        let manifest = manifest.clone();
-        let task = node.spawn_task(async move {
-            let outcome = download_build(&node_handle, &manifest).await;
-            node_handle.downloads.0.lock().unwrap().remove(&build);
-            outcome.unwrap_or_else(|error| {
-                tracing::debug!("cannot download build {build}: {error}");
-                DownloadOutcome::Failed
-            })
-        });
-        let outcome = task.map(|outcome| outcome.unwrap_or(DownloadOutcome::Failed));
-        outcome.boxed().shared()
-    };
-    let download = {
-        let mut downloads = node.downloads.0.lock().unwrap();
-        downloads
-            .entry(build)
-            .or_insert_with(start_download)
-            .clone()
-    };
-    download.await
 }
 
 async fn read_peer_chunk(
@@ -90,7 +49,7 @@ async fn read_peer_chunk(
     }
 }
 
-async fn download_build(
+pub(super) async fn download_build(
     node: &Node,
     manifest: &BuildManifest,
 ) -> Result<DownloadOutcome, PeerError> {
@@ -199,7 +158,7 @@ pub(crate) async fn save_on_majority(
             result => return result.is_ok(),
         }
     };
-    let node_count = node.identity.node_count;
+    let node_count = node.config.identity.node_count;
     let saves: FuturesUnordered<_> = (1..=node_count).map(wait_until_saved).collect();
     let majority = node_count as usize / 2 + 1;
     let saved = saves.filter(|&is_saved| std::future::ready(is_saved));
@@ -268,6 +227,33 @@ pub(crate) async fn run_repair(node: &Arc<Node>) -> Result<(), StoreError> {
         reported_builds = absent_builds;
         repaired_digests = Some::<BTreeSet<BuildDigest>>(digests);
     }
+}
+
+/// Returns once this node has a verified copy of the build, or cannot get one.
+pub(super) async fn ensure_build(node: &Arc<Node>, manifest: &BuildManifest) -> DownloadOutcome {
+    let build = manifest.digest;
+    let start_download = || {
+        let node_handle = node.clone();
+        let manifest = manifest.clone();
+        let task = node.spawn_task(async move {
+            let outcome = download_build(&node_handle, &manifest).await;
+            node_handle.downloads.0.lock().unwrap().remove(&build);
+            outcome.unwrap_or_else(|error| {
+                tracing::debug!("cannot download build {build}: {error}");
+                DownloadOutcome::Failed
+            })
+        });
+        let outcome = task.map(|outcome| outcome.unwrap_or(DownloadOutcome::Failed));
+        outcome.boxed().shared()
+    };
+    let download = {
+        let mut downloads = node.downloads.0.lock().unwrap();
+        downloads
+            .entry(build)
+            .or_insert_with(start_download)
+            .clone()
+    };
+    download.await
 }
 
 #[cfg(test)]

@@ -13,8 +13,9 @@ use super::message::{LogSlice, PeerRequest, PeerResponse, PeerStatus};
 use super::validation::{Validator, validate_leader_completeness};
 use crate::builds::replication::save_build;
 use crate::node::Node;
+use crate::raft::state_machine::Raft;
 use crate::raft::state_machine::{Snapshot, SnapshotData};
-use crate::raft::{LogId, Raft, SnapshotMeta, Vote};
+use crate::raft::{LogId, SnapshotMeta, Vote};
 use crate::recovery::copy::download_snapshot;
 
 /// Nodes that start together finish recovery at slightly different times. A Raft request waits
@@ -67,7 +68,7 @@ impl Node {
             }
             PeerRequest::GetStatus => PeerResponse::Status(self.get_peer_status()),
             PeerRequest::CommitBlankEntry => {
-                let raft = self.raft.get().ok_or(PeerError::Recovering)?;
+                let raft = self.get_raft().ok_or(PeerError::Recovering)?;
                 let written = raft.write_blank().await.map_err(describe_raft_error)?;
                 PeerResponse::BlankEntryCommitted(written.log_id)
             }
@@ -85,7 +86,7 @@ impl Node {
             } => {
                 let checkpoint = self.transfers.get_snapshot(sender, last_log_id);
                 let checkpoint = checkpoint.ok_or(PeerError::SourceChanged)?;
-                let max_bytes = self.settings.snapshot_chunk_bytes;
+                let max_bytes = self.config.settings.snapshot_chunk_bytes;
                 let read = move |_: &_| checkpoint.read_chunk(&previous_key, max_bytes);
                 PeerResponse::SnapshotChunk(self.disk.run(read).await?)
             }
@@ -94,14 +95,14 @@ impl Node {
                 committed_index,
             } => PeerResponse::BuildSaved(save_build(self, manifest, committed_index).await?),
             PeerRequest::ReadBuildChunk { build, index } => PeerResponse::BuildChunk {
-                is_running: self.raft.initialized(),
+                is_running: self.get_raft().is_some(),
                 chunk: self.builds.read_chunk(build, index).await?,
             },
         })
     }
 
     async fn wait_for_raft(&self) -> Result<&Raft, PeerError> {
-        let raft = timeout(START_TIMEOUT, self.raft.wait()).await;
+        let raft = timeout(START_TIMEOUT, self.wait_for_recovery()).await;
         raft.map_err(|_| PeerError::Recovering)
     }
 
@@ -112,8 +113,8 @@ impl Node {
             boot_id: self.peers.get_boot_id(),
             vote: self.log.get_vote(),
             last_log_id,
-            is_running: self.raft.initialized(),
-            is_leader: self.raft.get().is_some_and(Raft::is_leader),
+            is_running: self.get_raft().is_some(),
+            is_leader: self.get_raft().is_some_and(Raft::is_leader),
         }
     }
 
@@ -154,7 +155,7 @@ impl Node {
         vote: Vote,
         meta: SnapshotMeta,
     ) -> Result<Vote, PeerError> {
-        let raft = self.raft.get().ok_or(PeerError::Recovering)?;
+        let raft = self.get_raft().ok_or(PeerError::Recovering)?;
         // Raft checks the vote and ignores the data of a snapshot that is already applied.
         let data = if meta.last_log_id <= self.state.get_applied_log_id() {
             SnapshotData::Local(self.state.get_checkpoint())

@@ -10,7 +10,7 @@ use syncsim_farm::message::{BuildChunk, BuildManifest};
 use syncsim_runner::BuildDigest;
 
 use super::boot::{BootId, BootVector};
-use crate::raft::log::estimate_entry_bytes;
+use crate::raft::log_memory::estimate_entry_bytes;
 use crate::raft::{Entry, LogId, SnapshotMeta, TypeConfig, Vote};
 use crate::state::checkpoint::SnapshotChunk;
 

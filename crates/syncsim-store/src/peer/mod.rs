@@ -1,6 +1,6 @@
 //! Requests between store nodes, and the rejection of superseded runs.
 
-mod boot;
+pub(crate) mod boot;
 pub(crate) mod handler;
 pub(crate) mod message;
 pub(crate) mod transfer;

@@ -6,7 +6,7 @@
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult, VoteResponse};
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::BootVector;
+use super::boot::BootVector;
 use super::message::{LogSlice, PeerRequest, PeerResponse};
 use crate::disk::database::verify_value;
 use crate::raft::{self, Entry, LogId, TypeConfig, Vote};

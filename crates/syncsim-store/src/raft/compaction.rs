@@ -7,7 +7,8 @@ use openraft::rt::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
 use tokio::time::{Instant, sleep};
 
-use super::{Raft, TypeConfig};
+use super::TypeConfig;
+use super::state_machine::Raft;
 use crate::error::StoreError;
 use crate::node::Node;
 
@@ -59,7 +60,7 @@ fn find_follower_end(metrics: &RaftMetrics<TypeConfig>) -> Option<u64> {
 }
 
 pub(crate) async fn run_compaction(node: &Node, raft: &Raft) -> Result<(), StoreError> {
-    let settings = &node.settings;
+    let settings = &node.config.settings;
     let mut positions = LogPositions::default();
     let mut checkpoint_time = Instant::now();
     loop {

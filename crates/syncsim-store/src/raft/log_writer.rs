@@ -14,12 +14,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::confirmed_end::ConfirmedEnd;
-use super::log::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
+use super::log_memory::{LogMemory, MAX_READ_BYTES, estimate_entry_bytes};
 use super::{Entry, LogId, TypeConfig, Vote};
 use crate::disk::database::{decode_value, encode_value, open_database};
 use crate::disk::{Disk, DiskExecutor};
 use crate::error::StoreError;
-use crate::peer::BootVector;
+use crate::peer::boot::BootVector;
 
 const FILE_NAME: &str = "log.redb";
 const DATABASE_CACHE_BYTES: usize = 16 << 20;

@@ -3,6 +3,7 @@
 pub(crate) mod compaction;
 mod confirmed_end;
 pub(crate) mod log;
+pub(crate) mod log_memory;
 pub(crate) mod log_writer;
 pub(crate) mod network;
 mod runtime;
@@ -15,8 +16,8 @@ use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
-
-use crate::state::command::Reply;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::message::FarmError;
 
 /// Draws election timeouts from a seed, so that a simulation can repeat them.
 pub(crate) type Runtime = DeterministicRng<runtime::OrderedRuntime>;
@@ -29,7 +30,6 @@ openraft::declare_raft_types!(
         AsyncRuntime = Runtime,
 );
 
-pub(crate) type Raft = openraft::Raft<TypeConfig, state_machine::StateMachine>;
 pub(crate) type Entry = alias::EntryOf<TypeConfig>;
 pub(crate) type LogId = alias::LogIdOf<TypeConfig>;
 pub(crate) type Vote = alias::VoteOf<TypeConfig>;
@@ -105,3 +105,6 @@ pub(crate) fn create_config() -> Config {
         ..Config::default()
     }
 }
+
+/// A submission yields its campaign.
+pub(crate) type Reply = Result<Option<CampaignId>, FarmError>;

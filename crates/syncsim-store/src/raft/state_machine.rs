@@ -90,3 +90,5 @@ impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
         Ok(self.0.write_checkpoint().await?.into())
     }
 }
+
+pub(crate) type Raft = openraft::Raft<TypeConfig, StateMachine>;

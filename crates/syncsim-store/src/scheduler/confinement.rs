@@ -3,11 +3,8 @@
 use syncsim_farm::message::{CampaignSpec, FarmError};
 use syncsim_runner::ContainmentLevel;
 
+use super::refusal::describe_problem;
 use super::state::{Scheduler, Worker};
-
-const ADVICE: &str = "Use workers with Landlock and seccomp, or submit a wasm build. If the teams \
-    trust each other, the operator can set `teams_trust_each_other = true` under `[scheduler]` in \
-    every store.toml";
 
 impl Scheduler {
     /// A farm that predates the registry shows its teams only by their campaigns. Until the number
@@ -42,8 +39,4 @@ impl Scheduler {
             None => Ok(()),
         }
     }
-}
-
-pub(super) fn describe_problem(problem: &str) -> String {
-    format!("the farm has several teams, so engines must be confined, but {problem}. {ADVICE}")
 }

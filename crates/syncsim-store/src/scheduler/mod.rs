@@ -12,6 +12,7 @@ mod lease;
 mod machine_health;
 mod preemption;
 mod reconciliation;
+mod refusal;
 mod state;
 mod task_table;
 #[cfg(test)]

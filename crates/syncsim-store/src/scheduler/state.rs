@@ -14,9 +14,9 @@ use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
 use super::campaign::Campaign;
-use super::confinement::describe_problem;
 use super::event::{CampaignDefinition, SchedulerEvent};
 use super::lease::ActiveLease;
+use super::refusal::describe_problem;
 
 /// How many waiting workers may be tried in vain before the rest is left to the next tick. It bounds
 /// the cost of work that no waiting worker can take.

@@ -98,13 +98,13 @@ pub async fn run_store_with_settings(
             tls.clone(),
             create_router(&node, &tls),
         ))),
-        Err(error) => node.fatal_error.report(StoreError::Listen {
+        Err(error) => node.get_fatal_error().report(StoreError::Listen {
             address: config.listen_address,
             reason: error.to_string(),
         }),
     }
     drop(node.spawn_task(tls.clone().run_expiry_warnings()));
-    let fatal_error = node.fatal_error.clone();
+    let fatal_error = node.get_fatal_error().clone();
     drop(node.spawn_task(async move {
         tls.wait_until_revoked().await;
         fatal_error.report(StoreError::Replaced { node_id });
@@ -141,7 +141,10 @@ fn create_router(node: &Arc<Node>, tls: &TlsContext) -> Router {
             routing::get(handle_metrics_request).layer(Extension(tls.clone())),
         )
         .with_state(node.clone())
-        .merge(create_rpc_router(node.identity.cluster_id, handle_request))
+        .merge(create_rpc_router(
+            node.config.identity.cluster_id,
+            handle_request,
+        ))
 }
 
 async fn handle_peer_request(

@@ -46,7 +46,7 @@ impl RequestContext<'_> {
             )));
         }
         let available_bytes = self.leadership.available_bytes.load(Ordering::Relaxed);
-        let required_bytes = self.node.admission.min_free_disk_bytes;
+        let required_bytes = self.node.config.admission.min_free_disk_bytes;
         if available_bytes < required_bytes {
             return Err(FarmError::Refused(format!(
                 "the leader has {available_bytes} bytes of free disk space, but must keep \

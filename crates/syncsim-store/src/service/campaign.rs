@@ -11,10 +11,10 @@ use tokio::time::timeout;
 use super::RequestContext;
 use super::version::enable_common_version;
 use crate::error::StoreError;
-use crate::state::admission::Submission;
 use crate::state::campaign::Campaign;
 use crate::state::command::Operation;
 use crate::state::rows::Rows;
+use crate::state::submission::Submission;
 
 impl RequestContext<'_> {
     /// A linearizable read of a campaign that must belong to the client's team.
@@ -71,7 +71,7 @@ impl RequestContext<'_> {
             team: self.get_team()?,
             idempotency_key,
             spec,
-            limits: self.node.admission,
+            limits: self.node.config.admission,
             available_bytes: self.leadership.available_bytes.load(Ordering::Relaxed),
             random_number: Some(self.node.draw_random()),
         };

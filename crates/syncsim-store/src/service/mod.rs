@@ -2,7 +2,10 @@
 
 mod build;
 mod campaign;
+pub(crate) mod leader_duties;
 pub(crate) mod leadership;
+mod proposal;
+mod scrape;
 mod status;
 mod version;
 
@@ -18,8 +21,9 @@ use crate::error::StoreError;
 use crate::node::Node;
 use crate::raft::LogId;
 use crate::settings::Defect;
-use crate::state::command::{Operation, RequestError, separate_errors};
+use crate::state::command::Operation;
 use crate::state::rows::Rows;
+use crate::state::transaction::{RequestError, separate_errors};
 
 impl From<StoreError> for FarmError {
     fn from(error: StoreError) -> Self {
@@ -43,7 +47,7 @@ impl Node {
             .await;
         self.metrics.count_request(&result);
         Reply {
-            cluster_id: self.identity.cluster_id,
+            cluster_id: self.config.identity.cluster_id,
             log_id: confirmed_log_id.into_inner().unwrap().map(convert_log_id),
             result,
         }
@@ -60,7 +64,7 @@ impl Node {
                 "{identity} may not send this request"
             )));
         }
-        if let Some(error) = self.fatal_error.get() {
+        if let Some(error) = self.get_fatal_error().get() {
             return Err(error.into());
         }
         match request {
@@ -92,9 +96,11 @@ impl Node {
         if let Some(leadership) = self.leadership.get() {
             return Ok(leadership);
         }
-        let raft = (self.raft.get()).ok_or_else(|| describe_unavailable("it is recovering"))?;
+        let raft = self
+            .get_raft()
+            .ok_or_else(|| describe_unavailable("it is recovering"))?;
         let leader = raft.server_metrics().borrow_watched().current_leader;
-        if leader != Some(self.identity.node_id) {
+        if leader != Some(self.config.identity.node_id) {
             return Err(FarmError::NotLeader { leader });
         }
         let leadership = self.leadership.wait_for_start().await;
@@ -209,7 +215,7 @@ impl RequestContext<'_> {
     ) -> Result<T, FarmError> {
         // A write or read of this request has already proved that the state is current enough.
         let is_current = self.confirmed_log_id.lock().unwrap().is_some();
-        if !is_current && !self.node.settings.has_defect(Defect::SkipReadQuorum) {
+        if !is_current && !self.node.config.settings.has_defect(Defect::SkipReadQuorum) {
             self.leadership.wait_until_current().await?;
         }
         let (applied, result) = self

@@ -5,7 +5,7 @@ use openraft::{LogIdOptionExt, ServerState};
 use syncsim_farm::id::{Digest, LogId};
 use syncsim_farm::message::{FarmError, FarmStatus, NodeRole, NodeStatus, ReplicaStatus, Response};
 
-use super::leadership::get_leading_vote;
+use super::leader_duties::get_leading_vote;
 use super::{RequestContext, convert_log_id};
 use crate::error::StoreError;
 use crate::node::Node;
@@ -13,12 +13,12 @@ use crate::node::Node;
 impl Node {
     pub fn get_node_status(&self) -> NodeStatus {
         let mut status = NodeStatus {
-            id: self.identity.node_id,
+            id: self.config.identity.node_id,
             role: NodeRole::Recovering,
             leader: None,
             last_applied: self.state.get_applied_log_id().map(convert_log_id),
         };
-        if let Some(raft) = self.raft.get() {
+        if let Some(raft) = self.get_raft() {
             let metrics = raft.server_metrics().borrow_watched().clone();
             (status.role, status.leader) = match metrics.state {
                 ServerState::Leader if get_leading_vote(self, raft).is_some() => {
@@ -41,7 +41,8 @@ impl Node {
 
     /// Returns the replication lag of each node, as far as this node knows it.
     pub(crate) fn list_replicas(&self) -> Vec<ReplicaStatus> {
-        let replication = (self.raft.get())
+        let replication = self
+            .get_raft()
             .and_then(|raft| raft.metrics().borrow_watched().replication.clone())
             .unwrap_or_default();
         let end_index = self.log.get_last_log_id().next_index();
@@ -53,7 +54,9 @@ impl Node {
                 lag_entry_count: matched.map(|matched| end_index.saturating_sub(matched.index + 1)),
             }
         };
-        (1..=self.identity.node_count).map(describe).collect()
+        (1..=self.config.identity.node_count)
+            .map(describe)
+            .collect()
     }
 }
 
@@ -61,7 +64,7 @@ impl RequestContext<'_> {
     pub(super) async fn get_farm_status(&self) -> Result<Response, FarmError> {
         let queues = self.read(|rows| Ok(rows.list_team_queues()?)).await?;
         Ok(Response::Farm(Box::new(FarmStatus {
-            leader: self.node.identity.node_id,
+            leader: self.node.config.identity.node_id,
             replicas: self.node.list_replicas(),
             fleet: self.leadership.scheduler.get_fleet_status(),
             queues,

@@ -1,14 +1,13 @@
 //! A protocol version is enabled once every store node has reported that it knows it. Until then,
 //! a newer node writes only log entries and rows that the older nodes read.
 
-use std::fmt::Display;
-
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::StoreId;
 use syncsim_farm::message::FarmError;
 
 use super::RequestContext;
 use super::leadership::Leadership;
+use super::proposal::describe_pending_upgrade;
 use crate::node::Node;
 use crate::state::command::Operation;
 
@@ -24,17 +23,6 @@ pub(super) async fn enable_common_version(node: &Node, leadership: &Leadership) 
     {
         tracing::info!("all store nodes know protocol version {version}, which is now enabled");
     }
-}
-
-pub(super) fn describe_pending_upgrade(node: &Node, problem: impl Display) -> FarmError {
-    let peer_ids = node.peers.get_peer_ids().iter();
-    let silent_ids: Vec<_> = peer_ids
-        .filter(|&&id| node.peers.get_version(id).is_none())
-        .collect();
-    FarmError::Unavailable(format!(
-        "{problem}, which is enabled once all store nodes have reported it; no version is known \
-         of the nodes {silent_ids:?}"
-    ))
 }
 
 impl RequestContext<'_> {

@@ -1,17 +1,15 @@
 //! Submission of campaigns: idempotency, bounded queues and disk reservation.
 
-use serde::{Deserialize, Serialize};
 use syncsim_core::result::Coverage;
-use syncsim_farm::config::AdmissionConfig;
-use syncsim_farm::encoding::since_version_2;
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{CampaignSpec, FarmError};
 
 use super::campaign::{Campaign, Totals};
-use super::command::{RequestError, Transaction};
 use super::key::{self, CampaignData};
 use super::rows::Rows;
+use super::submission::Submission;
+use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
 use crate::scheduler::{CampaignDefinition, SchedulerEvent};
 
@@ -20,19 +18,6 @@ const RESERVED_BYTES_PER_SEED: u64 = 160;
 /// Room for the evidence and the shrunk plan of the first seeds, should they all fail.
 const RESERVED_BYTES_PER_FAILURE: u64 = 4096;
 const RESERVED_FAILURE_COUNT: u64 = 16_384;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Submission {
-    pub team: TeamName,
-    pub idempotency_key: String,
-    pub spec: CampaignSpec,
-    /// The leader's limits and free disk space, so that every node decides alike.
-    pub limits: AdmissionConfig,
-    pub available_bytes: u64,
-    /// The source of the key in the campaign's ID.
-    #[serde(default, with = "since_version_2")]
-    pub random_number: Option<u64>,
-}
 
 fn compute_reserved_bytes(seed_count: u64) -> u64 {
     seed_count * RESERVED_BYTES_PER_SEED

@@ -10,16 +10,12 @@ use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange};
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 
 use super::campaign::Campaign;
+use super::key::BLOCK_SEED_COUNT;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
 use crate::error::StoreError;
 
-const BLOCK_SEED_COUNT: u64 = 64;
 const INDEX_ROW_BLOCK_COUNT: u64 = 128;
-
-pub(super) fn get_block_index(seed: Seed) -> u64 {
-    seed.0 / BLOCK_SEED_COUNT
-}
 
 /// Returns the campaign's seeds in a block that has at least one.
 pub(super) fn get_block_seeds(campaign: &Campaign, block_index: u64) -> SeedRange {

@@ -6,9 +6,9 @@ use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
 use syncsim_runner::BuildDigest;
 
-use super::command::Transaction;
 use super::key;
 use super::rows::Rows;
+use super::transaction::Transaction;
 use crate::error::StoreError;
 
 pub(super) const MAX_UNUSED_BUILD_COUNT: usize = 64;

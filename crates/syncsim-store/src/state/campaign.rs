@@ -10,11 +10,11 @@ use syncsim_farm::message::{
 };
 use syncsim_runner::BuildDigest;
 
-use super::admission::Submission;
-use super::block::get_block_index;
-use super::command::{RequestError, Transaction};
+use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
+use super::submission::Submission;
+use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
 use crate::scheduler::SchedulerEvent;
 

@@ -1,6 +1,7 @@
 //! The state machine on disk. A checkpoint is also the Raft snapshot: a read transaction that is
 //! streamed to a peer row by row, so the sender writes no second copy of the data.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -10,8 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use syncsim_farm::encoding::ProtocolVersion;
 
-use super::rows::Changes;
-use super::{State, key};
+use super::key;
 use crate::disk::database::{decode_value, encode_value, verify_value};
 use crate::error::StoreError;
 use crate::raft::SnapshotMeta;
@@ -127,28 +127,7 @@ impl Checkpoint {
     }
 }
 
-impl State {
-    /// Makes everything that was applied durable in the state file. Entries are applied meanwhile.
-    pub async fn write_checkpoint(&self) -> Result<Checkpoint, StoreError> {
-        let guard = self.shared.checkpoint_lock.clone().lock_owned().await;
-        let state = self.clone();
-        let write = move |_: &_| {
-            let (previous, changes) = state.change_rows(|rows| {
-                let applied = rows.applied.clone();
-                rows.put(key::APPLIED.to_vec(), &applied);
-                rows.flushing = Arc::new(std::mem::take(&mut rows.dirty));
-                rows.dirty_bytes = 0;
-                Ok((rows.checkpoint.clone(), rows.flushing.clone()))
-            })?;
-            let checkpoint = previous.write_changes(&changes)?;
-            state.change_rows(|rows| {
-                rows.checkpoint = checkpoint.clone();
-                rows.flushing = Arc::default();
-                Ok(())
-            })?;
-            drop(guard);
-            Ok(checkpoint)
-        };
-        self.disk.run(write).await
-    }
-}
+/// Changed rows. `None` marks a removed one.
+pub(super) type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+pub(super) const STAGING_FILE_NAME: &str = "staged-state.redb";

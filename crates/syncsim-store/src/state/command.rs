@@ -4,15 +4,14 @@ use serde::{Deserialize, Serialize};
 use syncsim_farm::encoding::{EncodingError, ProtocolVersion};
 use syncsim_farm::id::CampaignId;
 use syncsim_farm::identity::TeamName;
-use syncsim_farm::message::{BuildManifest, FarmError};
+use syncsim_farm::message::BuildManifest;
 use syncsim_farm::record::RecordBatch;
 
-use super::admission::Submission;
-use super::rows::Rows;
+use super::submission::Submission;
+use super::transaction::{RequestError, Transaction, separate_errors};
 use crate::error::StoreError;
 use crate::raft::EncodedCommand;
-use crate::scheduler::SchedulerEvent;
-use crate::settings::Settings;
+use crate::raft::Reply;
 
 /// Precedes the version of a command. One of version 1 starts with its variant index instead.
 const VERSION_MARKER: u8 = 0xff;
@@ -46,9 +45,6 @@ pub(crate) struct Command {
     /// The leader's wall clock. It is only reported, and decides nothing.
     pub unix_millis: u64,
 }
-
-/// A submission yields its campaign.
-pub(crate) type Reply = Result<Option<CampaignId>, FarmError>;
 
 impl Command {
     pub fn encode(&self, version: ProtocolVersion) -> Result<EncodedCommand, EncodingError> {
@@ -86,47 +82,6 @@ fn split_version(command: &EncodedCommand) -> (ProtocolVersion, &[u8]) {
         [VERSION_MARKER, version, payload @ ..] => (ProtocolVersion(*version), payload),
         payload => (ProtocolVersion::FIRST, payload),
     }
-}
-
-/// Why an operation or query has no result.
-#[derive(Debug)]
-pub(crate) enum RequestError {
-    /// The request is refused, and nothing has changed.
-    Farm(FarmError),
-    /// The node must stop.
-    Store(StoreError),
-}
-
-impl From<FarmError> for RequestError {
-    fn from(error: FarmError) -> Self {
-        Self::Farm(error)
-    }
-}
-
-impl From<StoreError> for RequestError {
-    fn from(error: StoreError) -> Self {
-        Self::Store(error)
-    }
-}
-
-pub(crate) fn separate_errors<T>(
-    result: Result<T, RequestError>,
-) -> Result<Result<T, FarmError>, StoreError> {
-    match result {
-        Ok(value) => Ok(Ok(value)),
-        Err(RequestError::Farm(error)) => Ok(Err(error)),
-        Err(RequestError::Store(error)) => Err(error),
-    }
-}
-
-/// Applies commands. Readers see none of their changes or all.
-pub(crate) struct Transaction<'a> {
-    pub rows: &'a mut Rows,
-    pub events: Vec<SchedulerEvent>,
-    pub unix_millis: u64,
-    pub settings: &'a Settings,
-    /// The new results that the commands have saved.
-    pub result_count: u64,
 }
 
 impl Transaction<'_> {

@@ -114,3 +114,9 @@ pub fn encode_block_prefix(input: &Digest, block_index: u64) -> Vec<u8> {
 pub fn encode_block(input: &Digest, block_index: u64, campaign: CampaignId) -> Vec<u8> {
     append_number(encode_block_prefix(input, block_index), campaign.0)
 }
+
+pub(super) fn get_block_index(seed: Seed) -> u64 {
+    seed.0 / BLOCK_SEED_COUNT
+}
+
+pub(super) const BLOCK_SEED_COUNT: u64 = 64;

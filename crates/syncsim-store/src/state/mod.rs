@@ -16,6 +16,8 @@ mod record;
 pub(crate) mod rows;
 mod seed;
 pub(crate) mod staging;
+pub(crate) mod submission;
+pub(crate) mod transaction;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -29,11 +31,13 @@ use syncsim_farm::message::BuildManifest;
 use syncsim_runner::BuildDigest;
 
 use self::checkpoint::Checkpoint;
-use self::command::{Command, Reply, Transaction};
+use self::command::Command;
 use self::rows::Rows;
+use self::transaction::Transaction;
 use crate::disk::database::open_database;
 use crate::disk::{Disk, DiskExecutor};
 use crate::error::StoreError;
+use crate::raft::Reply;
 use crate::raft::{Entry, LogId, SnapshotMeta};
 use crate::scheduler::SchedulerEvent;
 use crate::settings::Settings;
@@ -88,7 +92,7 @@ impl State {
         result_counter: Counter,
     ) -> Result<Self, StoreError> {
         let load = move |disk: &dyn Disk| {
-            disk.remove_file(staging::STAGING_FILE_NAME)?;
+            disk.remove_file(checkpoint::STAGING_FILE_NAME)?;
             let database = open_database(disk, checkpoint::FILE_NAME, settings.state_cache_bytes)?;
             Checkpoint::load(Arc::new(database))
         };
@@ -244,5 +248,31 @@ impl State {
             Ok(builds.into_iter().map(|build| build.manifest).collect())
         })
         .await
+    }
+}
+
+impl State {
+    /// Makes everything that was applied durable in the state file. Entries are applied meanwhile.
+    pub async fn write_checkpoint(&self) -> Result<Checkpoint, StoreError> {
+        let guard = self.shared.checkpoint_lock.clone().lock_owned().await;
+        let state = self.clone();
+        let write = move |_: &_| {
+            let (previous, changes) = state.change_rows(|rows| {
+                let applied = rows.applied.clone();
+                rows.put(key::APPLIED.to_vec(), &applied);
+                rows.flushing = Arc::new(std::mem::take(&mut rows.dirty));
+                rows.dirty_bytes = 0;
+                Ok((rows.checkpoint.clone(), rows.flushing.clone()))
+            })?;
+            let checkpoint = previous.write_changes(&changes)?;
+            state.change_rows(|rows| {
+                rows.checkpoint = checkpoint.clone();
+                rows.flushing = Arc::default();
+                Ok(())
+            })?;
+            drop(guard);
+            Ok(checkpoint)
+        };
+        self.disk.run(write).await
     }
 }

@@ -12,9 +12,10 @@ use syncsim_farm::message::{
     VerdictPage,
 };
 
-use super::block::{BlockState, Slot, get_block_index, get_block_seeds};
+use super::block::{BlockState, Slot, get_block_seeds};
 use super::build::Build;
 use super::campaign::Campaign;
+use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::record::push_decided_seeds;
 use super::rows::Rows;

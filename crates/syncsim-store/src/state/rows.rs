@@ -3,7 +3,6 @@
 //! The Raft log makes a change durable, so applying it needs no disk write, and a row that changes
 //! many times between two checkpoints is written once.
 
-use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
@@ -13,14 +12,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use syncsim_farm::encoding::ProtocolVersion;
 
+use super::checkpoint::Changes;
 use super::checkpoint::Checkpoint;
 use super::key;
 use crate::disk::database::{decode_value, encode_versioned_value};
 use crate::error::StoreError;
 use crate::raft::SnapshotMeta;
-
-/// Changed rows. `None` marks a removed one.
-pub(super) type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
 
 /// The approximate memory that a changed row takes beyond its value.
 const ROW_OVERHEAD_BYTES: u64 = 96;
@@ -201,6 +198,8 @@ impl Rows {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::prelude::*;
     use redb::backends::InMemoryBackend;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use redb::{Database, Durability};
 use tokio::sync::OwnedMutexGuard;
 
+use super::checkpoint::STAGING_FILE_NAME;
 use super::checkpoint::{Checkpoint, FILE_NAME, ROWS, SnapshotChunk, StoredSize};
 use super::rows::Rows;
 use super::{State, key};
@@ -13,7 +14,6 @@ use crate::disk::Disk;
 use crate::disk::database::{create_database, encode_value};
 use crate::error::StoreError;
 
-pub(super) const STAGING_FILE_NAME: &str = "staged-state.redb";
 /// The new file is synced after this many bytes, so that no single fsync stalls the disk.
 const SYNC_INTERVAL_BYTES: u64 = 16 << 20;
 const COPY_CHUNK_BYTES: usize = 4 << 20;

@@ -124,7 +124,7 @@ mod tests {
     use std::convert::Infallible;
 
     use syncsim_core::result::{ExecutionResult, Outcome};
-    use syncsim_runner::termination::SourceFrame;
+    use syncsim_runner::source_path::SourceFrame;
     use syncsim_runner::watchdog::HandlerLimit;
     use syncsim_runner::{AttemptFailureCause, ExecutionReport, FailedAttempt};
 

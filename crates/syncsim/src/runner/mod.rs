@@ -12,7 +12,7 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::simulator::execute_plan_without_cleanup;
 use syncsim_runner::protocol::{EngineConfiguration, TaskMessage, TaskSettings, decode_value};
 pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
-pub use syncsim_runner::termination::SourceFrame;
+pub use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::TerminationCause;
 #[doc(hidden)]
 pub use syncsim_sandbox::{RunnerDefinition, define_runner};

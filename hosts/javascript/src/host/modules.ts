@@ -3,9 +3,9 @@
  * known to be deterministic is replaced by a trap, so importing any module is harmless.
  */
 
+import type { RealmServices } from "./active-realm.js";
 import { toBuffer } from "./bytes.js";
 import { createWsModule } from "./network/websocket-server.js";
-import type { Realm } from "./realm.js";
 import type { Runtime } from "./runtime.js";
 import { createZlibFunctions } from "./web/compression.js";
 import { loadSharedGlobal } from "./web/shared.js";
@@ -56,7 +56,7 @@ function createTraps(runtime: Runtime, name: string, exports: object): object {
   return traps;
 }
 
-function createRandomFunctions({ runtime, webCrypto }: Realm): object {
+function createRandomFunctions({ runtime, webCrypto }: RealmServices): object {
   /** Passes the result of `generate` to a callback if the last argument is one, as Node does. */
   const acceptCallback =
     (generate: (...parameters: never[]) => unknown) =>
@@ -100,7 +100,7 @@ const OS_FUNCTIONS = {
 };
 
 /** The exports that the simulation provides in place of Node's. */
-const SIMULATED_EXPORTS: Partial<Record<string, (realm: Realm) => object>> = {
+const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object>> = {
   buffer: () => ({ Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
   crypto: createRandomFunctions,
   os: () => OS_FUNCTIONS,
@@ -112,7 +112,7 @@ const SIMULATED_EXPORTS: Partial<Record<string, (realm: Realm) => object>> = {
 };
 
 /** `name` is `ws`, or a built-in module without the `node:` prefix. */
-export function loadModule(realm: Realm, name: string): unknown {
+export function loadModule(realm: RealmServices, name: string): unknown {
   if (name === "ws") return createWsModule(realm.network);
   if (name === "process" || name === "console") return realm.global[name];
   const exports = process.getBuiltinModule(`node:${name}`) ?? {};

@@ -6,6 +6,7 @@
 import * as vm from "node:vm";
 
 import type { Engine } from "../engine.js";
+import { registerRealm } from "./active-realm.js";
 import { getScript, getWasmModule } from "./bundle.js";
 import { loadModule } from "./modules.js";
 import { createBrowserWebSocketClass } from "./network/browser-websocket.js";
@@ -13,7 +14,7 @@ import { CloseEvent, MessageEvent } from "./network/events.js";
 import { createFetch } from "./network/fetch.js";
 import { Network } from "./network/network.js";
 import type { StoredData } from "./protocol.js";
-import { getActiveRuntime, type Runtime } from "./runtime.js";
+import type { Runtime } from "./runtime.js";
 import { Disk } from "./storage.js";
 import { Timers } from "./timers.js";
 import { createMonotonicClocks, replaceWallClock } from "./web/clocks.js";
@@ -30,15 +31,6 @@ interface BundleImports {
   exportEngine(engine: unknown): void;
 }
 
-const realms = new WeakMap<Runtime, Realm>();
-
-/** Returns the realm whose handler is running. */
-export function getActiveRealm(): Realm {
-  const realm = realms.get(getActiveRuntime());
-  if (!realm) throw new Error("the active runtime has no realm");
-  return realm;
-}
-
 export class Realm {
   /** An ordinary global object is several times faster to access than a contextified one. */
   readonly global = vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
@@ -52,7 +44,7 @@ export class Realm {
     storedData: StoredData,
     isOrdered: boolean,
   ) {
-    realms.set(runtime, this);
+    registerRealm(this);
     this.timers = new Timers(runtime);
     this.disk = new Disk(runtime, storedData);
     this.network = new Network(runtime, this.timers, isOrdered);

@@ -17,7 +17,7 @@ use seccompiler::{
 use super::check_status;
 use super::policy::{ENTROPY_DESCRIPTOR, FUTEX_OPERATION_MASK};
 use crate::native::allocator::ENGINE_ADDRESSES;
-use crate::native::stack_sampling::SAMPLE_SIGNAL;
+use crate::native::crash::SAMPLE_SIGNAL;
 
 /// Calls of a task or the server that leave the state of the process as it is.
 const STATELESS_CALLS: &[c_long] = &[

@@ -27,9 +27,8 @@ use syncsim_runner::termination::{Termination, TerminationCause};
 use super::snapshot::StaticMemory;
 use super::{filter, read_cpu_micros, registers};
 use crate::TaskBytes;
-use crate::native::running_task::{
-    OutputSink, ResourceUsage, RunningTask, poll_descriptors, reap_process,
-};
+use crate::native::polling::poll_descriptors;
+use crate::native::running_task::{OutputSink, ResourceUsage, RunningTask, reap_process};
 use crate::native::shared::get_shared_state;
 use crate::native::supervisor::{Fork, Supervisor};
 use crate::native::{allocator, map_memory, task};

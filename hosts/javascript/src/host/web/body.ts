@@ -3,7 +3,7 @@
  * microtasks in which it reads a body, change between its minor versions.
  */
 
-import { getActiveRealm } from "../realm.js";
+import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
 import { adoptResults } from "./language.js";
 

@@ -1,7 +1,7 @@
 /** Replaces the built-ins of a context that expose the garbage collector, threads or realms. */
 
 import { toBuffer } from "../bytes.js";
-import { getActiveRealm } from "../realm.js";
+import { getActiveRealm } from "../active-realm.js";
 import type { Runtime } from "../runtime.js";
 
 type Global = typeof globalThis;

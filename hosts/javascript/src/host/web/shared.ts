@@ -5,7 +5,7 @@
 
 import querystring from "node:querystring";
 
-import { getActiveRealm } from "../realm.js";
+import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
 import { patchConstructor, patchFetchClasses } from "./body.js";
 import { createPooledBufferClass } from "./buffer.js";

@@ -1,34 +1,29 @@
 //! One store node, independent of sockets, files and the wall clock.
 
+mod lifecycle;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use openraft::LogIdOptionExt;
 use syncsim_farm::config::{AdmissionConfig, SchedulerConfig};
 use tokio::sync::SetOnce;
-use tokio::time::sleep;
 
 use crate::builds::BuildFiles;
-use crate::builds::replication::{Downloads, run_repair};
-use crate::disk::identity::{NodeIdentity, claim_disk, end_bootstrap};
+use crate::builds::downloads::Downloads;
+use crate::disk::identity::{NodeIdentity, claim_disk};
 use crate::disk::{Disk, DiskExecutor};
 use crate::error::{FatalError, StoreError};
 use crate::metrics::Metrics;
 use crate::peer::transfer::Transfers;
 use crate::peer::{BootId, PeerTransport, Peers};
-use crate::raft::compaction::run_compaction;
+use crate::raft;
+use crate::raft::LogId;
 use crate::raft::log::Log;
 use crate::raft::log_writer::Change;
-use crate::raft::network::NetworkFactory;
-use crate::raft::state_machine::StateMachine;
-use crate::raft::{self, LogId, Raft};
-use crate::recovery::{RecoveryPath, recover};
-use crate::service::leadership::{CurrentLeadership, run_leadership};
+use crate::raft::state_machine::Raft;
+use crate::service::leadership::CurrentLeadership;
 use crate::settings::Settings;
 use crate::state::State;
-
-const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the milliseconds since the Unix epoch. Correctness never depends on it.
 pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
@@ -47,13 +42,17 @@ pub struct NodeOptions {
     pub random_seed: u64,
 }
 
+/// What does not change while a node runs.
+pub(crate) struct NodeConfig {
+    pub identity: NodeIdentity,
+    pub admission: AdmissionConfig,
+    pub scheduler: SchedulerConfig,
+    pub settings: Settings,
+}
+
 /// A store node. It uses only `tokio::time` and what [`NodeOptions`] gives it.
 pub struct Node {
-    pub(crate) identity: NodeIdentity,
-    pub(crate) admission: AdmissionConfig,
-    pub(crate) scheduler: SchedulerConfig,
-    pub(crate) settings: Settings,
-    pub(crate) wall_clock: WallClock,
+    pub(crate) config: NodeConfig,
     pub(crate) disk: DiskExecutor,
     pub(crate) log: Log,
     pub(crate) state: State,
@@ -61,11 +60,12 @@ pub struct Node {
     pub(crate) downloads: Downloads,
     pub(crate) peers: Peers,
     pub(crate) transfers: Transfers,
-    /// Set when recovery has ended.
-    pub(crate) raft: SetOnce<Raft>,
     pub(crate) leadership: CurrentLeadership,
     pub(crate) metrics: Metrics,
-    pub(crate) fatal_error: Arc<FatalError>,
+    /// Set when recovery has ended.
+    raft: SetOnce<Raft>,
+    fatal_error: Arc<FatalError>,
+    wall_clock: WallClock,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -90,10 +90,12 @@ impl Node {
         let transport = options.transport;
         let error = fatal_error.clone();
         let node = Arc::new(Self {
-            identity,
-            admission: options.admission,
-            scheduler: options.scheduler,
-            settings,
+            config: NodeConfig {
+                identity,
+                admission: options.admission,
+                scheduler: options.scheduler,
+                settings,
+            },
             wall_clock: options.wall_clock,
             peers: Peers::new(
                 identity,
@@ -123,64 +125,21 @@ impl Node {
         Ok(node)
     }
 
-    /// Recovers, then takes part in the farm until `shutdown` completes or a fatal error occurs.
-    pub async fn run(
-        self: &Arc<Self>,
-        shutdown: impl Future<Output = ()>,
-    ) -> Result<(), StoreError> {
-        let start = self.clone().start_services();
-        self.spawn_service(raft::Runtime::scope(self.draw_random(), start));
-        let result = tokio::select! {
-            biased;
-            error = self.fatal_error.wait() => Err(error),
-            () = shutdown => Ok(()),
-        };
-        self.fatal_error.report(StoreError::Stopped);
-        self.leadership.end();
-        if let Some(raft) = self.raft.get() {
-            let _ = raft.shutdown().await;
-        }
-        result
+    /// Returns `None` until recovery has ended.
+    pub(crate) fn get_raft(&self) -> Option<&Raft> {
+        self.raft.get()
     }
 
-    async fn start_services(self: Arc<Self>) -> Result<(), StoreError> {
-        let path = recover(&self).await?;
-        let node_id = self.identity.node_id;
-        let index = self.log.get_last_log_id().index().unwrap_or_default();
-        tracing::info!("store node {node_id} has recovered up to log index {index} ({path:?})");
-        let config = (raft::create_config().validate())
-            .map_err(|error| StoreError::Internal(error.to_string()))?;
-        let raft = Raft::new(
-            node_id,
-            Arc::new(config),
-            NetworkFactory(self.clone()),
-            self.log.clone(),
-            StateMachine(self.state.clone()),
-        );
-        let raft = raft
-            .await
-            .map_err(|error| StoreError::Raft(error.to_string()))?;
-        let _ = self.raft.set(raft.clone());
-        // When all nodes start together, one stands for election without waiting for a timeout.
-        if path == RecoveryPath::AllPeers && node_id == 1 {
-            raft.trigger().elect(true).await?;
-        }
-        let identity = self.identity;
-        futures_util::try_join!(
-            run_leadership(&self, &raft),
-            run_compaction(&self, &raft),
-            run_repair(&self),
-            self.run_space_reclamation(),
-            self.disk.run(move |disk| end_bootstrap(disk, identity)),
-        )?;
-        Ok(())
+    pub(crate) async fn wait_for_recovery(&self) -> &Raft {
+        self.raft.wait().await
     }
 
-    async fn run_space_reclamation(&self) -> Result<(), StoreError> {
-        loop {
-            sleep(RECLAIM_INTERVAL).await;
-            self.state.reclaim_space().await?;
-        }
+    pub(crate) fn get_fatal_error(&self) -> &Arc<FatalError> {
+        &self.fatal_error
+    }
+
+    pub(crate) fn get_unix_millis(&self) -> u64 {
+        (self.wall_clock)()
     }
 
     pub(crate) fn draw_random(&self) -> u64 {

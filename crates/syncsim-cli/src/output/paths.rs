@@ -1,0 +1,50 @@
+//! The names of the files in an output directory.
+
+use syncsim_core::id::Seed;
+
+pub(super) const RECORD_FILE_NAME: &str = "campaign.json";
+
+pub const SUMMARY_FILE_NAME: &str = "summary.json";
+
+pub const VERDICTS_FILE_NAME: &str = "verdicts.jsonl";
+
+pub const HARNESS_ERRORS_FILE_NAME: &str = "harness_errors.jsonl";
+
+pub const SCENARIO_FILE_NAME: &str = "scenario.toml";
+
+pub const HTML_REPORT_FILE_NAME: &str = "report.html";
+
+pub const JUNIT_REPORT_FILE_NAME: &str = "junit.xml";
+
+pub const FAILURES_DIRECTORY_NAME: &str = "failures";
+
+pub const BUILDS_DIRECTORY_NAME: &str = "builds";
+
+pub const FARM_DIRECTORY_NAME: &str = "farm";
+
+/// The files that a campaign writes beside its record. The summary is deleted first.
+pub const RESULT_FILE_NAMES: [&str; 6] = [
+    SUMMARY_FILE_NAME,
+    VERDICTS_FILE_NAME,
+    HARNESS_ERRORS_FILE_NAME,
+    SCENARIO_FILE_NAME,
+    HTML_REPORT_FILE_NAME,
+    JUNIT_REPORT_FILE_NAME,
+];
+
+pub(super) const RESULT_DIRECTORY_NAMES: [&str; 4] = [
+    FAILURES_DIRECTORY_NAME,
+    HANGS_DIRECTORY_NAME,
+    BUILDS_DIRECTORY_NAME,
+    FARM_DIRECTORY_NAME,
+];
+
+pub fn get_relative_failure_path(seed: Seed) -> String {
+    format!("{FAILURES_DIRECTORY_NAME}/{seed}.json")
+}
+
+pub const HANGS_DIRECTORY_NAME: &str = "hangs";
+
+pub fn get_relative_hang_path(seed: Seed) -> String {
+    format!("{HANGS_DIRECTORY_NAME}/{seed}.json")
+}

@@ -1,0 +1,160 @@
+//! Starts and ends each leadership, and runs the leader's periodic work.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use openraft::rt::WatchReceiver;
+use openraft::{Instant as _, LogIdOptionExt, ReadPolicy};
+use tokio::sync::{Semaphore, SetOnce};
+use tokio::time::sleep;
+
+use super::leadership::Leadership;
+use super::version;
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::raft::Vote;
+use crate::raft::state_machine::Raft;
+use crate::scheduler::SchedulerHandle;
+use crate::scheduler::TICK_INTERVAL;
+use crate::state::command::Operation;
+use crate::state::rows::Rows;
+
+/// A leader that has not heard from a majority for this long stops answering.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(super) const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// No lease is granted while this many entries are proposed but not applied.
+pub(super) const LEASING_BACKLOG_COUNT: u64 = 8192;
+
+/// Further proposals wait.
+pub(super) const MAX_BACKLOG_BYTES: usize = 64 << 20;
+
+/// Returns this node's vote if it is the leader and has heard from a majority lately.
+pub(crate) fn get_leading_vote(node: &Node, raft: &Raft) -> Option<Vote> {
+    let receiver = raft.metrics();
+    let metrics = receiver.borrow_watched();
+    let has_quorum = node.config.identity.node_count == 1
+        || (metrics.last_quorum_acked).is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT);
+    (metrics.state.is_leader() && has_quorum).then_some(metrics.vote)
+}
+
+pub(crate) async fn run_leadership(node: &Arc<Node>, raft: &Raft) -> Result<(), StoreError> {
+    let mut server_metrics = raft.server_metrics();
+    loop {
+        if !server_metrics.borrow_and_update().state.is_leader() {
+            if server_metrics.changed().await.is_err() {
+                // `run_compaction` reports why Raft has stopped.
+                return Ok(());
+            }
+            continue;
+        }
+        // The barrier also waits until the entries of earlier leaders are applied.
+        let is_current = raft
+            .ensure_linearizable(ReadPolicy::ReadIndex)
+            .await
+            .is_ok();
+        match get_leading_vote(node, raft).filter(|_| is_current) {
+            Some(vote) => lead_farm(node, raft, vote).await?,
+            None => sleep(Duration::from_millis(5)).await,
+        }
+    }
+}
+
+async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), StoreError> {
+    let leadership = Arc::new(Leadership {
+        raft: raft.clone(),
+        vote,
+        scheduler: SchedulerHandle::new(node.config.scheduler, node.draw_random()),
+        available_bytes: AtomicU64::new(0),
+        is_leasing_paused: AtomicBool::new(false),
+        backlog_bytes: Arc::new(Semaphore::new(MAX_BACKLOG_BYTES)),
+        campaign_waiters: Mutex::default(),
+        confirmed_builds: Mutex::default(),
+        end: SetOnce::new(),
+    });
+    leadership.measure_disk(node).await?;
+    node.state.set_observer(leadership.clone()).await?;
+    node.leadership.start(leadership.clone());
+    node.metrics.leaderships.inc();
+    let node_id = node.config.identity.node_id;
+    let term = vote.leader_id.term;
+    tracing::info!("store node {node_id} is the leader of term {term}");
+    tokio::select! {
+        biased;
+        () = leadership.run_ticks(node) => {}
+        result = leadership.run_housekeeping(node) => result?,
+    }
+    tracing::info!("store node {node_id} is no longer the leader");
+    node.leadership.end();
+    Ok(())
+}
+
+impl Leadership {
+    fn remove_abandoned_waiters(&self) {
+        self.campaign_waiters.lock().unwrap().retain(|_, senders| {
+            senders.retain(|sender| !sender.is_closed());
+            !senders.is_empty()
+        });
+    }
+
+    async fn measure_disk(&self, node: &Node) -> Result<(), StoreError> {
+        let available_bytes = node
+            .disk
+            .run(|disk| Ok(disk.get_available_bytes()?))
+            .await?;
+        self.available_bytes
+            .store(available_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Pauses leasing on commit backlog, and before the disk is too full to delete a campaign.
+    fn update_leasing(&self, node: &Node) {
+        (self.scheduler).set_certified_team_count(node.peers.count_teams());
+        let backlog_count = (node.log.get_last_log_id().next_index())
+            .saturating_sub(node.state.get_applied_log_id().next_index());
+        let available_bytes = self.available_bytes.load(Ordering::Relaxed);
+        let is_paused = backlog_count > LEASING_BACKLOG_COUNT
+            || self.backlog_bytes.available_permits() < MAX_BACKLOG_BYTES / 2
+            || available_bytes < node.config.admission.min_free_disk_bytes / 2;
+        if self.is_leasing_paused.swap(is_paused, Ordering::Relaxed) != is_paused {
+            tracing::warn!(
+                is_paused,
+                backlog_count,
+                available_bytes,
+                "leasing is paused or resumed"
+            );
+            self.scheduler.set_leasing_paused(is_paused);
+        }
+    }
+
+    async fn run_ticks(self: &Arc<Self>, node: &Arc<Node>) {
+        while get_leading_vote(node, &self.raft) == Some(self.vote) {
+            self.update_leasing(node);
+            let attempts = self.scheduler.advance_time();
+            if !attempts.is_empty() {
+                let leadership = self.clone();
+                let node_handle = node.clone();
+                drop(node.spawn_task(async move {
+                    let proposal =
+                        leadership.propose(&node_handle, Operation::SaveRecords(attempts));
+                    leadership.run_while_leading(proposal).await
+                }));
+            }
+            sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    async fn run_housekeeping(&self, node: &Node) -> Result<(), StoreError> {
+        loop {
+            sleep(HOUSEKEEPING_INTERVAL).await;
+            self.remove_abandoned_waiters();
+            self.measure_disk(node).await?;
+            version::enable_common_version(node, self).await;
+            while node.state.read(Rows::has_garbage).await?.1
+                && self.propose(node, Operation::CollectGarbage).await.is_ok()
+            {}
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Answers a Prometheus scrape. docs/operations.md lists the metrics.
+
+use openraft::LogIdOptionExt;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use syncsim_farm::http::TlsContext;
+use syncsim_farm::message::NodeRole;
+
+use super::leadership::Leadership;
+use crate::error::StoreError;
+use crate::node::Node;
+use crate::state::rows::Rows;
+
+fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
+fn register_labeled_gauge(
+    registry: &mut Registry,
+    (name, help, label): (&str, &str, &'static str),
+    values: impl Iterator<Item = (String, u64)>,
+) {
+    let family = Family::<[(&str, String); 1], Gauge>::default();
+    for (label_value, value) in values {
+        family
+            .get_or_create(&[(label, label_value)])
+            .set(value as i64);
+    }
+    registry.register(name, help, family);
+}
+
+fn register_certificate_metrics(registry: &mut Registry, tls: &TlsContext) {
+    let help = "The version of the certificate registry that this node enforces";
+    register_gauges(
+        registry,
+        [("registry_version", help, tls.get_registry_version())],
+    );
+    let expiries = tls.list_expiries().into_iter();
+    register_labeled_gauge(
+        registry,
+        (
+            "certificate_expiry_timestamp_seconds",
+            "When a certificate expires",
+            "holder",
+        ),
+        expiries.map(|expiry| (expiry.identity.to_dns_name(), expiry.get_unix_seconds())),
+    );
+}
+
+impl Node {
+    pub fn count_snapshot_downloads(&self) -> u64 {
+        self.metrics.snapshot_downloads.get()
+    }
+
+    /// Returns the node's metrics in the OpenMetrics text format.
+    pub(crate) async fn render_metrics(&self, tls: &TlsContext) -> Result<String, StoreError> {
+        let mut registry = Registry::with_prefix("syncsim_store");
+        self.metrics.register(&mut registry);
+        register_certificate_metrics(&mut registry, tls);
+        let role = self.get_node_status().role;
+        let available_bytes = self
+            .disk
+            .run(|disk| Ok(disk.get_available_bytes()?))
+            .await?;
+        let log_index = self.log.get_last_log_id().index().unwrap_or_default();
+        let applied_index = self.state.get_applied_log_id().index().unwrap_or_default();
+        let term = self.log.get_vote().map_or(0, |vote| vote.leader_id.term);
+        let state_bytes = self.state.get_checkpoint().size.current_bytes;
+        register_gauges(
+            &mut registry,
+            [
+                (
+                    "is_leader",
+                    "1 on the leader",
+                    u64::from(role == NodeRole::Leader),
+                ),
+                (
+                    "is_recovering",
+                    "1 during recovery",
+                    u64::from(role == NodeRole::Recovering),
+                ),
+                ("term", "The Raft term", term),
+                ("log_index", "The last log entry", log_index),
+                ("applied_index", "The last applied entry", applied_index),
+                (
+                    "state_bytes",
+                    "The size of the rows in the state file",
+                    state_bytes,
+                ),
+                ("disk_available_bytes", "Free disk space", available_bytes),
+            ],
+        );
+        if let Some(leadership) = self.leadership.get() {
+            self.register_leader_metrics(&mut registry, &leadership)
+                .await?;
+        }
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("writing to a string succeeds");
+        Ok(output)
+    }
+
+    async fn register_leader_metrics(
+        &self,
+        registry: &mut Registry,
+        leadership: &Leadership,
+    ) -> Result<(), StoreError> {
+        let fleet = leadership.scheduler.get_fleet_status();
+        register_gauges(
+            registry,
+            [
+                ("workers", "Connected workers", fleet.worker_count),
+                (
+                    "jobs",
+                    "Concurrent executions that the workers offer",
+                    fleet.job_count,
+                ),
+                ("leases", "Outstanding leases", fleet.lease_count),
+                (
+                    "is_leasing_paused",
+                    "1 while no lease is granted",
+                    leadership.is_leasing_paused().into(),
+                ),
+            ],
+        );
+        for (name, help, count) in [
+            (
+                "expired_leases",
+                "Leases that expired under this leader",
+                fleet.expired_lease_count,
+            ),
+            (
+                "hedged_leases",
+                "Leases that this leader hedged",
+                fleet.hedged_lease_count,
+            ),
+        ] {
+            registry.register(name, help, ConstCounter::new(count));
+        }
+        let lags = (self.list_replicas().into_iter())
+            .filter_map(|replica| Some((replica.id.to_string(), replica.lag_entry_count?)));
+        let lag_metric = (
+            "replication_lag_entries",
+            "Entries that a node lacks",
+            "node",
+        );
+        register_labeled_gauge(registry, lag_metric, lags);
+        let (_, queues) = self.state.read(Rows::list_team_queues).await?;
+        let campaigns = queues
+            .iter()
+            .map(|it| (it.team.to_string(), it.campaign_count));
+        register_labeled_gauge(
+            registry,
+            ("campaigns", "Unfinished campaigns", "team"),
+            campaigns,
+        );
+        let seeds = queues
+            .iter()
+            .map(|it| (it.team.to_string(), it.pending_seed_count));
+        register_labeled_gauge(
+            registry,
+            ("pending_seeds", "Seeds without a verdict", "team"),
+            seeds,
+        );
+        Ok(())
+    }
+}

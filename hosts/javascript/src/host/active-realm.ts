@@ -1,0 +1,28 @@
+/** Finds the realm of the running handler, for the built-ins that all realms share. */
+
+import type { Network } from "./network/network.js";
+import { getActiveRuntime, type Runtime } from "./runtime.js";
+import type { Timers } from "./timers.js";
+import type { WebCrypto } from "./web/crypto.js";
+
+/** The parts of a realm that built-ins and modules use. */
+export interface RealmServices {
+  readonly runtime: Runtime;
+  readonly global: typeof globalThis;
+  readonly timers: Timers;
+  readonly network: Network;
+  readonly webCrypto: WebCrypto;
+}
+
+const realms = new WeakMap<Runtime, RealmServices>();
+
+export function registerRealm(realm: RealmServices): void {
+  realms.set(realm.runtime, realm);
+}
+
+/** Returns the realm whose handler is running. */
+export function getActiveRealm(): RealmServices {
+  const realm = realms.get(getActiveRuntime());
+  if (!realm) throw new Error("the active runtime has no realm");
+  return realm;
+}
