@@ -154,26 +154,43 @@ pub fn describe_month_unit(text: &str) -> Option<String> {
     })
 }
 
-impl std::str::FromStr for VirtualDuration {
-    type Err = String;
+/// Why a text is no duration or clock offset.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ParseTimeError {
+    #[error("invalid duration {text:?}: {error}")]
+    InvalidDuration {
+        text: String,
+        error: humantime::DurationError,
+    },
+    #[error("clock offset {text:?} is too large")]
+    LargeOffset { text: String },
+}
 
-    fn from_str(text: &str) -> Result<Self, String> {
+impl std::str::FromStr for VirtualDuration {
+    type Err = ParseTimeError;
+
+    fn from_str(text: &str) -> Result<Self, ParseTimeError> {
         parse_duration(text.trim())
             .map(Self::from)
-            .map_err(|error| format!("invalid duration {text:?}: {error}"))
+            .map_err(|error| ParseTimeError::InvalidDuration {
+                text: text.to_owned(),
+                error,
+            })
     }
 }
 
 impl std::str::FromStr for ClockOffset {
-    type Err = String;
+    type Err = ParseTimeError;
 
-    fn from_str(text: &str) -> Result<Self, String> {
+    fn from_str(text: &str) -> Result<Self, ParseTimeError> {
         let text = text.trim();
         let sign = if text.starts_with('-') { -1 } else { 1 };
         let magnitude: VirtualDuration = text.strip_prefix(['-', '+']).unwrap_or(text).parse()?;
         i64::try_from(magnitude.0)
             .map(|microseconds| Self(sign * microseconds))
-            .map_err(|_| format!("clock offset {text:?} is too large"))
+            .map_err(|_| ParseTimeError::LargeOffset {
+                text: text.to_owned(),
+            })
     }
 }
 

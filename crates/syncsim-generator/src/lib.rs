@@ -2,9 +2,11 @@
 //!
 //! Like `syncsim-core`, this crate does no I/O, and every function in it is deterministic.
 
+mod error;
 mod generator;
 pub mod scenario;
 
+pub use self::error::GenerationError;
 pub use self::generator::{
     DisabledFeatures, generate_plan, is_fault_stated, list_disabled_features,
 };

@@ -227,7 +227,7 @@ fn scenario_without_an_implemented_edit_kind_is_an_error() {
         ..Contract::default()
     };
     let error = generate_plan(&scenario, &contract, Seed(1)).unwrap_err();
-    assert!(error.0.contains("(set_title)"), "{error}");
+    assert!(error.to_string().contains("(set_title)"), "{error}");
     assert_eq!(
         list_disabled_features(&scenario, &contract).edit_kinds,
         [EditKind::MoveNote].into()
@@ -270,7 +270,7 @@ fn validation_refuses_each_kind_of_malformed_plan() {
         let mut plan = create_plan("small", 1);
         corrupt_plan(&mut plan);
         let error = plan.validate().unwrap_err();
-        assert!(error.0.contains(expected), "{error}");
+        assert!(error.to_string().contains(expected), "{error}");
     }
 }
 
@@ -323,7 +323,7 @@ proptest! {
         }
         match generate_plan(&scenario, &Contract::default(), Seed(seed)) {
             Ok(plan) => prop_assert_eq!(plan.validate(), Ok(())),
-            Err(error) => prop_assert!(error.0.contains("more than 4000000 steps"), "{}", error),
+            Err(error) => prop_assert!(error.to_string().contains("more than 4000000 steps"), "{}", error),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::time::Duration;
 
 use askama::Template;
 use syncsim_core::result::Violation;
@@ -19,7 +20,7 @@ pub struct FailureGroupDetail {
     pub is_partially_shrunk: bool,
     pub steps: Vec<ExplainedStep>,
     /// The error says why there is no diagram.
-    pub diagram: Result<Diagram, String>,
+    pub diagram: Result<Diagram, DiagramError>,
 }
 
 #[derive(Template)]
@@ -169,4 +170,15 @@ fn get_diff_class(line: &str) -> &'static str {
         Some(b'+') => "added",
         _ => "",
     }
+}
+
+/// Why a failure group has no sequence diagram.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum DiagramError {
+    #[error("the failure is not shrunk; run syncsim shrink on its file")]
+    NotShrunk,
+    #[error("the groups before it took more than {0:?}")]
+    Timeout(Duration),
+    #[error("{message}")]
+    Execution { message: String },
 }

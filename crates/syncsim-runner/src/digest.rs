@@ -15,14 +15,24 @@ impl fmt::Display for BuildDigest {
     }
 }
 
+/// A text that is no [`BuildDigest`].
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("invalid build digest {text:?}: expected 64 hexadecimal digits")]
+pub struct ParseDigestError {
+    text: String,
+}
+
 impl FromStr for BuildDigest {
-    type Err = String;
+    type Err = ParseDigestError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let digits: Option<Vec<u32>> = text.chars().map(|digit| digit.to_digit(16)).collect();
-        let digits = digits.filter(|digits| digits.len() == 64).ok_or_else(|| {
-            format!("invalid build digest {text:?}: expected 64 hexadecimal digits")
-        })?;
+        let digits =
+            digits
+                .filter(|digits| digits.len() == 64)
+                .ok_or_else(|| ParseDigestError {
+                    text: text.to_owned(),
+                })?;
         Ok(Self(std::array::from_fn(|index| {
             (digits[2 * index] * 16 + digits[2 * index + 1]) as u8
         })))

@@ -22,7 +22,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::result::{ExecutionResult, HarnessError, HarnessErrorReason};
 use syncsim_core::trace::Checkpoints;
 
-pub use self::digest::BuildDigest;
+pub use self::digest::{BuildDigest, ParseDigestError};
 pub use self::divergence::{Divergence, HashSeedSensitivity};
 use self::hang::Hang;
 use self::layout::UnknownMembers;

@@ -33,7 +33,7 @@ fn assert_contains(actual: &Value, expected: &Value, path: &str) {
 fn parse_changed_file(change_file: impl FnOnce(&mut Value)) -> Result<Failure, String> {
     let mut file = serde_json::from_str(VERSION_1).unwrap();
     change_file(&mut file);
-    Failure::from_json(&file.to_string()).map_err(|error| error.0)
+    Failure::from_json(&file.to_string()).map_err(|error| error.to_string())
 }
 
 #[test]
@@ -137,6 +137,6 @@ fn oracle_of_a_later_release_keeps_its_name() {
 fn every_truncation_is_named_as_such() {
     for length in 0..VERSION_1.trim_end().len() {
         let error = Failure::from_json(&VERSION_1[..length]).unwrap_err();
-        assert!(error.0.contains("truncated"), "{length}: {error}");
+        assert!(error.to_string().contains("truncated"), "{length}: {error}");
     }
 }

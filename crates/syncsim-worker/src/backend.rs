@@ -10,11 +10,13 @@ use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest,
 use syncsim_farm::record::ShrinkResult;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
+use crate::build_error::BuildError;
+
 /// Dropping a returned future cancels its work.
 pub trait Backend: Send + Sync {
     /// Downloads the build and proves that it starts in the offer's environment. The error says why
     /// it does not.
-    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), String>>;
+    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>>;
 
     /// Frees what [`Self::prepare_build`] holds.
     fn release_build(&self, key: &BuildKey);

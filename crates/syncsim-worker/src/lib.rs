@@ -4,9 +4,11 @@
 //! runs the same logic on any [`Backend`], for simulations and load tests.
 
 mod backend;
+mod build_error;
 mod host;
 mod logic;
 
 pub use self::backend::{Backend, ExchangeEvent, Job, JobOutput, TaskOutcome};
+pub use self::build_error::BuildError;
 pub use self::host::{BuildCache, WorkerError, keep_connected, protect_farm_files, run_worker};
 pub use self::logic::{WorkerOptions, run_worker_logic};

@@ -29,7 +29,7 @@ struct FakeBackend {
 }
 
 impl Backend for FakeBackend {
-    fn prepare_build(&self, _: BuildOffer) -> BoxFuture<'_, Result<(), String>> {
+    fn prepare_build(&self, _: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>> {
         Box::pin(async { Ok(()) })
     }
 

@@ -73,12 +73,28 @@ impl<M: Model> Engine for ChildEngine<M> {
     }
 }
 
+/// Why the contract of a `configure` result is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum ContractError {
+    #[error(transparent)]
+    Malformed(serde_json::Error),
+    #[error("invalid edit_kinds: {0}")]
+    MalformedEditKinds(serde_json::Error),
+    #[error("edit_kinds must name at least one kind of edit")]
+    NoEditKind,
+    #[error("unknown edit kind {name:?}, expected one of {}", json!(known_names))]
+    UnknownEditKind {
+        name: String,
+        known_names: Vec<String>,
+    },
+}
+
 /// Parses the contract of a `configure` result, in which `edit_kinds` is a list of names whose
 /// default and meaning depend on `model`.
 pub fn parse_contract(
     model: ModelName,
     mut fields: Map<String, Value>,
-) -> Result<Contract, String> {
+) -> Result<Contract, ContractError> {
     let (default_kinds, model_name): (&[EditKind], _) = match model {
         ModelName::Notebook => (&EditKind::NOTEBOOK_KINDS, NotebookModel::NAME),
         ModelName::Rows => (&EditKind::ROW_KINDS, RowModel::NAME),
@@ -86,10 +102,10 @@ pub fn parse_contract(
     };
     let model_kinds = EditKind::list_model_kinds(model_name);
     let declared_names = fields.remove("edit_kinds").unwrap_or(json!(default_kinds));
-    let names: Vec<String> = serde_json::from_value(declared_names)
-        .map_err(|error| format!("invalid edit_kinds: {error}"))?;
+    let names: Vec<String> =
+        serde_json::from_value(declared_names).map_err(ContractError::MalformedEditKinds)?;
     if names.is_empty() {
-        return Err("edit_kinds must name at least one kind of edit".to_owned());
+        return Err(ContractError::NoEditKind);
     }
     let parse_kind = |name: String| match model {
         ModelName::Custom => Ok(EditKind::Custom(name)),
@@ -97,16 +113,9 @@ pub fn parse_contract(
             .iter()
             .find(|kind| kind.to_string() == name)
             .cloned())
-        .ok_or_else(|| {
-            format!(
-                "unknown edit kind {name:?}, expected one of {}",
-                json!(
-                    model_kinds
-                        .iter()
-                        .map(ToString::to_string)
-                        .collect::<Vec<_>>()
-                )
-            )
+        .ok_or_else(|| ContractError::UnknownEditKind {
+            name,
+            known_names: model_kinds.iter().map(ToString::to_string).collect(),
         }),
     };
     Ok(Contract {
@@ -114,7 +123,7 @@ pub fn parse_contract(
             .into_iter()
             .map(parse_kind)
             .collect::<Result<_, _>>()?,
-        ..serde_json::from_value(Value::Object(fields)).map_err(|error| error.to_string())?
+        ..serde_json::from_value(Value::Object(fields)).map_err(ContractError::Malformed)?
     })
 }
 
@@ -124,6 +133,7 @@ mod tests {
 
     fn parse(model: ModelName, fields: Value) -> Result<Contract, String> {
         parse_contract(model, serde_json::from_value(fields).unwrap())
+            .map_err(|error| error.to_string())
     }
 
     #[test]

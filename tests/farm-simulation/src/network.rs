@@ -93,7 +93,7 @@ impl Network {
         sender_key: Option<StoreKey>,
         store_id: StoreId,
         handle_request: impl FnOnce(Arc<Node>) -> F + Clone + Send + 'static,
-    ) -> Result<R, String>
+    ) -> Result<R, TransportError>
     where
         R: Send + 'static,
         F: Future<Output = R> + Send,
@@ -104,7 +104,7 @@ impl Network {
         }
         let Some(server) = self.find_server(sender.get_host(), store_id) else {
             sleep(self.random.draw_millis(1..=4)).await;
-            return Err("connection refused".into());
+            return Err(TransportError("connection refused".into()));
         };
         let start_exchange = || {
             let network = self.clone();
@@ -147,7 +147,7 @@ impl Network {
             sleep(KEEP_ALIVE_TIMEOUT).await;
         }
         sleep(self.random.draw_millis(1..=50)).await;
-        Err("connection reset".into())
+        Err(TransportError("connection reset".into()))
     }
 }
 
@@ -164,7 +164,7 @@ impl PeerTransport for PeerEndpoint {
         target: StoreId,
         _: PeerChannel,
         request: Bytes,
-    ) -> BoxFuture<'_, Result<Bytes, String>> {
+    ) -> BoxFuture<'_, Result<Bytes, TransportError>> {
         let sender = self.key.store_id;
         let handle =
             move |node: Arc<Node>| async move { node.handle_peer_request(sender, &request).await };
@@ -210,7 +210,7 @@ impl Transport for ClientEndpoint {
                 .network
                 .call_server(&self.process, None, store, handle)
                 .await;
-            let reply = reply.map_err(TransportError)?;
+            let reply = reply?;
             self.history.record_reply(start, request, &reply);
             Ok(reply)
         };

@@ -17,7 +17,9 @@ use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{
     Attempt, AttemptFailureCause, ContainmentLevel, ExecutionReport, FailedAttempt,
 };
-use syncsim_worker::{Backend, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic};
+use syncsim_worker::{
+    Backend, BuildError, Job, JobOutput, TaskOutcome, WorkerOptions, run_worker_logic,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::engine::{Behavior, compute_trace_hash};
@@ -151,10 +153,13 @@ fn shrink_seed(seed: Seed) -> ShrinkResult {
 }
 
 impl Backend for SimulatedBackend {
-    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), String>> {
+    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>> {
         let download = async move {
             let result = self.client.download_chunk(&offer.manifest, 0, &mut 1).await;
-            result.map(drop).map_err(|error| error.to_string())
+            result.map(drop).map_err(|error| BuildError::Download {
+                build: offer.manifest.digest,
+                error,
+            })
         };
         download.boxed()
     }

@@ -19,7 +19,7 @@ use syncsim_farm::id::MachineId;
 use syncsim_farm::message::{BuildKey, BuildOffer};
 use syncsim_runner::{Attempt, ExecutionReport};
 use syncsim_worker::{
-    Backend, ExchangeEvent, Job, JobOutput, TaskOutcome, WorkerOptions, keep_connected,
+    Backend, BuildError, ExchangeEvent, Job, JobOutput, TaskOutcome, WorkerOptions, keep_connected,
     run_worker_logic,
 };
 use tokio::task::JoinSet;
@@ -59,7 +59,7 @@ fn create_report(seed: Seed, coverage: Coverage) -> TaskOutcome {
 }
 
 impl Backend for SyntheticBackend {
-    fn prepare_build(&self, _: BuildOffer) -> BoxFuture<'_, Result<(), String>> {
+    fn prepare_build(&self, _: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>> {
         std::future::ready(Ok(())).boxed()
     }
 

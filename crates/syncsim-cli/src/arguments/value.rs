@@ -9,49 +9,65 @@ use syncsim_farm::authority::MAX_VALIDITY;
 /// The longest accepted duration. It keeps deadlines far from overflow.
 const MAX_DURATION: Duration = Duration::from_secs(365 * 86_400);
 
-pub fn parse_engine_option(text: &str) -> Result<(String, String), String> {
+/// Why an argument has no valid value.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ValueError {
+    #[error("expected {0}")]
+    Expected(&'static str),
+    #[error("expected a decimal number from 0 to {}", u64::MAX)]
+    Seed,
+    #[error("{message}")]
+    MonthUnit { message: String },
+    #[error("expected a duration from {0}")]
+    DurationRange(&'static str),
+    #[error("{0}; expected a duration such as 90s or 8h")]
+    Duration(humantime::DurationError),
+    #[error("the first event index is greater than the last")]
+    ReversedEventRange,
+}
+
+pub fn parse_engine_option(text: &str) -> Result<(String, String), ValueError> {
     match text.split_once('=') {
         Some((key, value)) if !key.is_empty() => Ok((key.to_owned(), value.to_owned())),
-        _ => Err("expected KEY=VALUE".to_owned()),
+        _ => Err(ValueError::Expected("KEY=VALUE")),
     }
 }
 
-pub fn parse_seed(text: &str) -> Result<Seed, String> {
-    text.parse()
-        .map_err(|_| format!("expected a decimal number from 0 to {}", u64::MAX))
+pub fn parse_seed(text: &str) -> Result<Seed, ValueError> {
+    text.parse().map_err(|_| ValueError::Seed)
 }
 
-pub fn parse_duration(text: &str) -> Result<Duration, String> {
+pub fn parse_duration(text: &str) -> Result<Duration, ValueError> {
     parse_bounded_duration(text, Duration::from_millis(1)..=MAX_DURATION, "1ms to 365d")
 }
 
 /// Parses how long a certificate is valid.
-pub fn parse_validity(text: &str) -> Result<Duration, String> {
+pub fn parse_validity(text: &str) -> Result<Duration, ValueError> {
     parse_bounded_duration(text, Duration::from_secs(1)..=MAX_VALIDITY, "1s to 36500d")
 }
 
 fn parse_bounded_duration(
     text: &str,
     range: RangeInclusive<Duration>,
-    range_text: &str,
-) -> Result<Duration, String> {
+    range_text: &'static str,
+) -> Result<Duration, ValueError> {
     if let Some(message) = syncsim_core::time::describe_month_unit(text) {
-        return Err(message);
+        return Err(ValueError::MonthUnit { message });
     }
     match syncsim_core::time::parse_duration(text) {
         Ok(duration) if range.contains(&duration) => Ok(duration),
-        Ok(_) => Err(format!("expected a duration from {range_text}")),
-        Err(error) => Err(format!("{error}; expected a duration such as 90s or 8h")),
+        Ok(_) => Err(ValueError::DurationRange(range_text)),
+        Err(error) => Err(ValueError::Duration(error)),
     }
 }
 
-pub fn parse_store_count(text: &str) -> Result<u64, String> {
+pub fn parse_store_count(text: &str) -> Result<u64, ValueError> {
     let store_count = text.parse().ok().filter(|count| [1, 3, 5].contains(count));
-    store_count.ok_or_else(|| "expected 1, 3 or 5".to_owned())
+    store_count.ok_or(ValueError::Expected("1, 3 or 5"))
 }
 
 /// Accepts `backend`, `3`, and `client 3` as the output prints it.
-pub fn parse_node(text: &str) -> Result<NodeId, String> {
+pub fn parse_node(text: &str) -> Result<NodeId, ValueError> {
     if text == "backend" {
         return Ok(NodeId::Backend);
     }
@@ -60,22 +76,22 @@ pub fn parse_node(text: &str) -> Result<NodeId, String> {
         .trim_start_matches([' ', '-', '_']);
     let client = number
         .parse()
-        .map_err(|_| "expected backend or a client's number")?;
+        .map_err(|_| ValueError::Expected("backend or a client's number"))?;
     Ok(ClientId(client).into())
 }
 
 /// Accepts `FIRST..LAST`, both inclusive and optional, or a single index.
-pub fn parse_event_range(text: &str) -> Result<RangeInclusive<u64>, String> {
+pub fn parse_event_range(text: &str) -> Result<RangeInclusive<u64>, ValueError> {
     let (first, last) = text.split_once("..").unwrap_or((text, text));
     let parse_bound = |bound: &str, default| match bound {
         "" => Ok(default),
         _ => bound
             .parse()
-            .map_err(|_| "expected FIRST..LAST, such as 100..200".to_owned()),
+            .map_err(|_| ValueError::Expected("FIRST..LAST, such as 100..200")),
     };
     let range = parse_bound(first, 0)?..=parse_bound(last, u64::MAX)?;
     if range.is_empty() {
-        return Err("the first event index is greater than the last".to_owned());
+        return Err(ValueError::ReversedEventRange);
     }
     Ok(range)
 }
@@ -98,7 +114,12 @@ mod tests {
     #[test]
     fn duration_that_overflows_is_rejected() {
         assert!(parse_duration("18446744073709551615s 1000ms").is_err());
-        assert!(parse_duration("5M").unwrap_err().contains("means months"));
+        assert!(
+            parse_duration("5M")
+                .unwrap_err()
+                .to_string()
+                .contains("means months")
+        );
         assert!(parse_duration("5months").is_ok());
     }
 }

@@ -237,5 +237,5 @@ fn stage_failure_file(
     };
     let mut file = AtomicFile::create(&path)?;
     file.write_bytes(failure.to_json().as_bytes())?;
-    Ok(Some((failure, file.stage()?)))
+    Ok(Some((failure, file.start_writeback()?)))
 }

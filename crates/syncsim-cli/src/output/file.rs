@@ -102,7 +102,7 @@ impl AtomicFile {
     }
 
     /// Closes the file and starts writing it to the disk, for [`commit_staged_files`].
-    pub fn stage(self) -> CliResult<StagedFile> {
+    pub fn start_writeback(self) -> CliResult<StagedFile> {
         let file = self.writer.into_inner().map_err(io::Error::from);
         let file = file.map_err(CliError::from_io("write", &self.path))?;
         // This advice starts the writeback without waiting for it. A failure costs only speed.
@@ -205,7 +205,7 @@ mod tests {
         let stage_text = |text: &str| {
             let mut file = AtomicFile::create(&path).unwrap();
             file.write_bytes(text.as_bytes()).unwrap();
-            file.stage().unwrap()
+            file.start_writeback().unwrap()
         };
         write_file_atomically(&path, b"old").unwrap();
         let committed = stage_text("committed");

@@ -11,6 +11,7 @@ use syncsim_core::trace::Checkpoints;
 use syncsim_executor::{PlanSource, locate_divergence};
 use syncsim_report::explanation::StepExplainer;
 use syncsim_report::group::CollectedGroup;
+use syncsim_report::html::DiagramError;
 use syncsim_report::html::FailureGroupDetail;
 use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
 use syncsim_report::text::format_quantity;
@@ -35,7 +36,7 @@ pub struct GroupAnalyzer<'a> {
     input: &'a CampaignInput,
     directory: &'a OutputDirectory,
     start: Instant,
-    engine: OnceLock<Result<Engine, String>>,
+    engine: OnceLock<Result<Engine, DiagramError>>,
 }
 
 impl<'a> GroupAnalyzer<'a> {
@@ -48,21 +49,22 @@ impl<'a> GroupAnalyzer<'a> {
         }
     }
 
-    fn get_engine(&self) -> Result<&Engine, String> {
+    fn get_engine(&self) -> Result<&Engine, DiagramError> {
         if self.start.elapsed() > ANALYSIS_TIMEOUT {
-            return Err(format!(
-                "the groups before it took more than {ANALYSIS_TIMEOUT:?}"
-            ));
+            return Err(DiagramError::Timeout(ANALYSIS_TIMEOUT));
         }
         let start_engine = || {
             let containment_level = Some(self.input.spec.environment.containment_level);
-            Engine::start(self.input.build.clone(), containment_level)
-                .map_err(|error| error.to_string())
+            Engine::start(self.input.build.clone(), containment_level).map_err(|error| {
+                DiagramError::Execution {
+                    message: error.to_string(),
+                }
+            })
         };
         self.engine
             .get_or_init(start_engine)
             .as_ref()
-            .map_err(String::clone)
+            .map_err(DiagramError::clone)
     }
 
     pub fn analyze_failure_groups(
@@ -122,18 +124,20 @@ impl<'a> GroupAnalyzer<'a> {
 
     fn create_detail(&self, failure: &Failure) -> FailureGroupDetail {
         let Some(shrunk) = &failure.shrunk_failure else {
-            let reason = "the failure is not shrunk; run syncsim shrink on its file".to_owned();
             return FailureGroupDetail {
                 violation: failure.violation.clone(),
                 is_partially_shrunk: false,
                 steps: Vec::new(),
-                diagram: Err(reason),
+                diagram: Err(DiagramError::NotShrunk),
             };
         };
         let mut explainer = StepExplainer::default();
         let diagram = self.get_engine().and_then(|engine| {
-            draw_failure(engine, shrunk, self.input.spec.limits, &mut explainer)
-                .map_err(|error| error.to_string())
+            draw_failure(engine, shrunk, self.input.spec.limits, &mut explainer).map_err(|error| {
+                DiagramError::Execution {
+                    message: error.to_string(),
+                }
+            })
         });
         let mut steps = explainer.explain_steps(&shrunk.plan, shrunk.violation.witness.edit);
         if steps.len() > MAX_EXPLAINED_STEP_COUNT {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, ClusterId, Digest, SeedRange, generate_random_u64};

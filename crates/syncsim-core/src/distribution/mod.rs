@@ -98,27 +98,26 @@ impl<T: Quantity> Distribution<T> {
     }
 
     /// Checks that the parameters define a distribution.
-    pub fn validate(&self) -> Result<(), String> {
+    pub fn validate(&self) -> Result<(), DistributionError> {
         let (low, high) = self.get_parameter_range();
         match self {
             Self::Choice(values) if !(1..=MAX_CHOICE_COUNT).contains(&values.len()) => {
-                Err(format!(
-                    "a choice has {} values; it needs 1 to {MAX_CHOICE_COUNT}",
-                    values.len()
-                ))
+                Err(DistributionError::ChoiceCount(values.len()))
             }
             Self::LogNormal { .. } | Self::LogUniform(..) if low.to_units() <= 0 => {
-                Err(format!("the parameters of {self} must be above 0"))
+                Err(DistributionError::NotPositive {
+                    distribution: self.to_string(),
+                })
             }
-            _ if low.to_units() > high.to_units() => {
-                Err(format!("the first parameter of {self} is above the second"))
-            }
+            _ if low.to_units() > high.to_units() => Err(DistributionError::ReversedParameters {
+                distribution: self.to_string(),
+            }),
             _ => Ok(()),
         }
     }
 
     /// Checks that the distribution is valid and that its parameters are in `min..=max`.
-    pub fn validate_range(&self, min: T, max: T) -> Result<(), String> {
+    pub fn validate_range(&self, min: T, max: T) -> Result<(), DistributionError> {
         self.validate()?;
         let (low, high) = self.get_parameter_range();
         let value = match () {
@@ -127,7 +126,7 @@ impl<T: Quantity> Distribution<T> {
             () => return Ok(()),
         };
         let [value, min, max] = [value, min, max].map(T::format_value);
-        Err(format!("{value} is not between {min} and {max}"))
+        Err(DistributionError::OutOfRange { value, min, max })
     }
 }
 
@@ -218,6 +217,23 @@ impl<T: Quantity> Sampler<T> {
             } => multiply_by_exp2(low, key.draw_below(log_ratio + 1) as i64).min(high),
         })
     }
+}
+
+/// Why parameters define no distribution within its limits. Values are as a scenario writes them.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DistributionError {
+    #[error("a choice has {0} values; it needs 1 to {MAX_CHOICE_COUNT}")]
+    ChoiceCount(usize),
+    #[error("the parameters of {distribution} must be above 0")]
+    NotPositive { distribution: String },
+    #[error("the first parameter of {distribution} is above the second")]
+    ReversedParameters { distribution: String },
+    #[error("{value} is not between {min} and {max}")]
+    OutOfRange {
+        value: String,
+        min: String,
+        max: String,
+    },
 }
 
 #[cfg(test)]

@@ -194,7 +194,9 @@ impl Plan {
                 parts_per_million, ..
             } => {
                 let max = MAX_DRIFT_PARTS_PER_MILLION;
-                Distribution::Constant(*parts_per_million).validate_range(-max, max)?;
+                Distribution::Constant(*parts_per_million)
+                    .validate_range(-max, max)
+                    .map_err(|error| error.to_string())?;
             }
             Action::Network {
                 condition:
@@ -225,5 +227,7 @@ fn check_duration(name: &str, duration: VirtualDuration) -> Result<(), String> {
 }
 
 fn check_delay(delay: &Distribution<VirtualDuration>) -> Result<(), String> {
-    delay.validate_range(VirtualDuration::ZERO, MAX_MESSAGE_DELAY)
+    delay
+        .validate_range(VirtualDuration::ZERO, MAX_MESSAGE_DELAY)
+        .map_err(|error| error.to_string())
 }

@@ -23,6 +23,21 @@ struct Manifest {
     build_command: Vec<String>,
 }
 
+/// Why a manifest cannot be used.
+#[derive(Debug, thiserror::Error)]
+enum ManifestError {
+    #[error(transparent)]
+    Unreadable(#[from] std::io::Error),
+    #[error(transparent)]
+    Malformed(#[from] toml::de::Error),
+    #[error("version is {0}, expected {MANIFEST_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("command is empty, expected a program and its arguments")]
+    EmptyCommand,
+    #[error("files has {file:?}, expected a relative path without `..`")]
+    OutsideFile { file: String },
+}
+
 pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
     let manifest_path = directory.join(MANIFEST_NAME);
     let manifest = read_manifest(&manifest_path)
@@ -33,24 +48,19 @@ pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
     create_stdio_build(&manifest.command, directory, &manifest.files)
 }
 
-fn read_manifest(path: &Path) -> Result<Manifest, String> {
-    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
-    let manifest: Manifest = toml::from_str(&text).map_err(|error| error.to_string())?;
+fn read_manifest(path: &Path) -> Result<Manifest, ManifestError> {
+    let text = std::fs::read_to_string(path)?;
+    let manifest: Manifest = toml::from_str(&text)?;
     let is_outside = |file: &&String| {
         let mut components = Path::new(file).components();
         components.any(|component| !matches!(component, Component::Normal(_) | Component::CurDir))
     };
     if manifest.version != MANIFEST_VERSION {
-        Err(format!(
-            "version is {}, expected {MANIFEST_VERSION}",
-            manifest.version
-        ))
+        Err(ManifestError::UnsupportedVersion(manifest.version))
     } else if manifest.command.is_empty() {
-        Err("command is empty, expected a program and its arguments".to_owned())
+        Err(ManifestError::EmptyCommand)
     } else if let Some(file) = manifest.files.iter().find(is_outside) {
-        Err(format!(
-            "files has {file:?}, expected a relative path without `..`"
-        ))
+        Err(ManifestError::OutsideFile { file: file.clone() })
     } else {
         Ok(manifest)
     }

@@ -1,5 +1,6 @@
 //! The errors of a farm's certificate authority.
 
+use crate::config::invalid_setting::InvalidSetting;
 use crate::id::StoreId;
 use crate::identity::Identity;
 use crate::registry::MAX_GENERATION;
@@ -14,7 +15,7 @@ pub enum AuthorityError {
     #[error("{0} has had {MAX_GENERATION} keys, which is the limit")]
     TooManyKeys(Identity),
     #[error("{0}")]
-    InvalidAddress(String),
+    InvalidAddress(InvalidSetting),
     #[error(
         "the key of {0} is unknown, so it would be locked out; copy its certificate.pem back into \
          its directory of the farm, or issue a new key with {command}", command = get_issuing_command(.0)

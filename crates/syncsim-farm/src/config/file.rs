@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::invalid_setting::InvalidSetting;
 use crate::registry::Certificate;
 
 #[derive(Debug, thiserror::Error)]
@@ -48,8 +49,8 @@ impl ConfigError {
 }
 
 pub trait ConfigFile: Serialize + DeserializeOwned {
-    /// Returns a message that names the first invalid value.
-    fn validate(&self) -> Result<(), String>;
+    /// Returns the first invalid value.
+    fn validate(&self) -> Result<(), InvalidSetting>;
 
     /// Makes relative paths relative to `directory`.
     fn resolve_paths(&mut self, directory: &Path);

@@ -5,6 +5,7 @@
 
 pub(crate) mod file;
 mod generate;
+pub(crate) mod invalid_setting;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,7 @@ use syncsim_core::time::VirtualDuration;
 pub use self::file::{ConfigError, ConfigFile};
 pub(crate) use self::generate::choose_listen_address;
 pub use self::generate::{FarmDirectory, FarmOptions};
+pub use self::invalid_setting::InvalidSetting;
 use crate::id::{ClusterId, StoreId};
 use crate::limits::MAX_JOB_COUNT;
 
@@ -171,26 +173,24 @@ pub struct ClientConfig {
     pub farm: FarmAccess,
 }
 
-pub(crate) fn validate_access(version: u32, farm: &FarmAccess) -> Result<(), String> {
+pub(crate) fn validate_access(version: u32, farm: &FarmAccess) -> Result<(), InvalidSetting> {
     let store_count = farm.store_addresses.len();
     if version != CONFIG_VERSION {
-        return Err(format!(
-            "version is {version}, but this program reads {CONFIG_VERSION}"
-        ));
+        return Err(InvalidSetting::Version { version });
     }
     if ![1, 3, 5].contains(&store_count) {
-        return Err(format!(
-            "there are {store_count} store addresses, but must be 1, 3 or 5"
-        ));
+        return Err(InvalidSetting::StoreCount { store_count });
     }
     for (index, address) in farm.store_addresses.iter().enumerate() {
         if split_address(address).is_none() {
-            return Err(format!(
-                "store address {address:?} is not of the form host:port"
-            ));
+            return Err(InvalidSetting::MalformedAddress {
+                address: address.clone(),
+            });
         }
         if farm.store_addresses[..index].contains(address) {
-            return Err(format!("store address {address:?} is listed twice"));
+            return Err(InvalidSetting::RepeatedAddress {
+                address: address.clone(),
+            });
         }
     }
     Ok(())
@@ -205,20 +205,19 @@ pub fn split_address(address: &str) -> Option<(&str, u16)> {
 }
 
 impl ConfigFile for StoreConfig {
-    fn validate(&self) -> Result<(), String> {
+    fn validate(&self) -> Result<(), InvalidSetting> {
         validate_access(self.version, &self.farm)?;
         let node_id = self.node_id;
         let store_count = self.farm.store_addresses.len() as u64;
         let lease_timeout = self.scheduler.lease_timeout;
         if !(1..=store_count).contains(&node_id) {
-            return Err(format!(
-                "node_id is {node_id}, but must be 1 to {store_count}"
-            ));
+            return Err(InvalidSetting::NodeId {
+                node_id,
+                store_count,
+            });
         }
         if !(3..=3600).contains(&lease_timeout.as_secs()) {
-            return Err(format!(
-                "lease_timeout is {lease_timeout:?}, but must be 3s to 1h"
-            ));
+            return Err(InvalidSetting::LeaseTimeout { lease_timeout });
         }
         Ok(())
     }
@@ -230,12 +229,12 @@ impl ConfigFile for StoreConfig {
 }
 
 impl ConfigFile for WorkerConfig {
-    fn validate(&self) -> Result<(), String> {
+    fn validate(&self) -> Result<(), InvalidSetting> {
         validate_access(self.version, &self.farm)?;
         match self.job_count {
-            Some(count) if !(1..=MAX_JOB_COUNT).contains(&count) => Err(format!(
-                "job_count is {count}, but must be 1 to {MAX_JOB_COUNT}"
-            )),
+            Some(count) if !(1..=MAX_JOB_COUNT).contains(&count) => {
+                Err(InvalidSetting::JobCount { count })
+            }
             _ => Ok(()),
         }
     }
@@ -248,7 +247,7 @@ impl ConfigFile for WorkerConfig {
 }
 
 impl ConfigFile for ClientConfig {
-    fn validate(&self) -> Result<(), String> {
+    fn validate(&self) -> Result<(), InvalidSetting> {
         validate_access(self.version, &self.farm)
     }
 

@@ -2,10 +2,10 @@
 
 use syncsim_core::contract::{EditKind, ItemEffect, OptionalEditKind, get_item_effect};
 use syncsim_core::distribution::WeightedIndex;
-use syncsim_core::plan::PlanError;
 use syncsim_core::random::{Probability, RandomKey};
 
 use super::features::FeatureSelection;
+use crate::error::GenerationError;
 use crate::scenario::{MAX_WEIGHT, Workload};
 
 pub(super) struct EditKinds<'a> {
@@ -20,7 +20,7 @@ impl<'a> EditKinds<'a> {
         workload: &Workload,
         features: &FeatureSelection<'a>,
         key: RandomKey,
-    ) -> Result<Self, PlanError> {
+    ) -> Result<Self, GenerationError> {
         let key = key.derive_named("edit_weights");
         let kinds: Vec<_> = features.contract.edit_kinds.iter().collect();
         let stated: Vec<_> = (0..)
@@ -44,11 +44,7 @@ impl<'a> EditKinds<'a> {
             .collect();
         if weights.iter().all(|&weight| weight == 0) {
             let names: Vec<_> = kinds.iter().map(ToString::to_string).collect();
-            return Err(PlanError(format!(
-                "workload.edit_weights gives the weight 0 to every edit kind of the engine's \
-                 contract ({}); give one of them a weight",
-                names.join(", ")
-            )));
+            return Err(GenerationError::NoEditWeight { kinds: names });
         }
         features.vary_weights("edit_kinds", Probability::from_percent(60), &mut weights);
         let creation = kinds

@@ -28,16 +28,17 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, Seed, StepId};
 use syncsim_core::plan::{
     Action, MAX_CLIENT_COUNT, MAX_DURATION, MAX_GENERATED_STEP_COUNT, PLAN_VERSION, Plan,
-    PlanError, SettlementPlan, Step,
+    SettlementPlan, Step,
 };
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use self::features::FeatureSelection;
 pub use self::features::{DisabledFeatures, is_fault_stated, list_disabled_features};
-use self::moments::Moments;
+use self::moments::FaultTargeting;
 use self::notebooks::Notebooks;
 pub(crate) use self::sessions::compute_latest_barrier;
+use crate::error::GenerationError;
 use crate::scenario::{MAX_FAULT_COUNT, Scenario};
 
 /// Returns the plan of `seed`, with only the edits and faults that `contract` allows.
@@ -45,10 +46,8 @@ pub fn generate_plan(
     scenario: &Scenario,
     contract: &Contract,
     seed: Seed,
-) -> Result<Plan, PlanError> {
-    scenario
-        .validate()
-        .map_err(|error| PlanError(error.message))?;
+) -> Result<Plan, GenerationError> {
+    scenario.validate()?;
     let key = RandomKey::from_seed(seed).derive_named("plan");
     let features = FeatureSelection::new(scenario, contract, key);
     let client_count = scenario
@@ -68,13 +67,13 @@ pub fn generate_plan(
         Some(session) => session.duration,
         None => sessions::draw_session_time(scenario, duration, client_count, key),
     };
-    let notebooks = Notebooks::assign(scenario, &features, client_count, key);
+    let notebooks = Notebooks::draw_memberships(scenario, &features, client_count, key);
     let mut edits = workload::generate_edits(scenario, &features, &notebooks, session_time, key)?;
     let import =
         bulk_import::insert_bulk_import(&scenario.workload, &features, &notebooks, &mut edits, key);
     let mut generator = Generator {
         scenario,
-        moments: Moments::new(
+        moments: FaultTargeting::new(
             scenario,
             &edits,
             &notebooks,
@@ -119,7 +118,7 @@ pub fn generate_plan(
 struct Generator<'a> {
     scenario: &'a Scenario,
     features: FeatureSelection<'a>,
-    moments: Moments<'a>,
+    moments: FaultTargeting<'a>,
     key: RandomKey,
     client_count: u32,
     /// The barrier, in session time until the pauses are inserted.
@@ -198,12 +197,9 @@ impl Generator<'_> {
     }
 
     /// At equal times faults precede edits, so that a fault aimed at an edit is armed before it.
-    fn sort_steps(mut self) -> Result<Vec<Step>, PlanError> {
+    fn sort_steps(mut self) -> Result<Vec<Step>, GenerationError> {
         if self.is_full() {
-            return Err(PlanError(format!(
-                "the scenario yields more than {MAX_GENERATED_STEP_COUNT} steps; lower \
-                 client_count, duration or the fault counts"
-            )));
+            return Err(GenerationError::TooManySteps);
         }
         let edit_count = self.edit_count;
         self.steps

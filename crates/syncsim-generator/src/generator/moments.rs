@@ -34,7 +34,7 @@ pub(super) struct EditMoment {
     pub notebook: NotebookId,
 }
 
-pub(super) struct Moments<'a> {
+pub(super) struct FaultTargeting<'a> {
     notebooks: &'a Notebooks,
     edits: Vec<EditMoment>,
     /// The last edit of each notebook and of each client. No later traffic repairs what a fault
@@ -50,7 +50,7 @@ pub(super) struct Moments<'a> {
     end: VirtualTime,
 }
 
-impl<'a> Moments<'a> {
+impl<'a> FaultTargeting<'a> {
     pub fn new(
         scenario: &Scenario,
         steps: &[Step],
@@ -141,7 +141,7 @@ impl<'a> Moments<'a> {
         }
     }
 
-    /// Like [`Moments::draw_moment`] for a fault that lasts `duration`. Half of the aimed ones begin
+    /// Like [`FaultTargeting::draw_moment`] for a fault that lasts `duration`. Half of the aimed ones begin
     /// within the activity, a quarter cover its start, and a quarter end just before it, so that it
     /// meets a client that is still reconnecting or catching up.
     pub fn draw_period(&mut self, duration: VirtualDuration, key: RandomKey) -> Moment {

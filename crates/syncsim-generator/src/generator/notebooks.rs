@@ -25,7 +25,7 @@ struct Tier {
 }
 
 impl Notebooks {
-    pub fn assign(
+    pub fn draw_memberships(
         scenario: &Scenario,
         features: &FeatureSelection<'_>,
         client_count: u32,

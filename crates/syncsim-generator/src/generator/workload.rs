@@ -1,9 +1,10 @@
 //! The edits of a plan: bursts by one author, some of which conflict with the previous burst.
 
 use syncsim_core::contract::{EditKind, OptionalEditKind};
+use syncsim_core::contract::{ItemEffect, get_item_effect};
 use syncsim_core::distribution::{Distribution, Sampler, WeightedIndex};
 use syncsim_core::id::{ClientId, ItemId, NotebookId, StepId};
-use syncsim_core::plan::{Action, EditIntent, MAX_EDIT_BYTES, PlanError, Step};
+use syncsim_core::plan::{Action, EditIntent, MAX_EDIT_BYTES, Step};
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -11,8 +12,8 @@ use super::edit_kinds::EditKinds;
 use super::features::FeatureSelection;
 use super::items::NotebookItems;
 use super::notebooks::Notebooks;
+use crate::error::GenerationError;
 use crate::scenario::{MAX_EDIT_COUNT, MAX_ENTRY_COUNT, Scenario, Workload};
-use syncsim_core::contract::{ItemEffect, get_item_effect};
 
 /// Only this many of a notebook's oldest items are drawn by popularity.
 const MAX_POPULAR_ITEM_COUNT: usize = 512;
@@ -36,7 +37,7 @@ pub(super) fn generate_edits(
     notebooks: &Notebooks,
     duration: VirtualDuration,
     key: RandomKey,
-) -> Result<Vec<Step>, PlanError> {
+) -> Result<Vec<Step>, GenerationError> {
     let (workload, key) = (&scenario.workload, key.derive_named("workload"));
     let edit_count = scenario.edit_count.sample(key).clamp(1, MAX_EDIT_COUNT) as usize;
     let schedule = schedule_edits(

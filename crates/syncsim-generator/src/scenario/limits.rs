@@ -44,7 +44,7 @@ fn check_range<T: Quantity>(path: &str, value: &Distribution<T>, min: T, max: T)
         .validate_range(min, max)
         .map_err(|problem| InvalidValue {
             path: path.to_owned(),
-            problem,
+            problem: problem.to_string(),
         })
 }
 

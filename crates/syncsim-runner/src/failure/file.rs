@@ -4,19 +4,33 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, StepId, TraceHash};
 use syncsim_core::index::ProcessIndex;
+use syncsim_core::plan::PlanError;
 use syncsim_core::plan::{Action, ClientPlan, Plan, SettlementPlan, Step, Topology};
 use syncsim_core::result::Violation;
 use syncsim_core::time::VirtualTime;
 use syncsim_generator::scenario::Scenario;
+use syncsim_generator::scenario::ScenarioError;
 
 use super::{Failure, ShrinkStatus, ShrunkFailure};
 use crate::BuildDigest;
 
 pub const FAILURE_FILE_VERSION: u64 = 1;
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct FailureFileError(pub String);
+/// Why a text is no failure file that this release reads.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum FailureFileError {
+    #[error("the failure file has version {0}, and this syncsim reads version {FAILURE_FILE_VERSION}{advice}",
+        advice = if *.0 > FAILURE_FILE_VERSION { "; use a newer syncsim" } else { "" })]
+    UnsupportedVersion(u64),
+    #[error("the failure file is truncated ({syntax_error}); copy or export it again")]
+    Truncated { syntax_error: String },
+    #[error("not a valid failure file: {syntax_error}")]
+    Malformed { syntax_error: String },
+    #[error("in `scenario`: {0}")]
+    InvalidScenario(ScenarioError),
+    #[error("in `shrunk_failure`: {0}")]
+    InvalidPlan(PlanError),
+}
 
 #[derive(Deserialize)]
 struct VersionHeader {
@@ -87,26 +101,19 @@ impl Failure {
     pub fn from_json(text: &str) -> Result<Self, FailureFileError> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         let VersionHeader { version } =
-            serde_json::from_str(text).map_err(|error| convert_error(text, &error))?;
+            serde_json::from_str(text).map_err(|error| convert_error(text, error))?;
         if version != FAILURE_FILE_VERSION {
-            let advice = if version > FAILURE_FILE_VERSION {
-                "; use a newer syncsim"
-            } else {
-                ""
-            };
-            return Err(FailureFileError(format!(
-                "the failure file has version {version}, and this syncsim reads version {FAILURE_FILE_VERSION}{advice}"
-            )));
+            return Err(FailureFileError::UnsupportedVersion(version));
         }
         let record: FailureRecord =
-            serde_json::from_str(text).map_err(|error| convert_error(text, &error))?;
+            serde_json::from_str(text).map_err(|error| convert_error(text, error))?;
         let shrunk_failure = record.shrunk_failure.map(ShrunkFailure::from);
         record
             .scenario
             .validate()
-            .map_err(|error| FailureFileError(format!("in `scenario`: {error}")))?;
+            .map_err(FailureFileError::InvalidScenario)?;
         if let Some(Err(error)) = shrunk_failure.as_ref().map(|shrunk| shrunk.plan.validate()) {
-            return Err(FailureFileError(format!("in `shrunk_failure`: {error}")));
+            return Err(FailureFileError::InvalidPlan(error));
         }
         Ok(Self {
             seed: record.seed,
@@ -120,14 +127,15 @@ impl Failure {
     }
 }
 
-fn convert_error(text: &str, error: &serde_json::Error) -> FailureFileError {
+fn convert_error(text: &str, error: serde_json::Error) -> FailureFileError {
     // A file that ends inside a number is a syntax error to the parser.
     let is_unclosed = text.starts_with('{') && !text.trim_end().ends_with('}');
-    FailureFileError(if error.is_eof() || is_unclosed {
-        format!("the failure file is truncated ({error}); copy or export it again")
+    let syntax_error = error.to_string();
+    if error.is_eof() || is_unclosed {
+        FailureFileError::Truncated { syntax_error }
     } else {
-        format!("not a valid failure file: {error}")
-    })
+        FailureFileError::Malformed { syntax_error }
+    }
 }
 
 impl From<ShrunkFailure> for ShrunkRecord {

@@ -13,13 +13,14 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use syncsim_farm::client::TransportError;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{ClusterId, StoreId};
 use tokio::time::timeout;
 
 pub(crate) use self::boot::{BootId, BootVector};
 use self::message::{Envelope, FORMAT_VERSION, PeerRequest, PeerResponse, PeerStatus};
-use self::validation::Validator;
+use self::validation::{InvalidMessage, ValidationResult, Validator};
 use crate::disk::identity::NodeIdentity;
 use crate::error::{FatalError, StoreError};
 use crate::raft::log::Log;
@@ -40,7 +41,7 @@ pub trait PeerTransport: Send + Sync + 'static {
         target: StoreId,
         channel: PeerChannel,
         request: Bytes,
-    ) -> BoxFuture<'_, Result<Bytes, String>>;
+    ) -> BoxFuture<'_, Result<Bytes, TransportError>>;
 
     /// Returns the current address of `target` for status reports, if the transport has one.
     fn find_address(&self, _target: StoreId) -> Option<String> {
@@ -55,14 +56,14 @@ pub trait PeerTransport: Send + Sync + 'static {
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PeerError {
-    #[error("{0}")]
-    Transport(String),
+    #[error(transparent)]
+    Transport(TransportError),
     #[error("the peer did not answer in time")]
     Timeout,
     #[error("the peer answered: {0}")]
     Remote(String),
     #[error("invalid peer message: {0}")]
-    InvalidMessage(String),
+    InvalidMessage(InvalidMessage),
     #[error("the response does not fit the request")]
     UnexpectedResponse,
     #[error("the node is recovering")]
@@ -213,16 +214,19 @@ impl Peers {
         &self,
         sender: StoreId,
         bytes: &[u8],
-        validate_body: fn(Validator, &T) -> Result<(), String>,
+        validate_body: fn(Validator, &T) -> ValidationResult,
     ) -> Result<T, PeerError> {
-        let describe = |error: postcard::Error| PeerError::InvalidMessage(error.to_string());
+        let describe =
+            |error: postcard::Error| PeerError::InvalidMessage(InvalidMessage::Undecodable(error));
         let header: (u32, ClusterId) = postcard::from_bytes(bytes).map_err(describe)?;
         if header != (FORMAT_VERSION, self.cluster_id) || !self.peer_ids.contains(&sender) {
-            return Err(PeerError::InvalidMessage(format!(
-                "node {sender} of farm {} has format version {}, but this is node {} of farm {} \
+            return Err(PeerError::InvalidMessage(InvalidMessage::Foreign {
+                description: format!(
+                    "node {sender} of farm {} has format version {}, but this is node {} of farm {} \
                  with format version {FORMAT_VERSION}",
-                header.1, header.0, self.node_id, self.cluster_id
-            )));
+                    header.1, header.0, self.node_id, self.cluster_id
+                ),
+            }));
         }
         let (envelope, trailer): (Envelope<T>, _) =
             postcard::take_from_bytes(bytes).map_err(describe)?;

@@ -5,16 +5,60 @@
 
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, StreamAppendResult, VoteResponse};
 use openraft::{EntryPayload, LogIdOptionExt};
+use syncsim_farm::message::FarmError;
 
 use super::boot::BootVector;
 use super::message::{LogSlice, PeerRequest, PeerResponse};
 use crate::disk::database::verify_value;
+use crate::error::StoreError;
 use crate::raft::{self, Entry, LogId, TypeConfig, Vote};
 
 /// Terms, log indexes and boot sequences are incremented, so they must be far from an overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 
-type ValidationResult = Result<(), String>;
+/// A message that no correct peer sends.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum InvalidMessage {
+    #[error(transparent)]
+    Undecodable(postcard::Error),
+    #[error("{description}")]
+    Foreign { description: String },
+    #[error("the snapshot has no last log ID")]
+    EmptySnapshot,
+    #[error(transparent)]
+    Manifest(FarmError),
+    #[error(transparent)]
+    SnapshotRow(StoreError),
+    #[error("entry {log_id} changes the farm's nodes")]
+    ChangedMembership { log_id: LogId },
+    #[error("vote {vote} is not that of a leader")]
+    UncommittedVote { vote: Vote },
+    #[error("entry {log_id} is newer than the leader's vote {vote}")]
+    EntryAfterVote { log_id: LogId, vote: Vote },
+    #[error("node ID {node_id} is not within 1 to {node_count}")]
+    UnknownNode { node_id: u64, node_count: u64 },
+    #[error("{name} {value} is above {MAX_COUNTER}")]
+    LargeCounter { name: &'static str, value: u64 },
+    #[error("entry {next} cannot follow {previous:?}")]
+    Gap {
+        previous: Option<LogId>,
+        next: LogId,
+    },
+    #[error("the peer matched {matched:?}, not {last:?}")]
+    UnexpectedMatch {
+        matched: Option<LogId>,
+        last: Option<LogId>,
+    },
+    #[error("the peer has a conflict at {conflict}, not at {previous:?}")]
+    UnexpectedConflict {
+        conflict: LogId,
+        previous: Option<LogId>,
+    },
+    #[error("entry {log_id} contradicts committed entry {applied}")]
+    ContradictedEntry { log_id: LogId, applied: LogId },
+}
+
+pub(super) type ValidationResult = Result<(), InvalidMessage>;
 
 /// Validates the messages of a farm with `node_count` nodes.
 #[derive(Clone, Copy)]
@@ -37,12 +81,12 @@ impl Validator {
                 self.validate_position(Some(request.vote), request.last_log_id)
             }
             PeerRequest::InstallSnapshot { vote, meta } => {
-                let last_log_id = meta.last_log_id.ok_or("the snapshot has no last log ID")?;
+                let last_log_id = meta.last_log_id.ok_or(InvalidMessage::EmptySnapshot)?;
                 self.validate_leader_log_id(*vote, Some(last_log_id))
             }
             PeerRequest::ReadLog { previous } => self.validate_position(None, *previous),
             PeerRequest::SaveBuild { manifest, .. } => {
-                manifest.validate().map_err(|error| error.to_string())
+                manifest.validate().map_err(InvalidMessage::Manifest)
             }
             PeerRequest::GetStatus
             | PeerRequest::CommitBlankEntry
@@ -82,7 +126,7 @@ impl Validator {
             }
             PeerResponse::SnapshotChunk(ref rows) => (rows.iter())
                 .try_for_each(|(key, value)| verify_value(key, value).map(drop))
-                .map_err(|error| error.to_string()),
+                .map_err(InvalidMessage::SnapshotRow),
             PeerResponse::BuildSaved(_)
             | PeerResponse::BuildChunk { .. }
             | PeerResponse::Failed(_) => Ok(()),
@@ -106,7 +150,7 @@ impl Validator {
             if let EntryPayload::Membership(membership) = payload
                 && *membership != raft::create_membership(self.node_count)
             {
-                return Err(format!("entry {log_id} changes the farm's nodes"));
+                return Err(InvalidMessage::ChangedMembership { log_id: *log_id });
             }
         }
         (entries.windows(2))
@@ -117,10 +161,10 @@ impl Validator {
     fn validate_leader_log_id(self, vote: Vote, log_id: Option<LogId>) -> ValidationResult {
         self.validate_position(Some(vote), log_id)?;
         match log_id {
-            _ if !vote.committed => Err(format!("vote {vote} is not that of a leader")),
-            Some(log_id) if log_id.leader_id > vote.leader_id => Err(format!(
-                "entry {log_id} is newer than the leader's vote {vote}"
-            )),
+            _ if !vote.committed => Err(InvalidMessage::UncommittedVote { vote }),
+            Some(log_id) if log_id.leader_id > vote.leader_id => {
+                Err(InvalidMessage::EntryAfterVote { log_id, vote })
+            }
             _ => Ok(()),
         }
     }
@@ -141,15 +185,18 @@ impl Validator {
         let node_count = self.node_count;
         match (1..=node_count).contains(&node_id) {
             true => Ok(()),
-            false => Err(format!("node ID {node_id} is not within 1 to {node_count}")),
+            false => Err(InvalidMessage::UnknownNode {
+                node_id,
+                node_count,
+            }),
         }
     }
 }
 
-fn validate_counter(name: &str, value: u64) -> ValidationResult {
+fn validate_counter(name: &'static str, value: u64) -> ValidationResult {
     match value <= MAX_COUNTER {
         true => Ok(()),
-        false => Err(format!("{name} {value} is above {MAX_COUNTER}")),
+        false => Err(InvalidMessage::LargeCounter { name, value }),
     }
 }
 
@@ -157,7 +204,7 @@ fn validate_counter(name: &str, value: u64) -> ValidationResult {
 pub(crate) fn validate_successor(previous: Option<LogId>, next: LogId) -> ValidationResult {
     match next.index == previous.next_index() && Some(next) > previous {
         true => Ok(()),
-        false => Err(format!("entry {next} cannot follow {previous:?}")),
+        false => Err(InvalidMessage::Gap { previous, next }),
     }
 }
 
@@ -168,12 +215,10 @@ pub(crate) fn validate_append_result(
     last: Option<LogId>,
 ) -> ValidationResult {
     match *result {
-        Ok(matched) if matched != last => {
-            Err(format!("the peer matched {matched:?}, not {last:?}"))
+        Ok(matched) if matched != last => Err(InvalidMessage::UnexpectedMatch { matched, last }),
+        Err(StreamAppendError::Conflict(conflict)) if Some(conflict) != previous => {
+            Err(InvalidMessage::UnexpectedConflict { conflict, previous })
         }
-        Err(StreamAppendError::Conflict(conflict)) if Some(conflict) != previous => Err(format!(
-            "the peer has a conflict at {conflict}, not at {previous:?}"
-        )),
         _ => Ok(()),
     }
 }
@@ -199,9 +244,7 @@ pub(super) fn validate_leader_completeness(
     };
     let mut log_ids = (log_ids.into_iter().flatten()).chain(entries.iter().map(|it| it.log_id));
     match log_ids.find(|it| it.cmp(&applied) != it.index.cmp(&applied.index)) {
-        Some(log_id) => Err(format!(
-            "entry {log_id} contradicts committed entry {applied}"
-        )),
+        Some(log_id) => Err(InvalidMessage::ContradictedEntry { log_id, applied }),
         None => Ok(()),
     }
 }
@@ -235,7 +278,7 @@ mod tests {
     #[test]
     fn requests_that_no_node_sends_are_rejected() {
         let valid_append = create_append((1, 5), &[(1, 6), (2, 7)]);
-        assert_eq!(VALIDATOR.validate_request(&valid_append), Ok(()));
+        VALIDATOR.validate_request(&valid_append).unwrap();
         let snapshot = PeerRequest::InstallSnapshot {
             vote: Vote::new_committed(2, 1),
             meta: SnapshotMeta {
@@ -254,7 +297,7 @@ mod tests {
             (PeerRequest::ReadLog { previous }, "log index"),
         ] {
             let error = VALIDATOR.validate_request(&request).unwrap_err();
-            assert!(error.contains(expected), "{error}");
+            assert!(error.to_string().contains(expected), "{error}");
         }
     }
 

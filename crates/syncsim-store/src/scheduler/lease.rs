@@ -84,7 +84,12 @@ impl ActiveLease {
     }
 
     /// Releases the tasks before `remaining`, whose records the worker has reported.
-    pub fn narrow(&mut self, remaining: Range<u64>, campaign: &mut Campaign, now: Instant) {
+    pub fn release_reported_tasks(
+        &mut self,
+        remaining: Range<u64>,
+        campaign: &mut Campaign,
+        now: Instant,
+    ) {
         let start = remaining.start.clamp(self.indexes.start, self.indexes.end);
         if start > self.indexes.start {
             self.release_tasks(self.indexes.start..start, campaign, None, now, |_| {});

@@ -86,7 +86,7 @@ impl Scheduler {
             ActiveLease::claim(held.lease, campaign, worker.machine, false, now)
         });
         lease.is_started = held.is_started;
-        lease.narrow(indexes, campaign, now);
+        lease.release_reported_tasks(indexes, campaign, now);
         if lease.is_needed(campaign) {
             return Some(lease);
         }

@@ -30,7 +30,9 @@ const METRICS_PATH: &str = "/metrics";
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 fn get_node_identity(config: &StoreConfig) -> Result<NodeIdentity, StoreError> {
-    config.validate().map_err(StoreError::Config)?;
+    config
+        .validate()
+        .map_err(|error| StoreError::Config(error.to_string()))?;
     Ok(NodeIdentity {
         cluster_id: config.farm.cluster_id,
         node_id: config.node_id,

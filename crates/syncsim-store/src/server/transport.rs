@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use syncsim_farm::client::TransportError;
 use syncsim_farm::config::FarmAccess;
 use syncsim_farm::http::{Connection, TlsContext};
 use syncsim_farm::id::StoreId;
@@ -46,14 +47,17 @@ impl PeerTransport for HttpPeerTransport {
         target: StoreId,
         channel: PeerChannel,
         request: Bytes,
-    ) -> BoxFuture<'_, Result<Bytes, String>> {
+    ) -> BoxFuture<'_, Result<Bytes, TransportError>> {
         let send = async move {
             let response = self.connections[&(target, channel)]
                 .post(PEER_PATH, request)
                 .await;
-            match response.map_err(|error| error.to_string())? {
+            match response? {
                 (status, body) if status.is_success() => Ok(body),
-                (status, body) => Err(format!("{status}: {}", String::from_utf8_lossy(&body))),
+                (status, body) => Err(TransportError(format!(
+                    "{status}: {}",
+                    String::from_utf8_lossy(&body)
+                ))),
             }
         };
         send.boxed()

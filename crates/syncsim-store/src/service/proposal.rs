@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 
-use openraft::Instant as _;
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::message::FarmError;
 use tokio::time::Instant;

@@ -29,20 +29,20 @@ fn check_admission(
     submission: &Submission,
     totals: &Totals,
     team_reservations: &[u64],
-) -> Result<(), String> {
+) -> Result<(), FarmError> {
     let Submission { team, limits, .. } = submission;
     let team_limit = limits.max_campaign_count_per_team;
     if team_reservations.len() as u64 >= team_limit {
-        return Err(format!(
+        return Err(FarmError::Refused(format!(
             "team {team} has {team_limit} unfinished campaigns, which is its limit; wait for one \
              to end, or cancel one"
-        ));
+        )));
     }
     if totals.active_campaign_count >= limits.max_campaign_count {
-        return Err(format!(
+        return Err(FarmError::Refused(format!(
             "the farm has {} unfinished campaigns, which is its limit; submit again later",
             limits.max_campaign_count
-        ));
+        )));
     }
     // A team may only add a campaign while as much space stays free as the team already holds,
     // so that one team cannot reserve the whole disk.
@@ -52,10 +52,10 @@ fn check_admission(
         .saturating_sub(team_reservations.iter().sum());
     let required_bytes = compute_reserved_bytes(submission.spec.seeds.count);
     if required_bytes > unreserved_bytes {
-        return Err(format!(
+        return Err(FarmError::Refused(format!(
             "the campaign needs {required_bytes} bytes of disk space, but {unreserved_bytes} are \
              available to team {team}; delete old campaigns, or wait for others to end"
-        ));
+        )));
     }
     Ok(())
 }
@@ -98,8 +98,7 @@ impl Transaction<'_> {
             .ok_or_else(|| FarmError::NotFound(format!("build {}; upload it first", spec.build)))?;
         let mut totals = self.rows.get_totals()?;
         let active_prefix = key::encode_active_campaigns(team);
-        check_admission(&submission, &totals, &self.rows.list(&active_prefix)?)
-            .map_err(FarmError::Refused)?;
+        check_admission(&submission, &totals, &self.rows.list(&active_prefix)?)?;
 
         let reserved_bytes = compute_reserved_bytes(spec.seeds.count);
         let last_id = CampaignId(totals.last_campaign_id);

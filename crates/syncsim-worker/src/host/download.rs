@@ -12,6 +12,7 @@ use syncsim_farm::message::{BuildChunk, BuildManifest, BuildOffer, FarmError, Re
 use tokio::time::{Instant, timeout};
 
 use super::chunk_server::{CHUNK_WAIT, ChunkPublisher};
+use crate::build_error::BuildError;
 
 /// Enough to keep a 1 Gbit/s link busy at a round trip of 15 ms.
 const CONCURRENT_CHUNK_COUNT: usize = 4;
@@ -37,9 +38,9 @@ pub(super) async fn download_build(
     publisher: ChunkPublisher,
     client: &FarmClient,
     tls: &TlsContext,
-) -> Result<(Vec<u8>, u64), String> {
+) -> Result<(Vec<u8>, u64), BuildError> {
     let manifest = &offer.manifest;
-    manifest.validate().map_err(|error| error.to_string())?;
+    manifest.validate()?;
     let content = Vec::with_capacity(manifest.size_bytes as usize);
     let mut download = Download {
         manifest,
@@ -54,7 +55,7 @@ pub(super) async fn download_build(
             .await
         {
             Ok(()) => break,
-            Err(error) => tracing::info!(address, error, "changing parent in the chunk tree"),
+            Err(error) => tracing::info!(address, %error, "changing parent in the chunk tree"),
         }
     }
     let peer_bytes = download.content.len() as u64;
@@ -65,15 +66,15 @@ pub(super) async fn download_build(
             let mut id = store.load(Ordering::Relaxed);
             let result = client.download_chunk(manifest, index, &mut id).await;
             store.store(id, Ordering::Relaxed);
-            result.map_err(|error| format!("cannot download build {}: {error}", manifest.digest))
+            result.map_err(|error| BuildError::Download {
+                build: manifest.digest,
+                error,
+            })
         }
     };
     download.fetch_remaining(fetch_from_store).await?;
     if Digest::from_content(&download.content).0 != manifest.digest.0 {
-        return Err(format!(
-            "the chunks of build {} have another digest",
-            manifest.digest
-        ));
+        return Err(BuildError::DigestMismatch(manifest.digest));
     }
     download.publisher.complete_download();
     Ok((download.content, peer_bytes))
@@ -81,10 +82,10 @@ pub(super) async fn download_build(
 
 impl Download<'_> {
     /// Fetches and publishes chunks until the build is complete or a fetch fails.
-    async fn fetch_remaining<F: Future<Output = Result<VerifiedChunk, String>>>(
+    async fn fetch_remaining<F: Future<Output = Result<VerifiedChunk, BuildError>>>(
         &mut self,
         fetch_chunk: impl Fn(u32) -> F,
-    ) -> Result<(), String> {
+    ) -> Result<(), BuildError> {
         let indexes = self.next_index..self.manifest.chunk_digests.len() as u32;
         let mut chunks = stream::iter(indexes)
             .map(fetch_chunk)
@@ -103,7 +104,7 @@ async fn fetch_from_peer(
     peer: &Connection,
     manifest: &BuildManifest,
     index: u32,
-) -> Result<VerifiedChunk, String> {
+) -> Result<VerifiedChunk, BuildError> {
     let request = Request::GetBuildChunk {
         build: manifest.digest,
         index,
@@ -112,18 +113,15 @@ async fn fetch_from_peer(
     loop {
         let reply = timeout(PEER_TIMEOUT, peer.send_request(&request))
             .await
-            .map_err(|_| format!("no answer within {PEER_TIMEOUT:?}"))?
-            .map_err(|error| error.to_string())?;
+            .map_err(|_| BuildError::PeerTimeout(PEER_TIMEOUT))??;
         match reply.result {
             Ok(Response::BuildChunk(chunk)) => {
-                let content = manifest
-                    .verify_chunk(index, &chunk)
-                    .map_err(|error| error.to_string())?;
+                let content = manifest.verify_chunk(index, &chunk)?;
                 return Ok((chunk, content));
             }
-            Ok(_) => return Err("the answer is not a chunk".to_owned()),
+            Ok(_) => return Err(BuildError::UnexpectedAnswer),
             Err(FarmError::Unavailable(_)) if Instant::now() < deadline => {}
-            Err(error) => return Err(error.to_string()),
+            Err(error) => return Err(error.into()),
         }
     }
 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use syncsim_executor::{check_confinement, protect_path};
 use syncsim_farm::client::{ClientError, FarmClient};
+use syncsim_farm::config::InvalidSetting;
 use syncsim_farm::config::{ConfigError, ConfigFile, WorkerConfig};
 use syncsim_farm::http::{
     Connection, HttpTransport, TlsContext, bind_listener, create_rpc_router, serve_router,
@@ -47,7 +48,7 @@ pub enum WorkerError {
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error("invalid worker configuration: {0}")]
-    InvalidConfig(String),
+    InvalidConfig(InvalidSetting),
     #[error("cannot {operation}: {error}")]
     Io { operation: String, error: io::Error },
     #[error(transparent)]

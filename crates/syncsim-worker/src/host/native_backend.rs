@@ -17,6 +17,7 @@ use super::known_hangs::BuildHangs;
 use super::metrics::WorkerMetrics;
 use super::slot::{Slot, start_executor};
 use crate::backend::{Backend, ExchangeEvent, Job, JobOutput};
+use crate::build_error::BuildError;
 
 pub(super) struct NativeBackend {
     pub client: FarmClient,
@@ -39,7 +40,7 @@ pub(super) struct ReadyBuild {
 
 impl NativeBackend {
     /// Returns the verified content, and whether it came from the cache.
-    async fn fetch_content(&self, offer: &BuildOffer) -> Result<(Vec<u8>, bool), String> {
+    async fn fetch_content(&self, offer: &BuildOffer) -> Result<(Vec<u8>, bool), BuildError> {
         let cache = self.cache.clone();
         let manifest = offer.manifest.clone();
         match run_blocking(move || cache.load_build(&manifest)).await? {
@@ -57,7 +58,7 @@ impl NativeBackend {
         Ok((content, false))
     }
 
-    async fn fetch_and_test_build(&self, offer: BuildOffer) -> Result<(), String> {
+    async fn fetch_and_test_build(&self, offer: BuildOffer) -> Result<(), BuildError> {
         let started_at = Instant::now();
         let key = BuildKey::from(&offer);
         let (content, is_cached) = self.fetch_content(&offer).await?;
@@ -67,7 +68,7 @@ impl NativeBackend {
             if !is_cached {
                 cache.save_build(offer.manifest.digest, &content);
             }
-            let build = Build::from_bytes(content).map_err(|error| error.to_string())?;
+            let build = Build::from_bytes(content)?;
             start_executor(&build, &offer.environment).map(|_executor| ReadyBuild {
                 build,
                 hangs: BuildHangs::default(),
@@ -87,7 +88,7 @@ impl NativeBackend {
 }
 
 impl Backend for NativeBackend {
-    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), String>> {
+    fn prepare_build(&self, offer: BuildOffer) -> BoxFuture<'_, Result<(), BuildError>> {
         Box::pin(async {
             let result = self.fetch_and_test_build(offer).await;
             result.inspect_err(|_| _ = self.metrics.rejected_builds.inc())
@@ -123,8 +124,8 @@ impl Backend for NativeBackend {
 
 async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, String> {
+) -> Result<T, BuildError> {
     tokio::task::spawn_blocking(function)
         .await
-        .map_err(|error| error.to_string())
+        .map_err(BuildError::Panic)
 }

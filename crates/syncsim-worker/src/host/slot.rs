@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use super::core_claim::CoreClaim;
 use super::known_hangs::{BuildHangs, KnownHangs};
 use crate::backend::{Job, JobOutput, TaskOutcome};
+use crate::build_error::BuildError;
 
 /// How often a task is tried on a new runner before the runner's death is blamed on the task.
 const MAX_HOST_FAULT_COUNT: usize = 3;
@@ -52,11 +53,11 @@ impl Cancellation {
         self.0.lock().expect("no holder of the lock panics")
     }
 
-    fn set_running_call(&self, call: Option<AbortHandle>) -> Result<(), String> {
+    fn set_running_call(&self, call: Option<AbortHandle>) -> Result<(), BuildError> {
         let mut state = self.lock_state();
         state.running_call = call;
         if state.is_canceled {
-            Err("the job was canceled".to_owned())
+            Err(BuildError::Canceled)
         } else {
             Ok(())
         }
@@ -114,14 +115,17 @@ impl Slot {
 }
 
 /// Starts `build`, which runs its self-test, and checks that it has the expected environment.
-pub(super) fn start_executor(build: &Build, expected: &Environment) -> Result<Executor, String> {
-    let executor = Executor::start(build, Some(expected.containment_level))
-        .map_err(|error| error.to_string())?;
+pub(super) fn start_executor(
+    build: &Build,
+    expected: &Environment,
+) -> Result<Executor, BuildError> {
+    let executor = Executor::start(build, Some(expected.containment_level))?;
     let actual = Environment::from(executor.get_description());
     if actual != *expected {
-        return Err(format!(
-            "the campaign needs {expected:?}, but this host gives {actual:?}"
-        ));
+        return Err(BuildError::EnvironmentMismatch {
+            expected: expected.clone(),
+            actual,
+        });
     }
     Ok(executor)
 }
@@ -186,7 +190,7 @@ impl SlotThread {
             };
             match outcome {
                 Ok(outcome) => output.outcomes.push((seed, outcome)),
-                Err(error) => output.host_error = Some(error),
+                Err(error) => output.host_error = Some(error.to_string()),
             }
             if output.host_error.is_some() || started_at.elapsed() >= Job::TARGET_DURATION {
                 break;
@@ -208,7 +212,7 @@ impl SlotThread {
         scenario: &Scenario,
         seed: Seed,
         cancellation: &Cancellation,
-    ) -> Result<TaskOutcome, String> {
+    ) -> Result<TaskOutcome, BuildError> {
         let mut message = String::new();
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
@@ -226,7 +230,7 @@ impl SlotThread {
                 Ok(Err(ExecutorError::InvalidInput(message))) => {
                     return Ok(reject_input(job.task, message));
                 }
-                Ok(Err(ExecutorError::IncompatibleHost(message))) => return Err(message),
+                Ok(Err(error @ ExecutorError::IncompatibleHost(_))) => return Err(error.into()),
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "the executor panicked; the worker's log has the location".to_owned(),
             };
@@ -236,7 +240,7 @@ impl SlotThread {
         Ok(create_killed_attempt(message))
     }
 
-    fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&mut Executor, String> {
+    fn get_executor(&mut self, job: &Job, build: &Build) -> Result<&mut Executor, BuildError> {
         let started = match self.executor.take() {
             Some(started) => started,
             None => (

@@ -7,6 +7,7 @@ use syncsim_farm::message::{BuildKey, BuildOffer, BuildState, HeldBuild};
 use tokio::time::Instant;
 
 use super::outbox::truncate_text;
+use crate::build_error::BuildError;
 
 /// Builds without a lease are released, least recently used first, beyond either bound.
 const MAX_BUILD_COUNT: usize = 16;
@@ -46,14 +47,15 @@ impl BuildTable {
         true
     }
 
-    pub fn set_result(&mut self, key: &BuildKey, result: Result<(), String>, now: Instant) {
+    pub fn set_result(&mut self, key: &BuildKey, result: Result<(), BuildError>, now: Instant) {
         let Some(entry) = self.entries.get_mut(key) else {
             return;
         };
         entry.used_at = now;
         entry.state = match result {
             Ok(()) => BuildState::Ready,
-            Err(mut reason) => {
+            Err(error) => {
+                let mut reason = error.to_string();
                 tracing::warn!(build = %key.digest, reason, "cannot run the build");
                 truncate_text(&mut reason, MAX_REASON_BYTES);
                 BuildState::Rejected(reason)

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::state::{Command, WorkerLogic};
 use crate::backend::{Backend, ExchangeEvent, JobOutput};
+use crate::build_error::BuildError;
 
 /// How often a worker that needs nothing renews its leases and reports its records.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,7 +64,7 @@ pub async fn run_worker_logic(
 }
 
 enum Completion {
-    Build(BuildKey, Result<(), String>),
+    Build(BuildKey, Result<(), BuildError>),
     Job(usize, JobOutput),
     Canceled,
 }

@@ -17,6 +17,7 @@ use super::build_table::BuildTable;
 use super::downgrade::{downgrade_outcome, get_campaign_limits};
 use super::outbox::Outbox;
 use crate::backend::{Job, JobOutput};
+use crate::build_error::BuildError;
 
 /// How long the leader may hold the request of a worker without leases, and of one with leases.
 const IDLE_WAIT: Duration = Duration::from_secs(3);
@@ -179,7 +180,7 @@ impl WorkerLogic {
     pub fn handle_prepared_build(
         &mut self,
         key: &BuildKey,
-        result: Result<(), String>,
+        result: Result<(), BuildError>,
         now: Instant,
     ) {
         self.builds.set_result(key, result, now);
@@ -221,7 +222,8 @@ impl WorkerLogic {
         self.builds.use_build(&build_key, now);
         self.remove_leases(|local| local.lease.seeds.count == 0);
         if let Some(reason) = output.host_error {
-            self.builds.set_result(&build_key, Err(reason), now);
+            self.builds
+                .set_result(&build_key, Err(BuildError::Restart { reason }), now);
             self.remove_leases(|local| local.build_key == build_key);
         }
         self.start_jobs(now);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use syncsim_farm::client::{TransportError};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use syncsim_store::{PeerChannel, PeerTransport};
@@ -26,7 +27,7 @@ impl PeerTransport for ScriptedPeers {
         target: u64,
         channel: PeerChannel,
         _: Bytes,
-    ) -> BoxFuture<'_, Result<Bytes, String>> {
+    ) -> BoxFuture<'_, Result<Bytes, TransportError>> {
         let mut queues = self.0.lock().unwrap();
         let queue = queues.get_mut(&Origin::Response(target, channel));
         match queue.and_then(VecDeque::pop_front) {

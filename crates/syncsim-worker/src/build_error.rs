@@ -1,0 +1,42 @@
+//! Why a worker cannot fetch, start or keep running a build.
+
+use std::time::Duration;
+
+use syncsim_executor::ExecutorError;
+use syncsim_farm::client::{ClientError, TransportError};
+use syncsim_farm::message::{Environment, FarmError};
+use syncsim_runner::BuildDigest;
+
+/// A fault of a build or of this host. It says nothing about any seed.
+#[derive(Debug, thiserror::Error)]
+pub enum BuildError {
+    #[error(transparent)]
+    Farm(#[from] FarmError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("no answer within {0:?}")]
+    PeerTimeout(Duration),
+    #[error("the answer is not a chunk")]
+    UnexpectedAnswer,
+    #[error("cannot download build {build}: {error}")]
+    Download {
+        build: BuildDigest,
+        error: ClientError,
+    },
+    #[error("the chunks of build {0} have another digest")]
+    DigestMismatch(BuildDigest),
+    #[error(transparent)]
+    Executor(#[from] ExecutorError),
+    #[error("the campaign needs {expected:?}, but this host gives {actual:?}")]
+    EnvironmentMismatch {
+        expected: Environment,
+        actual: Environment,
+    },
+    #[error(transparent)]
+    Panic(#[from] tokio::task::JoinError),
+    /// The build was ready, and no longer starts.
+    #[error("{reason}")]
+    Restart { reason: String },
+    #[error("the job was canceled")]
+    Canceled,
+}
