@@ -27,7 +27,7 @@ use crate::classification::Classification;
 use crate::engine::Engine;
 use crate::mutant::Mutant;
 use crate::project::Project;
-use crate::record::Record;
+use crate::record::{Record, Status};
 use crate::schedule::Settings;
 use crate::score::{Score, TABLE_HEADER};
 use crate::selection::Selection;
@@ -50,7 +50,7 @@ enum Command {
 struct RunArguments {
     #[command(flatten)]
     selection: Selection,
-    /// The number of threads [default: the number of cores]
+    /// The number of threads for each engine [default: the number of cores]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
     #[arg(long, default_value_t = 0)]
@@ -122,12 +122,13 @@ fn run_mutants(arguments: &RunArguments, repository: &Path) -> Result<Vec<Record
         records.push(record);
         Ok(())
     };
-    for &engine in &arguments.selection.engines {
+    schedule::run_threads(&arguments.selection.engines, |&engine| {
         let (project, mutants) = prepare_engine(engine, &arguments.selection, repository)?;
-        if !mutants.is_empty() {
-            schedule::test_mutants(&project, &mutants, &settings, &report)?;
+        if mutants.is_empty() {
+            return Ok(());
         }
-    }
+        schedule::test_mutants(&project, &mutants, &settings, &report)
+    })?;
     Ok(records.into_inner()?)
 }
 
@@ -161,7 +162,7 @@ fn print_score(records: &[Record], repository: &Path) -> Result<()> {
     }
     lines.extend(cause_lines);
     writeln!(std::io::stdout(), "\n{}", lines.join("\n"))?;
-    let is_viable = |record: &Record| !matches!(record.status, record::Status::Unviable);
+    let is_viable = |record: &Record| !matches!(record.status, Status::Unviable);
     ensure!(records.iter().any(is_viable), "no mutant was executed");
     ensure!(errors.is_empty(), "\n{}", errors.join("\n"));
     Ok(())

@@ -82,7 +82,7 @@ impl Stage<'_> {
         report: Reporter<'_>,
     ) -> Result<Vec<Candidate<'a>>> {
         let next_index = AtomicUsize::new(0);
-        let candidates = run_threads(self.thread_count.min(mutants.len()), || {
+        let candidates = run_threads(0..self.thread_count.min(mutants.len()), |_| {
             let project = project.copy()?;
             let mut candidates = Vec::new();
             while let Some(mutant) = mutants.get(next_index.fetch_add(1, Relaxed)) {
@@ -115,7 +115,7 @@ impl Stage<'_> {
         let next_seeds: Vec<_> = (candidates.iter())
             .map(|_| AtomicU64::new(self.seeds.start))
             .collect();
-        run_threads(self.thread_count, || {
+        run_threads(0..self.thread_count, |_| {
             (candidates.iter().zip(&next_seeds))
                 .try_for_each(|(candidate, next_seed)| self.test_candidate(candidate, next_seed))
         })?;
@@ -141,9 +141,15 @@ impl Stage<'_> {
     }
 }
 
-fn run_threads<T: Send>(thread_count: usize, run: impl Fn() -> Result<T> + Sync) -> Result<Vec<T>> {
+/// Calls `run` with each of `inputs`, in one thread each.
+pub fn run_threads<I: Send, T: Send>(
+    inputs: impl IntoIterator<Item = I>,
+    run: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(&run)).collect();
+        let threads: Vec<_> = (inputs.into_iter())
+            .map(|input| scope.spawn(|| run(input)))
+            .collect();
         (threads.into_iter())
             .map(|thread| thread.join().expect("no thread panics"))
             .collect()

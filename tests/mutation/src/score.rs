@@ -48,7 +48,7 @@ impl Score {
         }
     }
 
-    pub fn get_caught_count(&self) -> usize {
+    fn get_caught_count(&self) -> usize {
         self.preset_counts.values().sum()
     }
 

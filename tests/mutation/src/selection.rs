@@ -10,6 +10,9 @@ use crate::classification::Classification;
 use crate::engine::Engine;
 use crate::mutant::Mutant;
 
+/// Parts of the keys that every sample has, because only well-aimed crashes catch their mutants.
+const SYNC_DELETIONS: [&str; 2] = ["«context.sync_blocking(", "storage.sync(); → ;»"];
+
 #[derive(Clone, Copy)]
 pub struct Shard {
     index: usize,
@@ -55,7 +58,10 @@ impl Selection {
         if let Some(count) = self.sample {
             // With the lowest hashes, an edit of the engine changes few members of the sample.
             mutants.retain(|mutant| classification.find_class(&mutant.key).is_none());
-            mutants.sort_by_key(|mutant| xxh3_64(mutant.key.as_bytes()));
+            mutants.sort_by_key(|mutant| {
+                let deletes_sync = SYNC_DELETIONS.iter().any(|text| mutant.key.contains(text));
+                (!deletes_sync, xxh3_64(mutant.key.as_bytes()))
+            });
             mutants.truncate(count);
         }
         let Shard { index, count } = self.shard;
