@@ -69,8 +69,14 @@ impl Generator<'_> {
                 };
                 let trigger =
                     draw_trigger(node, key.derive_named("trigger")).filter(|_| moment.is_aimed);
-                let unsynced_writes =
-                    draw_unsynced_writes(torn_probability, key.derive_named("writes"));
+                // Only tearing keeps a rename or a deletion and loses the writes before it.
+                let follows_deletion =
+                    trigger.is_some_and(|trigger| trigger.after_effect == EffectKind::Delete);
+                let unsynced_writes = if follows_deletion && torn_probability > Probability::ZERO {
+                    UnsyncedWrites::Tear
+                } else {
+                    draw_unsynced_writes(torn_probability, key.derive_named("writes"))
+                };
 
                 let at = if trigger.is_some() {
                     moment.start

@@ -196,6 +196,10 @@ impl Disk {
         let first_lost = match unsynced_writes {
             UnsyncedWrites::Lose => first_unsynced,
             UnsyncedWrites::Keep => self.issued_count,
+            // A journal often commits before the data: a renamed file is then empty or torn.
+            UnsyncedWrites::Tear if key.derive_named("journal").draw_below(2) == 0 => {
+                self.issued_count
+            }
             UnsyncedWrites::KeepPrefix | UnsyncedWrites::Tear => {
                 first_unsynced + key.draw_below(unsynced_count + 1)
             }

@@ -142,6 +142,23 @@ fn torn_write_changes_only_its_own_range() {
 }
 
 #[test]
+fn tearing_often_keeps_a_rename_that_follows_many_unsynced_writes() {
+    let mut disk = Disk::new();
+    let file = disk.create_file(disk.resolve_name("next"));
+    for offset in 0..100 {
+        disk.write_file(file, offset, b"a");
+    }
+    disk.rename_entry(disk.resolve_name("next"), disk.resolve_name("current"));
+    disk.issued_count = disk.change_count;
+    let is_renamed_and_torn = |&seed: &u64| {
+        let (files, _) = crash_copy(&disk, UnsyncedWrites::Tear, seed);
+        (files.get("current")).is_some_and(|content| *content != [b'a'; 100])
+    };
+    let count = (0..200).filter(is_renamed_and_torn).count();
+    assert!((70..130).contains(&count), "{count} of 200");
+}
+
+#[test]
 fn process_crash_leaves_writes_unsynced_and_power_loss_does_not() {
     for seed in 0..300 {
         let (mut disk, images) = create_unsynced_disk(seed);
