@@ -78,6 +78,11 @@ impl NotesClient {
             status_connections: StatusConnections::start(context, defect),
         };
         for record in records {
+            if defect == Defect::MultilineRecordSkipped
+                && serde_json::to_string(&record)?.contains("\\n")
+            {
+                continue;
+            }
             client.apply_record(record);
         }
         for replica in client.replicas.values_mut() {

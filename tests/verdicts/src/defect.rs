@@ -93,6 +93,8 @@ pub enum Defect {
     TitleTruncated,
     /// A title is stored without its outer whitespace.
     TitleTrimmed,
+    /// Recovery skips a record whose edit has a line end.
+    MultilineRecordSkipped,
     /// Tags are stored as one text with commas between them.
     TagsSplitAtCommas,
     /// An increment by an amount that the note has had before counts as a retry.

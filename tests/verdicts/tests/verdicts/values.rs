@@ -43,3 +43,13 @@ fn dropping_an_equal_increment_fails() {
         "missing_edit",
     );
 }
+
+#[test]
+fn skipping_a_stored_record_with_a_line_end_fails() {
+    assert_defect_is_reported(
+        "multiline_record_skipped",
+        QUICK,
+        Oracle::View,
+        "own_edit_missing",
+    );
+}
