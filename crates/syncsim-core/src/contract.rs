@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::fault_kind::FaultKind;
 pub use crate::optional_edit_kind::OptionalEditKind;
 use crate::time::VirtualDuration;
 
@@ -222,55 +223,6 @@ impl fmt::Display for EditKind {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FaultKind {
-    MessageLoss,
-    MessageDuplication,
-    MessageReordering,
-    Offline,
-    ConnectionReset,
-    HalfOpenConnection,
-    ClientCrash,
-    BackendCrash,
-    /// A crash keeps part of an unsynced write, or a later write without an earlier one.
-    TornWrite,
-    Suspension,
-    LateJoin,
-    Wipe,
-    Restore,
-    ClockOffset,
-    ClockDrift,
-    ClockJump,
-}
-
-impl FaultKind {
-    pub const ALL: [Self; 16] = [
-        Self::MessageLoss,
-        Self::MessageDuplication,
-        Self::MessageReordering,
-        Self::Offline,
-        Self::ConnectionReset,
-        Self::HalfOpenConnection,
-        Self::ClientCrash,
-        Self::BackendCrash,
-        Self::TornWrite,
-        Self::Suspension,
-        Self::LateJoin,
-        Self::Wipe,
-        Self::Restore,
-        Self::ClockOffset,
-        Self::ClockDrift,
-        Self::ClockJump,
-    ];
-}
-
-impl fmt::Display for FaultKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
-
 /// What an edit kind does to the set of items.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ItemEffect {
@@ -292,12 +244,7 @@ pub fn get_item_effect(kind: &EditKind) -> ItemEffect {
 pub fn is_fault_allowed(contract: &Contract, kind: FaultKind) -> bool {
     let is_survived = |kind| contract.survived_faults.contains(&kind);
     is_survived(kind)
-        && match (contract.transport_mode, kind) {
-            (TransportMode::Ordered, FaultKind::MessageDuplication) => false,
-            // A loss resets an ordered connection.
-            (TransportMode::Ordered, FaultKind::MessageLoss) => {
-                is_survived(FaultKind::ConnectionReset)
-            }
-            _ => true,
-        }
+        && (contract.transport_mode == TransportMode::Unordered
+// An ordered connection has no duplicates, and a loss resets it.
+|| kind != FaultKind::MessageDuplication && (kind != FaultKind::MessageLoss || is_survived(FaultKind::ConnectionReset)))
 }

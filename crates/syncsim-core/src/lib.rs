@@ -7,6 +7,7 @@ mod activity;
 pub mod contract;
 pub mod distribution;
 pub mod engine;
+mod fault_kind;
 pub mod id;
 pub mod index;
 pub mod ledger;

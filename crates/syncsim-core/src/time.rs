@@ -196,3 +196,32 @@ impl std::str::FromStr for ClockOffset {
 
 crate::implement_text_serde!(VirtualDuration, describes_errors);
 crate::implement_text_serde!(ClockOffset, describes_errors);
+
+/// Returns the round durations below `duration`, ascending from `min`.
+pub fn list_round_durations(
+    min: VirtualDuration,
+    duration: VirtualDuration,
+) -> impl Iterator<Item = VirtualDuration> {
+    const ROUND_MILLISECONDS: [u64; 16] = [
+        0,
+        1,
+        10,
+        20,
+        100,
+        1_000,
+        5_000,
+        10_000,
+        30_000,
+        60_000,
+        120_000,
+        600_000,
+        3_600_000,
+        86_400_000,
+        604_800_000,
+        2_678_400_000,
+    ];
+    ROUND_MILLISECONDS
+        .map(VirtualDuration::from_millis)
+        .into_iter()
+        .filter(move |round| (min..duration).contains(round))
+}

@@ -7,7 +7,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, EditKind, FaultKind, TransportMode};
 use syncsim_core::id::{ClientId, NodeId, NotebookId, Seed, StepId};
-use syncsim_core::plan::{Action, EditIntent, Plan, UnsyncedWrites};
+use syncsim_core::plan::{Action, EditIntent, Plan, UnsyncedWrites, action};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_generator::scenario::Scenario;
 use syncsim_generator::{generate_plan, list_disabled_features};
@@ -67,11 +67,13 @@ fn list_fault_kinds(at: VirtualTime, action: &Action) -> Vec<FaultKind> {
         _ => Vec::new(),
     };
     match action {
-        Action::Offline { silent: true, .. } => kinds.push(FaultKind::HalfOpenConnection),
-        Action::Crash {
+        Action::Offline(action::Offline { silent: true, .. }) => {
+            kinds.push(FaultKind::HalfOpenConnection)
+        }
+        Action::Crash(action::Crash {
             unsynced_writes: UnsyncedWrites::Tear,
             ..
-        } => kinds.push(FaultKind::TornWrite),
+        }) => kinds.push(FaultKind::TornWrite),
         _ => {}
     }
     kinds
@@ -256,12 +258,12 @@ fn validation_refuses_each_kind_of_malformed_plan() {
                 let unsynced_writes = UnsyncedWrites::Lose;
                 let downtime = VirtualDuration::ZERO;
                 let node = NodeId::Client(ClientId(77));
-                plan.steps[0].action = Action::Crash {
+                plan.steps[0].action = Action::Crash(action::Crash {
                     node,
                     trigger,
                     unsynced_writes,
                     downtime,
-                };
+                });
             },
             "client 77 is not in the plan",
         ),

@@ -2,7 +2,7 @@
 
 use syncsim_core::contract::Contract;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::{Action, NetworkCondition, Plan};
+use syncsim_core::plan::{Action, NetworkCondition, Plan, action};
 use syncsim_core::time::VirtualDuration;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
@@ -23,14 +23,14 @@ fn a_few_plans_close_no_connection_for_five_days() {
                 matches!(
                     step.action,
                     Action::Edit(_)
-                        | Action::Read { .. }
-                        | Action::ShiftClock { .. }
-                        | Action::DriftClock { .. }
-                        | Action::SyncLatency { .. }
-                        | Action::Network {
+                        | Action::Read(_)
+                        | Action::ShiftClock(_)
+                        | Action::DriftClock(_)
+                        | Action::SyncLatency(_)
+                        | Action::Network(action::Network {
                             condition: NetworkCondition::Latency(_),
                             ..
-                        }
+                        })
                 )
             })
     });
@@ -41,9 +41,9 @@ fn a_few_plans_close_no_connection_for_five_days() {
 fn a_few_plans_insert_more_than_a_mebibyte_during_their_last_outage() {
     let plan_count = count_release_plans(|plan| {
         plan.steps.iter().enumerate().any(|(index, step)| {
-            let Action::Offline {
+            let Action::Offline(action::Offline {
                 client, duration, ..
-            } = step.action
+            }) = step.action
             else {
                 return false;
             };

@@ -42,12 +42,12 @@ fn create_plan() -> Plan {
     let backend = NodeId::Backend;
     let late_client = LATE_CLIENT.into();
     let to_duration = VirtualDuration::from_secs;
-    let crash = Action::Crash {
+    let crash = Action::Crash(action::Crash {
         node: backend,
         trigger: None,
         unsynced_writes: UnsyncedWrites::Keep,
         downtime: to_duration(1),
-    };
+    });
     let steps = [
         // The backend compacts and restarts, so it answers a pull from position 0 with a snapshot.
         (1, create_edit(WRITER, EditKind::CreateNote, 1)),
@@ -64,9 +64,9 @@ fn create_plan() -> Plan {
         ),
         (
             100,
-            Action::JoinLate {
+            Action::JoinLate(action::JoinLate {
                 client: LATE_CLIENT,
-            },
+            }),
         ),
         (103, create_edit(LATE_CLIENT, EditKind::CreateNote, 1)),
         // The backend compacts again, and the late client waits for that page.
@@ -76,9 +76,9 @@ fn create_plan() -> Plan {
         // The response to the copy arrives during the sync of an edit whose push is lost.
         (
             119,
-            Action::SyncLatency {
+            Action::SyncLatency(action::SyncLatency {
                 latency: Distribution::Constant(to_duration(5)),
-            },
+            }),
         ),
         (119, create_fault(late_client, backend, MessageFault::Drop)),
         (119, create_edit(LATE_CLIENT, EditKind::CreateNote, 1)),

@@ -169,8 +169,8 @@ fn list_faults(scenario: &Scenario, engine: &EngineDescription, coverage: &Cover
             NEVER_FIRED
         }
     };
-    let entries = FaultKind::ALL.map(|kind| (kind.to_string(), get_reason(kind)));
-    (entries.into_iter())
+    (FaultKind::KNOWN.iter())
+        .map(|&kind| (kind.to_string(), get_reason(kind)))
         .filter(|(name, _)| !is_counted(&coverage.fault_counts, name))
         .collect()
 }
@@ -236,7 +236,7 @@ mod tests {
         let mut scenario = Scenario::get_preset("release").unwrap();
         let edit_kinds = EditKind::list_model_kinds("notebook");
         let mut coverage = Coverage {
-            fault_counts: count_all(FaultKind::ALL),
+            fault_counts: count_all(FaultKind::KNOWN),
             edit_counts: count_all(&edit_kinds),
             check_counts: count_all(Check::ALL),
             checked_edit_count: 1,

@@ -7,7 +7,7 @@ use proptest::test_runner::RngSeed;
 use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, Seed, StepId, TraceHash};
 use syncsim_core::plan::{
-    Action, MessageFault, MessageFaultPlan, MessageSelector, Plan, Step, UnsyncedWrites,
+    Action, MessageFault, MessageFaultPlan, MessageSelector, Plan, Step, UnsyncedWrites, action,
 };
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome, Violation};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
@@ -361,9 +361,9 @@ fn sampling_adds_no_fault_that_the_plan_or_the_contract_lacks() {
     };
     let plan = create_plan_with_faults(
         50,
-        [Action::ResetConnections {
+        [Action::ResetConnections(action::ResetConnections {
             client: ClientId(0),
-        }],
+        })],
     );
     let mut step_kinds = BTreeSet::new();
     let judge_plan = |candidate: &Plan| {
@@ -407,15 +407,15 @@ fn edits_that_only_use_up_a_message_count_are_removed() {
 
 #[test]
 fn faults_that_only_keep_an_edit_off_the_network_do_not_split_a_group() {
-    let crash = Action::Crash {
+    let crash = Action::Crash(action::Crash {
         node: ClientId(0).into(),
         trigger: None,
         unsynced_writes: UnsyncedWrites::Lose,
         downtime: VirtualDuration::ZERO,
-    };
-    let reset = Action::ResetConnections {
+    });
+    let reset = Action::ResetConnections(action::ResetConnections {
         client: ClientId(0),
-    };
+    });
     let shrunk = expect_shrunk(run_shrinker(
         &create_plan_with_faults(1, [reset, crash]),
         |plan| {

@@ -6,7 +6,7 @@ mod script;
 
 use rusqlite::Connection;
 use syncsim::{VirtualDuration, runtime};
-use syncsim_core::plan::{Action, UnsyncedWrites};
+use syncsim_core::plan::{Action, UnsyncedWrites, action};
 
 use self::script::{CLIENT, do_nothing, record_line, run_script};
 
@@ -35,12 +35,12 @@ fn shared_database_belongs_to_one_start_of_one_node() {
             record_line(reader.query_row(query, [], |row| row.get::<_, i64>(0))?);
             do_nothing().await
         };
-        let crash = Action::Crash {
+        let crash = Action::Crash(action::Crash {
             node: CLIENT,
             trigger: None,
             unsynced_writes: UnsyncedWrites::Lose,
             downtime: VirtualDuration::from_secs(1),
-        };
+        });
         let log = run_script(vec![(1_000, crash)], add_row, add_row).unwrap();
         let row_counts: Vec<_> = log.iter().map(|(_, line)| line).collect();
         assert_eq!(row_counts, ["1", "1", "1"], "{uri}");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rusqlite::{Connection, ErrorCode};
 use syncsim::{EngineResult, VirtualDuration, runtime};
-use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites};
+use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites, action};
 
 use self::script::{CLIENT, do_nothing, record_line, run_script};
 
@@ -60,7 +60,7 @@ fn transaction_is_atomic_at_every_storage_operation() {
             // Without a crash there is only one start, which ends the search.
             let mut recovered_states: Vec<_> = (1..)
                 .map_while(|count| {
-                    let crash = Action::Crash {
+                    let crash = Action::Crash(action::Crash {
                         node: CLIENT,
                         trigger: Some(CrashTrigger {
                             after_effect: EffectKind::Storage,
@@ -68,7 +68,7 @@ fn transaction_is_atomic_at_every_storage_operation() {
                         }),
                         unsynced_writes,
                         downtime: VirtualDuration::from_secs(1),
-                    };
+                    });
                     let client = async move || commit_large_transaction(journal_mode).await;
                     list_lines(vec![(1_000, crash)], client).into_iter().nth(1)
                 })
@@ -100,12 +100,12 @@ fn directory_sync_makes_the_commit_durable_but_not_the_key_value_store() {
         database.execute_batch("PRAGMA synchronous = EXTRA; INSERT INTO items VALUES (1)")?;
         std::future::pending().await
     };
-    let crash = Action::Crash {
+    let crash = Action::Crash(action::Crash {
         node: CLIENT,
         trigger: None,
         unsynced_writes: UnsyncedWrites::Lose,
         downtime: VirtualDuration::from_secs(1),
-    };
+    });
     assert_eq!(
         list_lines(vec![(1_000, crash)], client),
         ["0 false", "1 false"]

@@ -53,12 +53,12 @@ fn create_crash(
     unsynced_writes: UnsyncedWrites,
 ) -> Action {
     let downtime = VirtualDuration::from_secs(1);
-    Action::Crash {
+    Action::Crash(action::Crash {
         node,
         trigger,
         unsynced_writes,
         downtime,
-    }
+    })
 }
 
 /// Executes `actions`, one every 10 s, on two clients of one notebook.
@@ -169,11 +169,11 @@ fn commit_that_a_process_crash_left_unsynced_survives_a_later_power_loss() {
 
 #[test]
 fn synchronous_off_loses_an_acknowledged_edit() {
-    let offline = Action::Offline {
+    let offline = Action::Offline(action::Offline {
         client: AUTHOR,
         duration: VirtualDuration::from_secs(100),
         silent: false,
-    };
+    });
     let insertion = create_edit(EditKind::InsertRow);
     let actions = vec![
         offline,

@@ -159,12 +159,12 @@ fn create_plan(workload: Workload, seed: u64) -> Plan {
         MIN_LATENCY.into(),
         MAX_LATENCY.into(),
     ));
-    let action = Action::Network {
+    let action = Action::Network(action::Network {
         from: None,
         to: None,
         duration: None,
         condition,
-    };
+    });
     let mut steps = vec![Step {
         id: StepId(workload.edit_count),
         at: VirtualTime(0),

@@ -4,20 +4,26 @@
 //! prompt and clocks are exact. Every step is self-contained (a crash includes its restart), so any
 //! subsequence of a plan is a valid plan.
 
-mod action;
-mod description;
+#![warn(missing_docs)]
+
+pub mod action;
+mod limits;
+mod parameters;
 mod step;
 mod topology;
 mod validation;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::step::*;
+pub use self::action::{Action, EditIntent, MessageFaultPlan};
+pub use self::limits::*;
+pub use self::parameters::*;
+pub use self::step::Step;
 pub use self::topology::{
     DevicePlan, MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES, ProcessPlan, Topology,
     TopologyError,
 };
-pub use self::validation::*;
+pub use self::validation::{PlanDefect, PlanError};
 use crate::id::{ClientId, NodeId, NotebookId, Seed, StepId};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -25,10 +31,13 @@ use crate::time::{VirtualDuration, VirtualTime};
 /// it lists, which first starts as the `recovery` oracle's new client.
 pub const PLAN_VERSION: u32 = 2;
 
+/// Everything that one execution does, apart from the engine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
+    /// At most [`PLAN_VERSION`].
     pub version: u32,
+    /// It keys the random choices of the execution.
     pub seed: Seed,
     /// Ascending by ID.
     pub clients: Vec<ClientPlan>,
@@ -36,6 +45,7 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// The time at which faults stop and settlement begins. No step is later.
     pub barrier: VirtualTime,
+    /// What follows the barrier.
     pub settlement: SettlementPlan,
     /// The number of events beyond which the execution is a harness error.
     pub event_limit: u64,
@@ -44,14 +54,17 @@ pub struct Plan {
     pub topology: Option<Topology>,
 }
 
+/// A client and the notebooks that it is a member of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientPlan {
+    /// Below [`MAX_CLIENT_COUNT`].
     pub id: ClientId,
     /// Ascending by ID.
     pub notebooks: Vec<NotebookId>,
 }
 
+/// The periods that follow the barrier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SettlementPlan {
@@ -60,11 +73,6 @@ pub struct SettlementPlan {
     /// The period after the timeout in which the visible state must not change.
     pub quiescence_period: VirtualDuration,
 }
-
-/// A plan that cannot be generated or executed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct PlanError(pub String);
 
 impl Plan {
     /// Removes the devices of the clients that have left `clients`, with their processes and the
@@ -87,11 +95,13 @@ impl Plan {
         });
     }
 
+    /// Returns the entry of `client` in `clients`.
     pub fn find_client(&self, client: ClientId) -> Option<&ClientPlan> {
         let index = self.clients.binary_search_by_key(&client, |plan| plan.id);
         index.ok().map(|index| &self.clients[index])
     }
 
+    /// Returns the step `id`, by a linear search.
     pub fn find_step(&self, id: StepId) -> Option<&Step> {
         self.steps.iter().find(|step| step.id == id)
     }
@@ -102,6 +112,7 @@ impl Plan {
         Some(ClientId(last_client.id.0 + 1))
     }
 
+    /// Returns whether `client` is in the plan and has `notebook`.
     pub fn is_member(&self, client: ClientId, notebook: NotebookId) -> bool {
         self.find_client(client)
             .is_some_and(|plan| plan.notebooks.binary_search(&notebook).is_ok())

@@ -4,7 +4,7 @@ use crate::contract::{Contract, FaultKind};
 use crate::result::Coverage;
 
 pub(super) struct Counters {
-    fault_counts: [u64; FaultKind::ALL.len()],
+    fault_counts: [u64; FaultKind::KNOWN.len()],
     /// Engines have few timer names, so a search is faster than a map.
     pub(super) timer_counts: Vec<(&'static str, u64)>,
     pub(super) coverage: Coverage,
@@ -18,7 +18,7 @@ impl Counters {
             .map(|name| (name.clone(), 0))
             .collect();
         Self {
-            fault_counts: [0; FaultKind::ALL.len()],
+            fault_counts: [0; FaultKind::KNOWN.len()],
             timer_counts: Vec::new(),
             coverage: Coverage {
                 sometimes_counts,
@@ -59,8 +59,8 @@ impl Counters {
 
     pub(super) fn take_coverage(&mut self) -> Coverage {
         let mut coverage = std::mem::take(&mut self.coverage);
-        let fault_counts = FaultKind::ALL.map(|fault| (fault, self.fault_counts[fault as usize]));
-        let fired_faults = fault_counts.into_iter().filter(|&(_, count)| count > 0);
+        let fault_counts = FaultKind::KNOWN.iter().zip(self.fault_counts);
+        let fired_faults = fault_counts.filter(|&(_, count)| count > 0);
         coverage
             .fault_counts
             .extend(fired_faults.map(|(fault, count)| (fault.to_string(), count)));

@@ -1,6 +1,6 @@
 //! The simulated environment: time, queue, network, devices and trace. It holds no engine code.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use super::backend_pause::BackendPause;
@@ -82,7 +82,7 @@ pub(super) struct World {
     pub(super) backups: BTreeMap<u32, Disk>,
     pub(super) is_ordered: bool,
     pub(super) transport_timeout: VirtualDuration,
-    pub(super) allows_half_open_connections: bool,
+    pub(super) survived_faults: BTreeSet<FaultKind>,
     pub(super) allows_rejections: bool,
     pub(super) ledger: Ledger,
     pub(super) activity: ActivityLog,
@@ -112,15 +112,13 @@ impl World {
             connections: Vec::new(),
             payloads: Payloads::default(),
             faults: AmbientFaults {
-                conditions: Conditions::new(plan, contract),
+                conditions: Conditions::new(contract),
                 ..AmbientFaults::default()
             },
             backups: BTreeMap::new(),
             is_ordered: contract.transport_mode == TransportMode::Ordered,
             transport_timeout: contract.transport_timeout,
-            allows_half_open_connections: contract
-                .survived_faults
-                .contains(&FaultKind::HalfOpenConnection),
+            survived_faults: contract.survived_faults.clone(),
             allows_rejections: contract.rejects_edits,
             ledger: Ledger::default(),
             activity: ActivityLog::new(table.clone()),

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use syncsim_core::engine::Event;
-use syncsim_core::plan::Action;
+use syncsim_core::plan::{Action, action};
 use syncsim_core::random::Probability;
 use syncsim_core::time::ClockOffset;
 use syncsim_core::trace::TraceEvent;
@@ -13,10 +13,10 @@ use crate::scripted_engine::*;
 fn suspended_device_runs_no_timer_and_canceled_timer_never_fires() {
     let plan = create_plan([(
         1_000,
-        Action::Suspend {
+        Action::Suspend(action::Suspend {
             client: AUTHOR,
             duration: to_duration(9_000),
-        },
+        }),
     )]);
     let execution = execute_script(&plan, |_, context, call| {
         if matches!(call, Call::Start) {
@@ -39,26 +39,26 @@ fn barrier_ends_every_fault() {
     let plan = create_plan([
         (
             1_000,
-            Action::Offline {
+            Action::Offline(action::Offline {
                 client: AUTHOR,
                 duration: week,
                 silent: true,
-            },
+            }),
         ),
         (
             1_000,
-            Action::Suspend {
+            Action::Suspend(action::Suspend {
                 client: READER,
                 duration: week,
-            },
+            }),
         ),
         (
             2_000,
-            Action::Restore {
+            Action::Restore(action::Restore {
                 client: READER,
                 backup_age: week,
                 downtime: week,
-            },
+            }),
         ),
         (3_000, create_edit(AUTHOR)),
         (3_000, create_edit(READER)),
@@ -76,25 +76,25 @@ fn barrier_ends_every_fault() {
 fn wipe_and_restore_make_only_unreplicated_edits_optional() {
     let wipe = (
         5_000,
-        Action::Wipe {
+        Action::Wipe(action::Wipe {
             client: AUTHOR,
             downtime: to_duration(1),
-        },
+        }),
     );
     let restore = (
         1_500,
-        Action::Restore {
+        Action::Restore(action::Restore {
             client: AUTHOR,
             backup_age: to_duration(3_500),
             downtime: to_duration(1),
-        },
+        }),
     );
     for fault in [wipe, restore] {
-        let offline = Action::Offline {
+        let offline = Action::Offline(action::Offline {
             client: AUTHOR,
             duration: to_duration(10_000),
             silent: false,
-        };
+        });
         let mut steps = vec![
             (1_000, create_edit(AUTHOR)),
             (2_000, offline),
@@ -112,7 +112,7 @@ fn wipe_and_restore_make_only_unreplicated_edits_optional() {
 fn late_client_starts_at_its_step() {
     let plan = create_plan([
         (1_000, create_edit(READER)),
-        (7_000, Action::JoinLate { client: READER }),
+        (7_000, Action::JoinLate(action::JoinLate { client: READER })),
     ]);
     let execution = execute_script(&plan, run_correct_engine);
     assert_eq!(
@@ -124,10 +124,10 @@ fn late_client_starts_at_its_step() {
 
 #[test]
 fn clock_shift_moves_one_wall_clock_and_no_monotonic_clock() {
-    let shift = Action::ShiftClock {
+    let shift = Action::ShiftClock(action::ShiftClock {
         node: AUTHOR_NODE,
         offset: ClockOffset(-3_600_000_000),
-    };
+    });
     let plan = create_plan([(0, shift), (1_000, create_edit(AUTHOR))]);
     let execution = execute_script(&plan, |state, context, call| {
         let start = context.get_wall_clock() - context.get_monotonic_time();
@@ -146,10 +146,10 @@ fn clock_shift_moves_one_wall_clock_and_no_monotonic_clock() {
 fn fault_point_fires_only_between_its_step_and_the_barrier() {
     let plan = create_plan([(
         500,
-        Action::FaultPoint {
+        Action::FaultPoint(action::FaultPoint {
             name: "full disk".into(),
             probability: Probability::ONE,
-        },
+        }),
     )]);
     let execution = execute_script(&plan, |_, context, call| match call {
         Call::Start => [0, 1, 200]

@@ -9,7 +9,7 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::engine::file_system::*;
 use syncsim_core::engine::{Context, Event, SyncScope};
 use syncsim_core::id::{NodeId, Seed};
-use syncsim_core::plan::{Action, UnsyncedWrites};
+use syncsim_core::plan::{Action, UnsyncedWrites, action};
 
 use crate::plans::*;
 use crate::scripted_engine::*;
@@ -148,7 +148,7 @@ fn only_syncs_of_different_handles_overtake_each_other() {
     for seed in 0..100 {
         let latency = Distribution::Uniform(to_duration(1), to_duration(900));
         let mut plan = create_plan([
-            (0, Action::SyncLatency { latency }),
+            (0, Action::SyncLatency(action::SyncLatency { latency })),
             (1_000, create_edit(AUTHOR)),
         ]);
         plan.seed = Seed(seed);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use syncsim_core::contract::{Check, Contract, TransportMode};
 use syncsim_core::engine::{Context, Event, SyncScope};
 use syncsim_core::id::{NodeId, NotebookId};
-use syncsim_core::plan::{Action, NetworkCondition, Plan};
+use syncsim_core::plan::{Action, NetworkCondition, Plan, action};
 use syncsim_core::random::Probability;
 use syncsim_core::time::VirtualDuration;
 use syncsim_core::trace::TraceEvent;
@@ -206,10 +206,10 @@ fn plan_continues_after_a_probe_that_finds_no_livelock() {
 
 #[test]
 fn dead_connection_must_be_noticed_within_the_convergence_time() {
-    let half_open = Action::HalfOpenConnections {
+    let half_open = Action::HalfOpenConnections(action::HalfOpenConnections {
         client: READER,
         notified: None,
-    };
+    });
     let plan = create_plan([(500, half_open), (1_000, create_edit(AUTHOR))]);
     let cases: [(u64, Tick, &str); 3] = [
         (60_000, |_, _| {}, "pass"),
@@ -228,9 +228,11 @@ fn dead_connection_must_be_noticed_within_the_convergence_time() {
 /// Returns a plan with 3 edits, in which both clients are suspended from 10 s until day 7.
 fn create_paused_plan() -> Plan {
     let week_millis = 7 * DAY_MILLIS;
-    let suspend = |client| Action::Suspend {
-        client,
-        duration: to_duration(week_millis - 10_000),
+    let suspend = |client| {
+        Action::Suspend(action::Suspend {
+            client,
+            duration: to_duration(week_millis - 10_000),
+        })
     };
     let mut plan = create_plan([
         (1_000, create_edit(AUTHOR)),

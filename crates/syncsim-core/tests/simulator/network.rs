@@ -181,11 +181,13 @@ fn fired_faults_as_explicit_steps_reproduce_the_deliveries() {
 
 #[test]
 fn one_way_loss_applies_to_its_link_while_it_lasts() {
-    let create_loss = |from, milliseconds| Action::Network {
-        from: Some(from),
-        to: None,
-        duration: Some(to_duration(milliseconds)),
-        condition: NetworkCondition::Loss(Probability::ONE),
+    let create_loss = |from, milliseconds| {
+        Action::Network(action::Network {
+            from: Some(from),
+            to: None,
+            duration: Some(to_duration(milliseconds)),
+            condition: NetworkCondition::Loss(Probability::ONE),
+        })
     };
     for (loss, expected_count) in [
         (create_loss(AUTHOR_NODE, 900), 0),
@@ -202,10 +204,10 @@ fn one_way_loss_applies_to_its_link_while_it_lasts() {
 
 #[test]
 fn half_open_connection_delivers_only_what_was_in_flight() {
-    let half_open = Action::HalfOpenConnections {
+    let half_open = Action::HalfOpenConnections(action::HalfOpenConnections {
         client: AUTHOR,
         notified: None,
-    };
+    });
     let plan = create_plan([
         (1_000, create_edit(AUTHOR)),
         (1_005, half_open),

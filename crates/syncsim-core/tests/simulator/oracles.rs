@@ -3,7 +3,7 @@
 use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{Context, Event};
 use syncsim_core::id::{ClientId, EditId, NodeId};
-use syncsim_core::plan::{Action, ClientPlan};
+use syncsim_core::plan::{Action, ClientPlan, action};
 
 use crate::plans::*;
 use crate::scripted_engine::*;
@@ -162,11 +162,11 @@ fn recovery_checks_new_and_restarted_clients() {
 
 #[test]
 fn rejecting_every_edit_is_vacuous_unless_a_correct_engine_could_do_so() {
-    let offline = Action::Offline {
+    let offline = Action::Offline(action::Offline {
         client: AUTHOR,
         duration: to_duration(60_000),
         silent: false,
-    };
+    });
     for (edit_count, fault, expected) in [
         (0, None, "vacuous_execution"),
         (20, None, "vacuous_execution"),

@@ -70,19 +70,19 @@ pub fn create_crash(
         after_effect,
         count,
     });
-    Action::Crash {
+    Action::Crash(action::Crash {
         node,
         trigger,
         unsynced_writes,
         downtime: to_duration(2_000),
-    }
+    })
 }
 
 pub fn create_condition(condition: NetworkCondition) -> Action {
-    Action::Network {
+    Action::Network(action::Network {
         from: None,
         to: None,
         duration: None,
         condition,
-    }
+    })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use syncsim_core::contract::TransportMode;
 use syncsim_core::engine::{Context, Event};
 use syncsim_core::id::NodeId;
-use syncsim_core::plan::{Action, MessageFault, MessageFaultPlan, MessageSelector};
+use syncsim_core::plan::{Action, MessageFault, MessageFaultPlan, MessageSelector, action};
 use syncsim_core::time::VirtualDuration;
 use syncsim_core::trace::TraceEvent;
 
@@ -62,7 +62,10 @@ fn backoff_passes_only_within_the_convergence_time() {
         let mut contract = create_contract(TransportMode::Ordered);
         contract.max_convergence_time = VirtualDuration::from_secs(convergence_seconds);
         let plan = create_plan([
-            (500, Action::ResetConnections { client: READER }),
+            (
+                500,
+                Action::ResetConnections(action::ResetConnections { client: READER }),
+            ),
             (1_000, create_edit(AUTHOR)),
         ]);
         let execution =

@@ -304,10 +304,10 @@ fn silent_break_is_reported_only_to_an_end_that_sends_or_has_a_keepalive() {
         (set_keepalive, 1_000, Some(9_000)),
         (set_keepalive, 3_000, Some(10_000)),
     ] {
-        let silent_break = Action::HalfOpenConnections {
+        let silent_break = Action::HalfOpenConnections(action::HalfOpenConnections {
             client: AUTHOR,
             notified: None,
-        };
+        });
         let mut steps = [(edit_time, create_edit(AUTHOR)), (2_000, silent_break)];
         steps.sort_by_key(|(time, _)| *time);
         let log = run_streams(steps, move |context, stream, call| {

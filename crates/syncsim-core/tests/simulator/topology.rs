@@ -152,15 +152,15 @@ fn explicit_default_topology_has_the_trace_of_an_absent_one() {
 
 #[test]
 fn processes_of_a_device_share_its_clock_and_link_but_not_their_version() {
-    let shift = Action::ShiftClock {
+    let shift = Action::ShiftClock(action::ShiftClock {
         node: AUTHOR_NODE,
         offset: ClockOffset(7_000_000),
-    };
-    let offline = Action::Offline {
+    });
+    let offline = Action::Offline(action::Offline {
         client: AUTHOR,
         duration: to_duration(500),
         silent: false,
-    };
+    });
     let plan = create_topology_plan([(0, SECOND_TAB, shift), (1_000, FIRST_TAB, offline)]);
     let log = collect_values(&plan, |context, _| {
         let clock_error = (context.get_wall_clock() - context.get_monotonic_time()).as_secs() % 60;
@@ -195,10 +195,10 @@ fn process_crash_stops_one_process_and_keeps_the_shared_page_cache() {
 #[test]
 fn power_loss_and_wipe_stop_every_process_of_one_device() {
     let power_loss = create_crash(AUTHOR_NODE, None, UnsyncedWrites::Lose);
-    let wipe = Action::Wipe {
+    let wipe = Action::Wipe(action::Wipe {
         client: AUTHOR,
         downtime: to_duration(2_000),
-    };
+    });
     for fault in [power_loss, wipe] {
         let plan = create_topology_plan([
             (1_000, FIRST_TAB, create_edit(AUTHOR)),
@@ -318,22 +318,22 @@ fn draw_step(key: RandomKey) -> (ProcessIndex, Action) {
     let duration = to_duration(key.derive(3).draw_below(3_000));
     let action = match key.derive(4).draw_below(12) {
         0 | 1 => crash,
-        2 => Action::Offline {
+        2 => Action::Offline(action::Offline {
             client,
             duration,
             silent: effect_count.is_multiple_of(2),
-        },
-        3 => Action::Suspend { client, duration },
-        4 => Action::Wipe {
+        }),
+        3 => Action::Suspend(action::Suspend { client, duration }),
+        4 => Action::Wipe(action::Wipe {
             client,
             downtime: duration,
-        },
-        5 => Action::Restore {
+        }),
+        5 => Action::Restore(action::Restore {
             client,
             backup_age: duration,
             downtime: duration,
-        },
-        6 => Action::ResetConnections { client },
+        }),
+        6 => Action::ResetConnections(action::ResetConnections { client }),
         _ => create_edit(client),
     };
     (process, action)

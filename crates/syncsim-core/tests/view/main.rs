@@ -366,7 +366,7 @@ fn about_half_of_the_plans_have_reads() {
         let plan = generate_plan(&scenario, &contract, Seed(*seed)).unwrap();
         plan.steps
             .iter()
-            .any(|step| matches!(step.action, Action::Read { .. }))
+            .any(|step| matches!(step.action, Action::Read(_)))
     };
     let plan_count = (0..400).filter(has_read).count();
     assert!((160..=240).contains(&plan_count), "{plan_count}");

@@ -41,7 +41,7 @@ fn failure_that_needs_a_read_step_shrinks_to_a_few_steps_with_one() {
         design: Rc::new(create_design()),
         barrier: Duration::ZERO,
     });
-    let is_read = |action: &Action| matches!(action, Action::Read { .. });
+    let is_read = |action: &Action| matches!(action, Action::Read(_));
     let needs_reads = |plan: &Plan| {
         let mut plan = plan.clone();
         plan.steps.retain(|step| !is_read(&step.action));

@@ -10,7 +10,8 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::time::VirtualTime;
 
 use super::Generator;
-use super::features::{FeatureSelection, is_fault_stated};
+use super::faults::is_fault_stated;
+use super::features::FeatureSelection;
 use super::notebooks::Notebooks;
 use crate::scenario::Workload;
 

@@ -6,7 +6,7 @@
 use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::NodeId;
-use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites};
+use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites, action};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -153,12 +153,12 @@ impl Generator<'_> {
             .draw_outage_duration(outage_key)
             .max(downtime + MIN_OFFLINE_TIME);
         self.add_offline_period(at, client, duration, outage_key);
-        let crash = Action::Crash {
+        let crash = Action::Crash(action::Crash {
             node: client.into(),
             trigger,
             unsynced_writes,
             downtime,
-        };
+        });
         self.add_step(at, crash);
     }
 
@@ -180,35 +180,37 @@ impl Generator<'_> {
             after_effect: EffectKind::Send,
             count: choose_value(backend_key.derive_named("trigger"), &[1, 1, 2, 3]),
         };
-        let crash = Action::Crash {
+        let crash = Action::Crash(action::Crash {
             node: NodeId::Backend,
             trigger: Some(trigger),
             unsynced_writes: UnsyncedWrites::Lose,
             downtime: self.draw_downtime(backend_key),
-        };
+        });
         self.add_step(start, crash);
 
         let downtime = self.draw_downtime(author_key);
         let fault_time = start + answer_delay;
         match fault {
-            AuthorFault::Wipe => self.add_step(fault_time, Action::Wipe { client, downtime }),
+            AuthorFault::Wipe => {
+                self.add_step(fault_time, Action::Wipe(action::Wipe { client, downtime }))
+            }
             AuthorFault::Restore => {
                 let backup_age = self.draw_backup_age(author_key).max(answer_delay);
                 let backup_time = VirtualTime(fault_time.0.saturating_sub(backup_age.0));
-                let restore = Action::Restore {
+                let restore = Action::Restore(action::Restore {
                     client,
                     backup_age: fault_time - backup_time,
                     downtime,
-                };
+                });
                 self.add_step(backup_time, restore);
             }
             AuthorFault::PowerLoss => {
-                let power_loss = Action::Crash {
+                let power_loss = Action::Crash(action::Crash {
                     node: client.into(),
                     trigger: None,
                     unsynced_writes: UnsyncedWrites::Lose,
                     downtime,
-                };
+                });
                 self.add_step(fault_time, power_loss);
             }
         }
@@ -237,12 +239,12 @@ impl Generator<'_> {
             count: 1,
         });
         let downtime = self.draw_downtime(crash_key);
-        let crash = Action::Crash {
+        let crash = Action::Crash(action::Crash {
             node,
             trigger: at_next_sync,
             unsynced_writes: UnsyncedWrites::Keep,
             downtime,
-        };
+        });
         self.add_step(start, crash);
 
         let retry_delay = RETRY_DELAY.sample(power_loss_key.derive_named("delay"));
@@ -264,12 +266,12 @@ impl Generator<'_> {
         );
         let power_loss_time = start + downtime + delay;
         let downtime = self.draw_downtime(power_loss_key);
-        let power_loss = Action::Crash {
+        let power_loss = Action::Crash(action::Crash {
             node,
             trigger,
             unsynced_writes: self.draw_power_loss(power_loss_key),
             downtime,
-        };
+        });
         self.add_step(power_loss_time, power_loss);
         self.moments
             .record_return(power_loss_time + downtime, client);

@@ -10,6 +10,7 @@ use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::VirtualDuration;
 
 use super::choose_value;
+use super::faults::is_fault_stated;
 use crate::scenario::Scenario;
 
 pub(super) struct FeatureSelection<'a> {
@@ -140,67 +141,11 @@ pub fn list_disabled_features(scenario: &Scenario, contract: &Contract) -> Disab
         .chain(custom.map(|(name, weight)| (EditKind::Custom(name.clone()), weight)))
         .filter(|(kind, weight)| !weight.is_zero() && !contract.edit_kinds.contains(kind));
     DisabledFeatures {
-        fault_kinds: FaultKind::ALL.into_iter().filter(is_disabled).collect(),
+        fault_kinds: FaultKind::KNOWN
+            .iter()
+            .copied()
+            .filter(is_disabled)
+            .collect(),
         edit_kinds: edit_kinds.map(|(kind, _)| kind).collect(),
-    }
-}
-
-/// Returns whether `scenario` asks for faults of `kind`.
-pub fn is_fault_stated(scenario: &Scenario, kind: FaultKind) -> bool {
-    let Scenario {
-        network,
-        connectivity,
-        crashes,
-        devices,
-        clocks,
-        phases,
-        ..
-    } = scenario;
-    /// Evaluates to true if any of the distributions, or any phase's override, is not always 0.
-    macro_rules! is_any_stated {
-        ($($distribution:expr),+ $(; $key:ident)?) => {
-            $(!$distribution.is_zero())||+
-                $(|| phases.iter().flat_map(|phase| &phase.network.$key).any(|rate| !rate.is_zero()))?
-        };
-    }
-    match kind {
-        FaultKind::MessageLoss => is_any_stated!(
-            network.loss_probability, network.loss_burst_count, network.one_way_loss_count,
-            network.dropped_message_count; loss_probability
-        ),
-        FaultKind::MessageDuplication => is_any_stated!(
-            network.duplicate_probability, network.duplicated_message_count; duplicate_probability
-        ),
-        FaultKind::MessageReordering => is_any_stated!(
-            network.reorder_probability, network.delayed_message_count; reorder_probability
-        ),
-        FaultKind::Offline => {
-            connectivity.offline_duration.is_some()
-                || phases
-                    .iter()
-                    .any(|phase| !phase.offline_client_count.is_zero())
-                || is_any_stated!(
-                    connectivity.outage_count,
-                    connectivity.absence_count,
-                    connectivity.reconnect_storm_count
-                )
-        }
-        FaultKind::ConnectionReset => is_any_stated!(connectivity.reset_count),
-        FaultKind::HalfOpenConnection => is_any_stated!(
-            connectivity.half_open_count,
-            connectivity.silent_probability
-        ),
-        FaultKind::ClientCrash => is_any_stated!(crashes.client_crash_count),
-        FaultKind::BackendCrash => is_any_stated!(crashes.backend_crash_count),
-        FaultKind::TornWrite => is_any_stated!(crashes.torn_write_probability),
-        FaultKind::Suspension => {
-            scenario.sessions.max_device_time.is_some() || is_any_stated!(devices.suspension_count)
-        }
-        FaultKind::LateJoin => is_any_stated!(devices.late_join_count),
-        FaultKind::Wipe => is_any_stated!(devices.wipe_count),
-        FaultKind::Restore => is_any_stated!(devices.restore_count),
-        FaultKind::ClockOffset => is_any_stated!(clocks.offset),
-        FaultKind::ClockDrift => is_any_stated!(clocks.drift_parts_per_million),
-        FaultKind::ClockJump => is_any_stated!(clocks.jump_count, clocks.backend_jump_count),
     }
 }

@@ -6,17 +6,13 @@
 
 mod absences;
 mod bulk_import;
-mod clocks;
-mod connectivity;
-mod crashes;
-mod devices;
 mod edit_kinds;
 mod fault_pairs;
+mod faults;
 mod features;
 mod items;
 mod long_session;
 mod moments;
-mod network;
 mod notebooks;
 mod phases;
 mod reads;
@@ -33,8 +29,9 @@ use syncsim_core::plan::{
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
+pub use self::faults::is_fault_stated;
 use self::features::FeatureSelection;
-pub use self::features::{DisabledFeatures, is_fault_stated, list_disabled_features};
+pub use self::features::{DisabledFeatures, list_disabled_features};
 use self::moments::FaultTargeting;
 use self::notebooks::Notebooks;
 pub(crate) use self::sessions::compute_latest_barrier;
@@ -130,21 +127,7 @@ struct Generator<'a> {
 
 impl Generator<'_> {
     fn add_faults(&mut self, duration: VirtualDuration) {
-        self.add_network_conditions();
-        self.add_storage_conditions();
-        self.add_clock_errors();
-        self.add_late_joins();
-        self.add_offline_cycles();
-        self.add_reconnect_storms();
-        let unpaired = self.add_fault_pairs();
-        self.add_outages(&unpaired);
-        self.add_suspensions();
-        self.add_disk_replacements(&unpaired);
-        self.add_connection_faults();
-        self.add_crashes(&unpaired);
-        self.add_loss_bursts();
-        self.add_message_faults();
-        self.add_clock_jumps();
+        self.add_session_faults();
         let longest_pause = self.insert_session_pauses(duration);
         self.add_absences(longest_pause);
         self.add_phases();

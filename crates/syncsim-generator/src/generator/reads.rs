@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use syncsim_core::contract::EditKind;
 use syncsim_core::id::{ClientId, NodeId};
-use syncsim_core::plan::Action;
+use syncsim_core::plan::{Action, action};
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -108,10 +108,10 @@ impl Generator<'_> {
     fn add_read(&mut self, at: VirtualTime, client: ClientId, message_count: u32) {
         self.add_step(
             at,
-            Action::Read {
+            Action::Read(action::Read {
                 client,
                 message_count,
-            },
+            }),
         );
     }
 
@@ -120,24 +120,16 @@ impl Generator<'_> {
         let mut offline_periods = BTreeMap::<ClientId, Vec<_>>::new();
         let mut restarts = Vec::new();
         for step in &self.steps {
-            let client = match step.action {
-                Action::Offline {
-                    client, duration, ..
-                } => {
-                    offline_periods
-                        .entry(client)
-                        .or_default()
-                        .push(step.at..step.at + duration);
-                    continue;
-                }
-                Action::Crash {
-                    node: NodeId::Client(client),
-                    ..
-                }
-                | Action::Wipe { client, .. }
-                | Action::Restore { client, .. } => client,
-                _ => continue,
+            let Some(NodeId::Client(client)) = step.action.find_node() else {
+                continue;
             };
+            if let Action::Offline(offline) = step.action {
+                let periods = offline_periods.entry(client).or_default();
+                periods.push(step.at..step.at + offline.duration);
+            }
+            if !step.action.as_kind().restarts_process() {
+                continue;
+            }
             let started_at = step
                 .action
                 .list_durations()

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use syncsim_core::contract::FaultKind;
-use syncsim_core::plan::Action;
+use syncsim_core::plan::{Action, action};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -126,10 +126,10 @@ impl Generator<'_> {
             let at = VirtualTime(start.0.saturating_sub(lead));
             self.add_step(
                 at,
-                Action::Suspend {
+                Action::Suspend(action::Suspend {
                     client,
                     duration: (end + VirtualDuration(lag)) - at,
-                },
+                }),
             );
         }
     }

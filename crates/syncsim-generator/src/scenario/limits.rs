@@ -1,33 +1,17 @@
-//! The limits of a scenario's values.
+//! Checking a scenario: the limit of each key, and those that involve several keys.
 
 use syncsim_core::contract::EditKind;
 use syncsim_core::distribution::{Distribution, Quantity};
 use syncsim_core::plan::{
-    MAX_CLIENT_COUNT, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION, MAX_DURATION, MAX_EDIT_BYTES,
-    MAX_EVENT_LIMIT, MAX_GENERATED_STEP_COUNT, MAX_MEMBERSHIP_COUNT, MAX_MESSAGE_DELAY,
+    MAX_CLIENT_COUNT, MAX_DURATION, MAX_EVENT_LIMIT, MAX_GENERATED_STEP_COUNT, MAX_MEMBERSHIP_COUNT,
 };
-use syncsim_core::time::{ClockOffset, VirtualDuration};
+use syncsim_core::time::VirtualDuration;
 
+use super::keys::{
+    InvalidValue, Limit, MAX_ENTRY_COUNT, MAX_WEIGHT, Section, Table, Validation, check_range,
+};
 use super::sections::{Count, Period};
 use super::{Phase, SCENARIO_VERSION, Scenario};
-
-pub const MAX_EDIT_COUNT: u32 = 1_000_000;
-/// The limit of each count of faults.
-pub const MAX_FAULT_COUNT: u32 = 100_000;
-/// The limit of the notebooks of one tier.
-pub const MAX_NOTEBOOK_COUNT: u32 = 10_000;
-/// The limit of `[[notebooks]]` entries, of `[[phases]]` entries and of sessions.
-pub const MAX_ENTRY_COUNT: u32 = 1_000;
-pub const MAX_WEIGHT: u32 = 1_000_000;
-
-/// A value beyond its limit.
-pub(super) struct InvalidValue {
-    /// The dotted key, such as `phases.0.start`.
-    pub path: String,
-    pub problem: String,
-}
-
-type Validation = Result<(), InvalidValue>;
 
 fn require(condition: bool, path: &str, describe_problem: impl Fn() -> String) -> Validation {
     if condition {
@@ -37,24 +21,6 @@ fn require(condition: bool, path: &str, describe_problem: impl Fn() -> String) -
         path: path.to_owned(),
         problem: describe_problem(),
     })
-}
-
-fn check_range<T: Quantity>(path: &str, value: &Distribution<T>, min: T, max: T) -> Validation {
-    value
-        .validate_range(min, max)
-        .map_err(|problem| InvalidValue {
-            path: path.to_owned(),
-            problem: problem.to_string(),
-        })
-}
-
-/// Checks the listed keys of `$table`, which are distributions or optional distributions.
-macro_rules! check_keys {
-    ($table:expr, $min:expr, $max:expr, $($($key:ident).+),+) => {$(
-        if let Some(value) = Option::<&Distribution<_>>::from(&$table$(.$key)+) {
-            check_range(stringify!($($key).+), value, $min, $max)?;
-        }
-    )+};
 }
 
 fn prefix_path(prefix: &str, index: usize) -> impl Fn(InvalidValue) -> InvalidValue {
@@ -83,8 +49,7 @@ pub(super) fn check_scenario(scenario: &Scenario) -> Validation {
             )
         },
     )?;
-    check_counts(scenario)?;
-    check_durations(scenario)?;
+    scenario.check_keys()?;
     check_notebooks(scenario)?;
     check_edit_weights(scenario)?;
     check_connectivity_cycles(scenario)?;
@@ -93,50 +58,6 @@ pub(super) fn check_scenario(scenario: &Scenario) -> Validation {
     for (index, phase) in scenario.phases.iter().enumerate() {
         check_phase(scenario, phase).map_err(prefix_path("phases", index))?;
     }
-    Ok(())
-}
-
-#[rustfmt::skip]
-fn check_counts(scenario: &Scenario) -> Validation {
-    check_keys!(scenario, 1, MAX_CLIENT_COUNT, client_count);
-    check_keys!(scenario, 1, MAX_EDIT_COUNT, edit_count, workload.burst_length);
-    check_keys!(scenario, 1, MAX_EDIT_BYTES, workload.insert_bytes, workload.delete_bytes);
-    check_keys!(scenario, 1, MAX_EDIT_BYTES, workload.large_insert_bytes);
-    check_keys!(scenario, 0, MAX_ENTRY_COUNT, workload.large_insert_count);
-    check_keys!(scenario, 1, MAX_ENTRY_COUNT, sessions.session_count);
-    check_keys!(scenario, 0, MAX_ENTRY_COUNT, connectivity.reconnect_storm_count);
-    check_keys!(
-        scenario, 0, MAX_FAULT_COUNT,
-        connectivity.outage_count, connectivity.absence_count, connectivity.reset_count,
-        connectivity.half_open_count, network.loss_burst_count, network.one_way_loss_count,
-        network.dropped_message_count, network.duplicated_message_count,
-        network.delayed_message_count, crashes.client_crash_count, crashes.backend_crash_count,
-        devices.suspension_count, devices.late_join_count, devices.wipe_count,
-        devices.restore_count, clocks.jump_count, clocks.backend_jump_count
-    );
-    let max_drift = MAX_DRIFT_PARTS_PER_MILLION;
-    check_keys!(scenario, -max_drift, max_drift, clocks.drift_parts_per_million);
-    Ok(())
-}
-
-#[rustfmt::skip]
-fn check_durations(scenario: &Scenario) -> Validation {
-    check_keys!(
-        scenario, VirtualDuration::from_millis(1), MAX_DURATION,
-        duration, sessions.max_device_time, connectivity.online_duration,
-        connectivity.offline_duration
-    );
-    check_keys!(
-        scenario, VirtualDuration::ZERO, MAX_DURATION,
-        workload.burst_gap, connectivity.outage_duration, connectivity.absence_duration,
-        network.loss_burst_duration, crashes.downtime, devices.suspension_duration,
-        devices.backup_age, clocks.jump_size, settlement.timeout, settlement.quiescence_period
-    );
-    check_keys!(
-        scenario, VirtualDuration::ZERO, MAX_MESSAGE_DELAY,
-        network.latency, network.reorder_delay, network.message_delay, storage.sync_latency
-    );
-    check_keys!(scenario, ClockOffset(-MAX_CLOCK_OFFSET.0), MAX_CLOCK_OFFSET, clocks.offset);
     Ok(())
 }
 
@@ -151,9 +72,7 @@ fn check_notebooks(scenario: &Scenario) -> Validation {
     let mut membership_count = 0;
     for (index, tier) in scenario.notebooks.iter().enumerate() {
         let mut check_tier = || {
-            check_keys!(tier, 1, MAX_NOTEBOOK_COUNT, notebook_count);
-            check_keys!(tier, 1, MAX_CLIENT_COUNT, member_count);
-            check_keys!(tier, 0, MAX_WEIGHT, edit_weight);
+            tier.check_keys()?;
             let member_count = get_highest(&tier.member_count).min(client_count);
             membership_count += match &tier.notebook_count {
                 Some(notebook_count) => get_highest(notebook_count) * member_count,
@@ -248,15 +167,19 @@ fn check_connectivity_cycles(scenario: &Scenario) -> Validation {
 fn check_phase(scenario: &Scenario, phase: &Phase) -> Validation {
     let zero = VirtualDuration::ZERO;
     let duration = scenario.duration.get_parameter_range().1;
-    check_keys!(phase, zero, duration, start);
-    check_keys!(phase, zero, MAX_DURATION, duration, reconnect_window);
-    check_keys!(phase, 0, MAX_CLIENT_COUNT, offline_client_count);
-    check_keys!(
-        phase,
+    check_range("start", &phase.start, zero, duration)?;
+    check_range("duration", &phase.duration, zero, MAX_DURATION)?;
+    check_range(
+        "reconnect_window",
+        &phase.reconnect_window,
         zero,
-        MAX_MESSAGE_DELAY,
-        network.latency,
-        network.reorder_delay
-    );
-    Ok(())
+        MAX_DURATION,
+    )?;
+    check_range(
+        "offline_client_count",
+        &phase.offline_client_count,
+        0,
+        MAX_CLIENT_COUNT,
+    )?;
+    Table.check_value("network", &phase.network)
 }

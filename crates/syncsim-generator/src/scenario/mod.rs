@@ -1,5 +1,6 @@
 //! Scenario files: sizes and distributions from which each seed's plan is generated.
 
+mod keys;
 mod limits;
 mod sections;
 mod warnings;
@@ -8,7 +9,7 @@ use std::ops::Range;
 
 use toml::de::{DeTable, DeValue};
 
-pub use self::limits::{
+pub use self::keys::{
     MAX_EDIT_COUNT, MAX_ENTRY_COUNT, MAX_FAULT_COUNT, MAX_NOTEBOOK_COUNT, MAX_WEIGHT,
 };
 pub use self::sections::{
@@ -78,7 +79,7 @@ impl Scenario {
             ));
         }
         let document = DeValue::Table(document.into_inner());
-        let locate_error = |error: limits::InvalidValue| {
+        let locate_error = |error: keys::InvalidValue| {
             ScenarioError::new(
                 text,
                 find_span(&document, &error.path),
@@ -131,7 +132,7 @@ struct VersionHeader {
     version: Option<u32>,
 }
 
-fn describe_value(error: &limits::InvalidValue) -> String {
+fn describe_value(error: &keys::InvalidValue) -> String {
     format!("invalid `{}`: {}", error.path, error.problem)
 }
 

@@ -135,7 +135,7 @@ fn committed_plans_fire_every_fault_kind() {
         let result = execute_with_option(&plan, "transport", "unordered");
         fired_faults.extend(result.coverage.fault_counts.into_keys());
     }
-    for fault in FaultKind::ALL {
+    for fault in FaultKind::KNOWN {
         assert!(
             fired_faults.contains(&fault.to_string()),
             "no plan fires {fault}"

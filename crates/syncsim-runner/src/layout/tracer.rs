@@ -170,13 +170,18 @@ impl<'de> Deserializer<'de> for &mut Tracer {
         visitor.visit_newtype_struct(self)
     }
 
+    /// A struct that serde renames to `Enum::variant` is described as the content of that variant.
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.visit_struct(get_type_name::<V::Value>(), fields, visitor)
+        let type_name = match name.contains("::") {
+            true => name.to_owned(),
+            false => get_type_name::<V::Value>(),
+        };
+        self.visit_struct(type_name, fields, visitor)
     }
 
     /// Samples the first variant in which something is left to trace.

@@ -77,7 +77,7 @@ fn plan_with_a_step_kind_that_a_runner_lacks_has_no_encoding() {
         codec.encode_message(&plan).unwrap_err(),
         ConversionError::UnknownMember("steps.action.crash".into())
     );
-    (plan.steps).retain(|step| !matches!(step.action, Action::Crash { .. }));
+    (plan.steps).retain(|step| !matches!(step.action, Action::Crash(_)));
     assert_eq!(codec.encode_message(&plan).unwrap().omissions, []);
 }
 

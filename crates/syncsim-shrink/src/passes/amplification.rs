@@ -8,7 +8,7 @@ use syncsim_core::contract::is_fault_allowed;
 use syncsim_core::contract::{EditKind, FaultKind};
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{NodeId, StepId};
-use syncsim_core::plan::{Action, Plan, Step, UnsyncedWrites};
+use syncsim_core::plan::{Action, Plan, Step, UnsyncedWrites, action};
 use syncsim_core::random::Probability;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -53,9 +53,11 @@ fn try_amplification(
 
 /// Widens the window of a race with a sync, so that the failure survives more changes of timing.
 fn lengthen_syncs(search: &mut Search<'_, '_>) -> SearchResult {
-    for id in search.list_step_ids(|step| matches!(step.action, Action::SyncLatency { .. })) {
+    for id in search.list_step_ids(|step| matches!(step.action, Action::SyncLatency(_))) {
         for latency in LONG_SYNC_LATENCIES.map(Distribution::Constant) {
-            if search.try_step_change(id, |step| step.action = Action::SyncLatency { latency })? {
+            if search.try_step_change(id, |step| {
+                step.action = Action::SyncLatency(action::SyncLatency { latency })
+            })? {
                 break;
             }
         }
@@ -93,19 +95,19 @@ fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
 
 /// Returns the length and the end of the period in which `step` keeps a node away.
 pub(super) fn get_absence(step: &Step) -> Option<(VirtualDuration, VirtualTime)> {
-    match step.action {
-        Action::JoinLate { .. } => Some((step.at.into(), step.at)),
-        _ => (step.action.list_durations().next()).map(|duration| (duration, step.at + duration)),
+    if step.action.as_kind().delays_first_start() {
+        return Some((step.at.into(), step.at));
     }
+    (step.action.list_durations().next()).map(|duration| (duration, step.at + duration))
 }
 
 pub(super) fn create_backend_restart() -> Action {
-    Action::Crash {
+    Action::Crash(action::Crash {
         node: NodeId::Backend,
         trigger: None,
         unsynced_writes: UnsyncedWrites::Keep,
         downtime: VirtualDuration::ZERO,
-    }
+    })
 }
 
 fn enable_fault_points(search: &mut Search<'_, '_>) -> SearchResult {
@@ -125,10 +127,10 @@ pub(super) fn enable_fault_point(
     name: String,
     probability: Probability,
 ) {
-    let is_replaced = |step: &Step| matches!(&step.action, Action::FaultPoint { name: other, .. } if *other == name);
+    let is_replaced = |step: &Step| matches!(&step.action, Action::FaultPoint(action::FaultPoint { name: other, .. }) if *other == name);
     plan.steps.retain(|step| !is_replaced(step));
     let at = VirtualTime::default();
-    let action = Action::FaultPoint { name, probability };
+    let action = Action::FaultPoint(action::FaultPoint { name, probability });
     plan.steps.insert(
         0,
         Step {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use syncsim_core::plan::{Action, MessageSelector, Step};
+use syncsim_core::plan::Step;
 
 use super::MAX_SMALL_STEP_COUNT;
 use crate::candidate::is_edit;
@@ -18,28 +18,11 @@ const MAX_FAULT_SET_COUNT: usize = 4;
 
 /// Returns the number of effects or messages that the step lets pass before it acts.
 fn get_skip_count(step: &Step) -> u32 {
-    match &step.action {
-        Action::Crash {
-            trigger: Some(trigger),
-            ..
-        } => trigger.count - 1,
-        Action::MessageFault(plan) => match plan.message {
-            MessageSelector::Next { skip_count } => skip_count,
-            MessageSelector::Key(_) => 0,
-        },
-        _ => 0,
-    }
+    step.action.as_kind().get_skip_count()
 }
 
 fn set_skip_count(step: &mut Step, skip_count: u32) {
-    match &mut step.action {
-        Action::Crash {
-            trigger: Some(trigger),
-            ..
-        } => trigger.count = skip_count + 1,
-        Action::MessageFault(plan) => plan.message = MessageSelector::Next { skip_count },
-        _ => {}
-    }
+    step.action.as_kind_mut().set_skip_count(skip_count);
 }
 
 /// Removes an edit and lowers the counts that include it by one, so that each fault keeps its target.

@@ -3,7 +3,9 @@
 //! The steps select messages by key, which stays the same while other steps are removed.
 
 use syncsim_core::distribution::Distribution;
-use syncsim_core::plan::{Action, MessageFaultPlan, MessageSelector, NetworkCondition, Step};
+use syncsim_core::plan::{
+    Action, MessageFaultPlan, MessageSelector, NetworkCondition, Step, action,
+};
 use syncsim_core::trace::FiredFault;
 
 use crate::candidate::{is_keyed_fault, remove_steps};
@@ -14,7 +16,7 @@ const MAX_FIRED_FAULT_COUNT: usize = 200_000;
 
 /// A constant latency is not random, and is the same as a delay of every message.
 fn is_random_condition(step: &Step) -> bool {
-    matches!(&step.action, Action::Network { condition, .. }
+    matches!(&step.action, Action::Network(action::Network { condition, .. })
         if !matches!(condition, NetworkCondition::Latency(Distribution::Constant(_))))
 }
 
@@ -22,10 +24,10 @@ fn is_random_latency(step: &Step) -> bool {
     is_random_condition(step)
         && matches!(
             step.action,
-            Action::Network {
+            Action::Network(action::Network {
                 condition: NetworkCondition::Latency(_),
                 ..
-            }
+            })
         )
 }
 

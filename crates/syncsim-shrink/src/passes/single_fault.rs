@@ -5,7 +5,7 @@
 use syncsim_core::contract::FaultKind;
 use syncsim_core::contract::is_fault_allowed;
 use syncsim_core::distribution::Distribution;
-use syncsim_core::plan::{Action, MessageFault, NetworkCondition, Plan, Step};
+use syncsim_core::plan::{Action, MessageFault, NetworkCondition, Plan, Step, action};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_core::trace::FiredFault;
 
@@ -21,10 +21,7 @@ const DELAYS: [VirtualDuration; 2] = [
 ];
 
 fn is_network_fault(step: &Step) -> bool {
-    matches!(
-        step.action,
-        Action::Network { .. } | Action::MessageFault(_)
-    )
+    matches!(step.action, Action::Network(_) | Action::MessageFault(_))
 }
 
 pub(super) fn replace_with_single_fault(search: &mut Search<'_, '_>) -> SearchResult {
@@ -47,12 +44,12 @@ pub(super) fn try_single_faults(
     let condition = NetworkCondition::Latency(Distribution::Constant(
         syncsim_core::simulator::PROMPT_LATENCY,
     ));
-    let action = Action::Network {
+    let action = Action::Network(action::Network {
         from: None,
         to: None,
         duration: None,
         condition,
-    };
+    });
     observed_plan.steps.insert(
         0,
         Step {

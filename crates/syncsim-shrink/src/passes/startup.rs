@@ -6,7 +6,7 @@
 
 use syncsim_core::contract::{ItemEffect, get_item_effect};
 use syncsim_core::id::StepId;
-use syncsim_core::plan::{Action, EffectKind, Plan};
+use syncsim_core::plan::{Action, EffectKind, Plan, action};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::MAX_READABLE_STEP_COUNT;
@@ -32,7 +32,7 @@ pub(super) fn replace_faults_with_startup(search: &mut Search<'_, '_>) -> Search
     {
         return Ok(());
     }
-    for id in search.list_step_ids(|step| matches!(step.action, Action::Crash { .. })) {
+    for id in search.list_step_ids(|step| matches!(step.action, Action::Crash(_))) {
         if search.try_change(|plan| move_to_startup(plan, id))? {
             break;
         }
@@ -46,7 +46,7 @@ fn move_to_startup(plan: &mut Plan, crash: StepId) {
     map_times(plan, |_| VirtualTime::default());
     plan.barrier = CRASH_TIME.into();
     if let [step, ..] = &mut plan.steps[..]
-        && let Action::Crash { trigger, .. } = &mut step.action
+        && let Action::Crash(action::Crash { trigger, .. }) = &mut step.action
     {
         // Any trigger but one on the network remains, because another may reach another bug.
         trigger.take_if(|trigger| {

@@ -1,40 +1,11 @@
 //! Shortens the idle time between steps. Timers make that time the main cost of a small plan.
 
-use syncsim_core::time::VirtualDuration;
+use syncsim_core::time::{VirtualDuration, list_round_durations};
 
 use crate::candidate::{list_times, map_gaps};
 use crate::search::{Search, SearchResult};
 
 const SECOND: VirtualDuration = VirtualDuration::from_secs(1);
-
-/// Returns the round durations below `duration`, ascending from `min`.
-pub(super) fn list_round_durations(
-    min: VirtualDuration,
-    duration: VirtualDuration,
-) -> impl Iterator<Item = VirtualDuration> {
-    const ROUND_MILLISECONDS: [u64; 16] = [
-        0,
-        1,
-        10,
-        20,
-        100,
-        1_000,
-        5_000,
-        10_000,
-        30_000,
-        60_000,
-        120_000,
-        600_000,
-        3_600_000,
-        86_400_000,
-        604_800_000,
-        2_678_400_000,
-    ];
-    ROUND_MILLISECONDS
-        .map(VirtualDuration::from_millis)
-        .into_iter()
-        .filter(move |round| (min..duration).contains(round))
-}
 
 /// Caps all gaps at once: at a few round trips, above the transport timeout, or at an hour.
 pub(super) fn cap_gaps(search: &mut Search<'_, '_>) -> SearchResult {

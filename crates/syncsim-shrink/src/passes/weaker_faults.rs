@@ -1,11 +1,10 @@
 //! Replaces a fault with one that has only part of its effects, so that failures of one bug end with
 //! the same step kinds and fall into one group.
 
-use syncsim_core::contract::FaultKind;
 use syncsim_core::contract::is_fault_allowed;
-use syncsim_core::id::{NodeId, StepId};
-use syncsim_core::plan::{Action, Step, UnsyncedWrites};
-use syncsim_core::time::{VirtualDuration, VirtualTime};
+use syncsim_core::id::StepId;
+use syncsim_core::plan::Step;
+use syncsim_core::plan::action::WeakerFault;
 
 use crate::candidate::{is_edit, map_times};
 use crate::search::{Search, SearchResult};
@@ -25,7 +24,7 @@ pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
         if replace_with_simultaneity(search, step.id)? {
             continue;
         }
-        for (kind, at, action) in list_weaker_faults(&step) {
+        for WeakerFault { kind, at, action } in list_weaker_faults(&step) {
             if is_fault_allowed(&search.contract, kind)
                 && search.try_step_change(step.id, |step| {
                     *step = Step {
@@ -78,57 +77,10 @@ fn replace_with_simultaneity(search: &mut Search<'_, '_>, id: StepId) -> SearchR
 }
 
 /// Returns the replacements of `step`, the weakest first.
-fn list_weaker_faults(step: &Step) -> Vec<(FaultKind, VirtualTime, Action)> {
-    let (client, at, duration, weaker_count) = match step.action {
-        Action::Offline {
-            client, duration, ..
-        } => (client, step.at, duration, 1),
-        Action::HalfOpenConnections { client, .. } => (client, step.at, VirtualDuration::ZERO, 1),
-        Action::Suspend { client, duration }
-        | Action::Crash {
-            node: NodeId::Client(client),
-            downtime: duration,
-            ..
-        } => (client, step.at, duration, 2),
-        Action::JoinLate { client } => (client, VirtualTime::default(), step.at.into(), 2),
-        Action::Wipe { client, downtime } => (client, step.at, downtime, 3),
-        Action::Restore {
-            client,
-            backup_age,
-            downtime,
-        } => (client, step.at + backup_age, downtime, 4),
-        _ => return Vec::new(),
-    };
-    let crash = Action::Crash {
-        node: client.into(),
-        trigger: None,
-        unsynced_writes: UnsyncedWrites::Lose,
-        downtime: duration,
-    };
-    let faults = [
-        (
-            FaultKind::ConnectionReset,
-            at,
-            Action::ResetConnections { client },
-        ),
-        (
-            FaultKind::Offline,
-            at,
-            Action::Offline {
-                client,
-                duration,
-                silent: false,
-            },
-        ),
-        (FaultKind::ClientCrash, at, crash),
-        (
-            FaultKind::Wipe,
-            at,
-            Action::Wipe {
-                client,
-                downtime: duration,
-            },
-        ),
-    ];
-    faults.into_iter().take(weaker_count).collect()
+fn list_weaker_faults(step: &Step) -> Vec<WeakerFault> {
+    let strongest = step.action.as_kind().find_weaker_fault(step.at);
+    let find_next = |fault: &WeakerFault| fault.action.as_kind().find_weaker_fault(fault.at);
+    let mut faults: Vec<_> = std::iter::successors(strongest, find_next).collect();
+    faults.reverse();
+    faults
 }

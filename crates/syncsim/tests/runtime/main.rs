@@ -32,12 +32,12 @@ fn create_message_fault(from: NodeId, to: NodeId, fault: MessageFault) -> (u64, 
 }
 
 fn create_crash(node: NodeId) -> Action {
-    Action::Crash {
+    Action::Crash(action::Crash {
         node,
         trigger: None,
         unsynced_writes: UnsyncedWrites::Lose,
         downtime: SECOND.into(),
-    }
+    })
 }
 
 async fn request_once() -> EngineResult<()> {
@@ -99,11 +99,11 @@ fn connection_delivers_messages_and_then_its_close() {
 
 #[test]
 fn request_distinguishes_not_sent_from_lost_response() {
-    let offline = Action::Offline {
+    let offline = Action::Offline(action::Offline {
         client: ClientId(0),
         duration: (10 * SECOND).into(),
         silent: false,
-    };
+    });
     let duplicate = MessageFault::Duplicate(VirtualDuration::from_millis(11));
     let cases: [(_, &[&str]); 4] = [
         (

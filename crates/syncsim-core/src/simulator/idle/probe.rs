@@ -7,7 +7,7 @@ use std::mem::take;
 
 use super::meter::Excess;
 use crate::engine::Engine;
-use crate::plan::{Action, Plan};
+use crate::plan::Plan;
 use crate::simulator::pending::{Internal, PendingKind};
 use crate::simulator::simulation::{Abort, Simulation};
 
@@ -70,7 +70,7 @@ fn is_postponed(plan: &Plan, kind: PendingKind) -> bool {
     match kind {
         PendingKind::Deadline | PendingKind::Internal(Internal::Step(_)) => true,
         PendingKind::Internal(Internal::EndFault(index)) => {
-            matches!(plan.steps[index as usize].action, Action::Network { .. })
+            plan.steps[index as usize].action.find_node().is_none()
         }
         PendingKind::Internal(_) | PendingKind::Input(_) | PendingKind::IdleCheck => false,
     }

@@ -6,7 +6,7 @@ use crate::contract::{Contract, FaultKind};
 use crate::distribution::Sampler;
 use crate::id::{MessageKey, NodeId, StepId};
 use crate::index::ProcessIndex;
-use crate::plan::{Action, MessageFault, MessageSelector, NetworkCondition, Plan};
+use crate::plan::{MessageFault, MessageSelector, NetworkCondition};
 use crate::process_table::ProcessTable;
 use crate::random::{Probability, RandomKey};
 use crate::time::{VirtualDuration, VirtualTime};
@@ -134,36 +134,38 @@ pub(in crate::simulator) struct Conditions {
 }
 
 impl Conditions {
-    pub(in crate::simulator) fn new(plan: &Plan, contract: &Contract) -> Self {
-        let mut conditions = Self {
+    pub(in crate::simulator) fn new(contract: &Contract) -> Self {
+        Self {
             allows_resets: contract
                 .survived_faults
                 .contains(&FaultKind::ConnectionReset),
             ..Self::default()
-        };
-        for step in &plan.steps {
-            let Action::MessageFault(action) = &step.action else {
-                continue;
-            };
-            let link = (action.from, action.to);
-            let fault = action.fault;
-            match action.message {
-                MessageSelector::Key(key) => conditions
-                    .keyed_faults
-                    .entry((link, key))
-                    .or_default()
-                    .push(fault),
-                MessageSelector::Next { skip_count } => {
-                    let faults = conditions.positional_faults.entry(link).or_default();
-                    faults.push_back(PositionalFault {
-                        at: step.at,
-                        skip_count,
-                        fault,
-                    });
-                }
+        }
+    }
+
+    /// Call it in the order of the steps. `at` is the time of this one.
+    pub(in crate::simulator) fn add_message_fault(
+        &mut self,
+        at: VirtualTime,
+        link: NodePair,
+        message: MessageSelector,
+        fault: MessageFault,
+    ) {
+        match message {
+            MessageSelector::Key(key) => self
+                .keyed_faults
+                .entry((link, key))
+                .or_default()
+                .push(fault),
+            MessageSelector::Next { skip_count } => {
+                let faults = self.positional_faults.entry(link).or_default();
+                faults.push_back(PositionalFault {
+                    at,
+                    skip_count,
+                    fault,
+                });
             }
         }
-        conditions
     }
 
     pub(in crate::simulator) fn activate(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, StepId};
-use syncsim_core::plan::{Action, Plan, Step};
+use syncsim_core::plan::{Action, Plan, Step, action};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::choices::Choices;
@@ -76,9 +76,9 @@ pub(super) fn select_steps(
 pub(super) fn is_permanent(step: &Step) -> bool {
     matches!(
         step.action,
-        Action::Network { duration: None, .. }
-            | Action::SyncLatency { .. }
-            | Action::FaultPoint { .. }
+        Action::Network(action::Network { duration: None, .. })
+            | Action::SyncLatency(_)
+            | Action::FaultPoint(_)
     )
 }
 

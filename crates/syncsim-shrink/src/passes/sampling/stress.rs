@@ -9,7 +9,7 @@ use syncsim_core::contract::is_fault_allowed;
 use syncsim_core::contract::{EditKind, FaultKind};
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::StepId;
-use syncsim_core::plan::{Action, MessageFault, NetworkCondition, Plan, Step};
+use syncsim_core::plan::{Action, NetworkCondition, Plan, Step, action};
 use syncsim_core::random::Probability;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
@@ -139,60 +139,49 @@ fn lengthen_syncs(sample: &mut Sample<'_, '_, '_>) {
     let at = witness.map_or(VirtualTime::default(), |step| step.at);
     let latency = Distribution::Constant(sample.choices.draw_value(&SYNC_LATENCY));
     (sample.plan.steps)
-        .retain(|step| step.at < at || !matches!(step.action, Action::SyncLatency { .. }));
-    sample.insert_step(at, Action::SyncLatency { latency });
+        .retain(|step| step.at < at || !matches!(step.action, Action::SyncLatency(_)));
+    sample.insert_step(at, Action::SyncLatency(action::SyncLatency { latency }));
 }
 
 /// Makes the kinds of message fault that the best plan has random and frequent.
 fn add_network_conditions(sample: &mut Sample<'_, '_, '_>) {
     let steps = sample.search.get_plan().steps.iter();
-    let kinds: BTreeSet<_> = steps.filter_map(get_message_fault_kind).collect();
+    let kinds: BTreeSet<_> = steps
+        .filter_map(|step| step.action.as_kind().find_message_fault_kind())
+        .collect();
     for kind in kinds {
         if !is_fault_allowed(&sample.search.contract, kind) {
             continue;
         }
         let mut draw_probability =
             |percents| Probability::from_percent(sample.choices.draw_element(percents));
-        let condition = match kind {
-            FaultKind::MessageLoss => NetworkCondition::Loss(draw_probability(&[5, 25])),
-            FaultKind::MessageDuplication => {
-                NetworkCondition::Duplication(draw_probability(&[25, 75]))
-            }
-            _ => NetworkCondition::Reordering {
+        let condition = if kind == FaultKind::MessageLoss {
+            NetworkCondition::Loss(draw_probability(&[5, 25]))
+        } else if kind == FaultKind::MessageDuplication {
+            NetworkCondition::Duplication(draw_probability(&[25, 75]))
+        } else {
+            assert_eq!(
+                kind,
+                FaultKind::MessageReordering,
+                "a network condition causes it"
+            );
+            NetworkCondition::Reordering {
                 probability: draw_probability(&[25, 50, 75]),
                 delay: Distribution::Uniform(
                     VirtualDuration::ZERO,
                     sample.choices.draw_value(&LONGEST_DELAY),
                 ),
-            },
+            }
         };
-        let action = Action::Network {
+        let action = Action::Network(action::Network {
             from: None,
             to: None,
             duration: None,
             condition,
-        };
+        });
         (sample.plan.steps).retain(|step| step.action.get_kind_name() != action.get_kind_name());
         sample.insert_step(VirtualTime::default(), action);
     }
-}
-
-fn get_message_fault_kind(step: &Step) -> Option<FaultKind> {
-    Some(match &step.action {
-        Action::Network { condition, .. } => match condition {
-            NetworkCondition::Loss(_) => FaultKind::MessageLoss,
-            NetworkCondition::Duplication(_) => FaultKind::MessageDuplication,
-            NetworkCondition::Reordering { .. } | NetworkCondition::Latency(_) => {
-                FaultKind::MessageReordering
-            }
-        },
-        Action::MessageFault(plan) => match plan.fault {
-            MessageFault::Drop => FaultKind::MessageLoss,
-            MessageFault::Duplicate(_) => FaultKind::MessageDuplication,
-            MessageFault::Delay(_) => FaultKind::MessageReordering,
-        },
-        _ => return None,
-    })
 }
 
 /// Gives a few updates the volume of those that the sample lacks.
@@ -228,10 +217,7 @@ fn enlarge_edits(
 fn repeat_faults(sample: &mut Sample<'_, '_, '_>) {
     // A client joins once, and repeated shifts of a clock would add up to more than the seed had.
     let is_repeatable = |step: &&Step| {
-        let is_single = matches!(
-            step.action,
-            Action::JoinLate { .. } | Action::ShiftClock { .. }
-        );
+        let is_single = matches!(step.action, Action::JoinLate(_) | Action::ShiftClock(_));
         !(is_single || is_edit(step) || is_permanent(step) || is_keyed_fault(step))
     };
     let faults: Vec<_> = sample

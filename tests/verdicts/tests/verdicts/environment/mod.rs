@@ -53,7 +53,7 @@ fn answer_before_sync_fails_although_the_author_sends_its_edits_again() {
     let engine = SetEngine::AnswerBeforeSync;
     let mut plan = find_failing_plan(engine);
     plan.steps
-        .retain(|step| !matches!(step.action, Action::Wipe { .. } | Action::Restore { .. }));
+        .retain(|step| !matches!(step.action, Action::Wipe(_) | Action::Restore(_)));
     assert!(!is_failing(engine, &plan), "one fault is enough");
 }
 

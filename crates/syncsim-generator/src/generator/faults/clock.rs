@@ -2,14 +2,38 @@
 
 use syncsim_core::contract::FaultKind;
 use syncsim_core::id::NodeId;
-use syncsim_core::plan::{Action, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION, MAX_DURATION};
+use syncsim_core::plan::{
+    Action, MAX_CLOCK_OFFSET, MAX_DRIFT_PARTS_PER_MILLION, MAX_DURATION, action,
+};
 use syncsim_core::time::{ClockOffset, VirtualDuration, VirtualTime};
 
-use super::{Generator, choose_value};
+use super::FaultGenerator;
+use crate::generator::{Generator, choose_value};
+
+pub(super) const CLOCK_OFFSET: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| !scenario.clocks.offset.is_zero(),
+    add_initial_steps: Some(|generator| generator.add_clock_errors()),
+    add_aimed_steps: None,
+};
+
+/// Each client's drift is added together with its offset.
+pub(super) const CLOCK_DRIFT: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| !scenario.clocks.drift_parts_per_million.is_zero(),
+    add_initial_steps: None,
+    add_aimed_steps: None,
+};
+
+pub(super) const CLOCK_JUMP: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| {
+        !scenario.clocks.jump_count.is_zero() || !scenario.clocks.backend_jump_count.is_zero()
+    },
+    add_initial_steps: None,
+    add_aimed_steps: Some(|generator, _| generator.add_clock_jumps()),
+};
 
 impl Generator<'_> {
     /// Gives each client its offset and drift at time 0.
-    pub(super) fn add_clock_errors(&mut self) {
+    pub(in crate::generator) fn add_clock_errors(&mut self) {
         let clocks = &self.scenario.clocks;
         let has_offsets = self
             .features
@@ -23,7 +47,10 @@ impl Generator<'_> {
             let offset = clocks.offset.sample(key.derive_named("offset"));
             if has_offsets && offset.0 != 0 {
                 let offset = offset.clamp(ClockOffset(-MAX_CLOCK_OFFSET.0), MAX_CLOCK_OFFSET);
-                self.add_step(VirtualTime::default(), Action::ShiftClock { node, offset });
+                self.add_step(
+                    VirtualTime::default(),
+                    Action::ShiftClock(action::ShiftClock { node, offset }),
+                );
             }
             let drift = clocks
                 .drift_parts_per_million
@@ -32,17 +59,17 @@ impl Generator<'_> {
                 let parts_per_million = drift.min(MAX_DRIFT_PARTS_PER_MILLION);
                 self.add_step(
                     VirtualTime::default(),
-                    Action::DriftClock {
+                    Action::DriftClock(action::DriftClock {
                         node,
                         parts_per_million,
-                    },
+                    }),
                 );
             }
         }
     }
 
     /// Half of the jumps are corrected later, as when a user sets a wrong date and then notices.
-    pub(super) fn add_clock_jumps(&mut self) {
+    pub(in crate::generator) fn add_clock_jumps(&mut self) {
         let clocks = &self.scenario.clocks;
         for (name, count, is_backend) in [
             ("clock_jumps", &clocks.jump_count, false),
@@ -65,17 +92,17 @@ impl Generator<'_> {
                     choose_value(key.derive(0), &[moment.start, moment.time]).max(VirtualTime(1));
                 self.add_step(
                     at,
-                    Action::ShiftClock {
+                    Action::ShiftClock(action::ShiftClock {
                         node,
                         offset: ClockOffset(offset),
-                    },
+                    }),
                 );
                 if key.derive_named("is_corrected").draw_below(2) == 0 {
                     let delay = key.derive_named("correction").draw_below((self.end - at).0);
-                    let correction = Action::ShiftClock {
+                    let correction = Action::ShiftClock(action::ShiftClock {
                         node,
                         offset: ClockOffset(-offset),
-                    };
+                    });
                     self.add_step(at + VirtualDuration(delay), correction);
                 }
             }

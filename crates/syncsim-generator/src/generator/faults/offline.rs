@@ -1,14 +1,31 @@
-//! Offline periods and faults of connections.
+//! Offline periods.
 
 use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::{Distribution, Sampler};
-use syncsim_core::id::{ClientId, NodeId};
-use syncsim_core::plan::Action;
+use syncsim_core::id::ClientId;
+use syncsim_core::plan::{Action, action};
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use super::fault_pairs::FaultKeys;
-use super::{Generator, choose_value};
+use super::FaultGenerator;
+use crate::generator::Generator;
+use crate::generator::fault_pairs::FaultKeys;
+
+pub(super) const OFFLINE: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| {
+        let connectivity = &scenario.connectivity;
+        connectivity.offline_duration.is_some()
+            || !connectivity.outage_count.is_zero()
+            || !connectivity.absence_count.is_zero()
+            || !connectivity.reconnect_storm_count.is_zero()
+            || (scenario.phases.iter()).any(|phase| !phase.offline_client_count.is_zero())
+    },
+    add_initial_steps: Some(|generator| {
+        generator.add_offline_cycles();
+        generator.add_reconnect_storms();
+    }),
+    add_aimed_steps: Some(|generator, keys| generator.add_outages(keys)),
+};
 
 /// The period within which all clients return from a reconnect storm.
 const STORM_RECONNECT_WINDOW: Distribution<VirtualDuration> = Distribution::LogUniform(
@@ -30,7 +47,7 @@ impl Generator<'_> {
             .sample(self.key.derive_named("silent_offline"))
     }
 
-    pub(super) fn add_offline_period(
+    pub(in crate::generator) fn add_offline_period(
         &mut self,
         at: VirtualTime,
         client: ClientId,
@@ -42,17 +59,17 @@ impl Generator<'_> {
             .draw_bool(self.get_silent_probability());
         self.add_step(
             at,
-            Action::Offline {
+            Action::Offline(action::Offline {
                 client,
                 duration,
                 silent,
-            },
+            }),
         );
         self.moments.record_return(at + duration, client);
     }
 
     /// Alternates each client between online and offline periods.
-    pub(super) fn add_offline_cycles(&mut self) {
+    fn add_offline_cycles(&mut self) {
         let connectivity = &self.scenario.connectivity;
         let (Some(online), Some(offline)) = (
             &connectivity.online_duration,
@@ -90,13 +107,13 @@ impl Generator<'_> {
         }
     }
 
-    pub(super) fn draw_outage_duration(&self, key: RandomKey) -> VirtualDuration {
+    pub(in crate::generator) fn draw_outage_duration(&self, key: RandomKey) -> VirtualDuration {
         let durations = &self.scenario.connectivity.outage_duration;
         durations.sample(key.derive_named("duration"))
     }
 
     /// Takes all clients offline together and brings them back almost together.
-    pub(super) fn add_reconnect_storms(&mut self) {
+    fn add_reconnect_storms(&mut self) {
         let connectivity = &self.scenario.connectivity;
         for key in self.draw_fault_keys(
             "storms",
@@ -115,7 +132,7 @@ impl Generator<'_> {
         }
     }
 
-    pub(super) fn add_shared_outage(
+    pub(in crate::generator) fn add_shared_outage(
         &mut self,
         at: VirtualTime,
         clients: impl Iterator<Item = ClientId>,
@@ -131,52 +148,11 @@ impl Generator<'_> {
     }
 
     /// Adds offline periods that begin while a client is active.
-    pub(super) fn add_outages(&mut self, keys: &FaultKeys) {
+    fn add_outages(&mut self, keys: &FaultKeys) {
         for &key in &keys.outages {
             let duration = self.draw_outage_duration(key);
             let moment = self.moments.draw_period(duration, key);
             self.add_offline_period(moment.time, moment.client, duration, key);
-        }
-    }
-
-    pub(super) fn add_connection_faults(&mut self) {
-        let connectivity = &self.scenario.connectivity;
-        for key in self.draw_fault_keys(
-            "resets",
-            FaultKind::ConnectionReset,
-            &connectivity.reset_count,
-        ) {
-            let moment = self.moments.draw_period(VirtualDuration::ZERO, key);
-            self.add_step(
-                moment.time,
-                Action::ResetConnections {
-                    client: moment.client,
-                },
-            );
-            self.moments.record_return(moment.time, moment.client);
-        }
-        for key in self.draw_fault_keys(
-            "half_open",
-            FaultKind::HalfOpenConnection,
-            &connectivity.half_open_count,
-        ) {
-            let moment = self.moments.draw_period(VirtualDuration::ZERO, key);
-            let client = moment.client;
-            let notified = choose_value(key, &[None, Some(NodeId::Backend), Some(client.into())]);
-            self.add_step(
-                moment.time,
-                Action::HalfOpenConnections { client, notified },
-            );
-            let timeout = self.features.contract.transport_timeout;
-            let is_notified = notified == Some(client.into());
-            self.moments.record_return(
-                if is_notified {
-                    moment.time
-                } else {
-                    moment.time + timeout
-                },
-                client,
-            );
         }
     }
 }

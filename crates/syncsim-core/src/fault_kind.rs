@@ -1,0 +1,73 @@
+//! The kinds of fault that a contract declares and that coverage counts.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Defines [`FaultKind`] and its lists.
+macro_rules! define_fault_kinds {
+    (
+        default { $($(#[$default_documentation:meta])* $default:ident,)+ }
+        optional { $($(#[$optional_documentation:meta])* $optional:ident,)* }
+    ) => {
+        /// A kind of fault that an engine may claim to survive.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum FaultKind {
+            $($(#[$default_documentation])* $default,)+
+            $($(#[$optional_documentation])* $optional,)*
+        }
+
+        impl FaultKind {
+            /// The kinds of the default contract. No release adds to them.
+            pub const ALL: [Self; 16] = [$(Self::$default),+];
+            /// Every kind in the order of declaration, with those that a contract must name.
+            pub const KNOWN: &[Self] = &[$(Self::$default,)+ $(Self::$optional),*];
+        }
+    };
+}
+
+// A new kind goes last in `optional`, so that no engine gets a fault that it has not declared.
+define_fault_kinds! {
+    default {
+        /// A message is lost.
+        MessageLoss,
+        /// A message arrives twice.
+        MessageDuplication,
+        /// A message is delayed.
+        MessageReordering,
+        /// A client has no network for a while.
+        Offline,
+        /// A connection closes at both ends.
+        ConnectionReset,
+        /// A connection breaks, and an end learns of it only later.
+        HalfOpenConnection,
+        /// A client's process crashes, or its device loses power.
+        ClientCrash,
+        /// A service of the backend crashes, or its device loses power.
+        BackendCrash,
+        /// A crash keeps part of an unsynced write, or a later write without an earlier one.
+        TornWrite,
+        /// A client handles no event for a while.
+        Suspension,
+        /// A client starts for the first time after the others.
+        LateJoin,
+        /// A client restarts with an empty disk.
+        Wipe,
+        /// A client restarts from a backup of its disk.
+        Restore,
+        /// A wall clock is wrong from the start.
+        ClockOffset,
+        /// A wall clock runs fast or slow.
+        ClockDrift,
+        /// A wall clock moves after its device has started.
+        ClockJump,
+    }
+    optional {}
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}

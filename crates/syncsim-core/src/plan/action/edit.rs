@@ -1,0 +1,97 @@
+//! An edit of a user.
+
+use std::fmt::{self, Formatter};
+
+use serde::{Deserialize, Serialize};
+
+use super::Action;
+use super::environment::Environment;
+use super::kind::{ActionKind, Fields, WeakerFault};
+use crate::contract::EditKind;
+use crate::id::{ClientId, ItemId, NodeId, NotebookId, StepId};
+use crate::plan::limits::{LimitError, MAX_EDIT_BYTES, check_id};
+use crate::time::VirtualTime;
+
+/// An edit as the plan states it. The model resolves it against what the author sees.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EditIntent {
+    /// The author.
+    pub client: ClientId,
+    /// A notebook of the author.
+    pub notebook: NotebookId,
+    /// What the edit does.
+    pub kind: EditKind,
+    /// The item to change, which has the number of the step that creates it. If the author does not
+    /// see it, the model picks a visible item, or creates one.
+    pub target: Option<ItemId>,
+    /// Selects the position, tag, column or parent. 0 is the simplest choice.
+    pub selector: u32,
+    /// The approximate size of the inserted or deleted content.
+    pub size_bytes: u32,
+    /// Whether written text has characters outside ASCII.
+    pub non_ascii: bool,
+}
+
+impl ActionKind for EditIntent {
+    fn get_name(&self) -> &'static str {
+        "edit"
+    }
+
+    fn find_node(&self) -> Option<NodeId> {
+        Some(self.client.into())
+    }
+
+    fn get_fields(&mut self) -> Fields<'_> {
+        Fields::new(Some(&mut self.client), None)
+    }
+
+    fn write_description(&self, output: &mut Formatter<'_>, id: StepId) -> fmt::Result {
+        let target = self
+            .target
+            .map_or("an item".to_owned(), |item| item.to_string());
+        let encoding = if self.non_ascii { " non-ASCII" } else { "" };
+        let size = self.size_bytes;
+        let operation = match &self.kind {
+            EditKind::CreateNote => format!("creates a note ({})", ItemId(id.0)),
+            EditKind::InsertRow => format!("inserts a row ({})", ItemId(id.0)),
+            EditKind::DeleteNote | EditKind::DeleteRow => format!("deletes {target}"),
+            EditKind::MoveNote => format!("moves {target}"),
+            EditKind::SetTitle => format!("sets a{encoding} title on {target}"),
+            EditKind::SetTag => format!("changes a tag of {target}"),
+            EditKind::IncrementCounter => format!("increments the counter of {target}"),
+            EditKind::InsertText => format!("inserts{encoding} text (size {size}) into {target}"),
+            EditKind::DeleteText => format!("deletes text (size {size}) from {target}"),
+            EditKind::UpdateRow => format!("updates {target}"),
+            EditKind::Custom(name) => format!("applies {name:?} to {target}"),
+        };
+        write!(
+            output,
+            "{} {operation} in {} (edit {})",
+            self.client, self.notebook, id.0
+        )
+    }
+
+    fn check_values(&self) -> Result<(), LimitError> {
+        if self.size_bytes > MAX_EDIT_BYTES {
+            return Err(LimitError::EditSize(self.size_bytes));
+        }
+        check_id("item", self.target.unwrap_or_default().0)
+    }
+
+    fn begin(&self, environment: &mut dyn Environment) {
+        environment.queue_edit();
+    }
+
+    fn restarts_process(&self) -> bool {
+        false
+    }
+
+    fn list_simpler_actions(&self) -> Vec<Action> {
+        Vec::new()
+    }
+
+    fn find_weaker_fault(&self, _: VirtualTime) -> Option<WeakerFault> {
+        None
+    }
+}

@@ -1,0 +1,105 @@
+//! What an action can do to an execution. The simulator implements it.
+
+use crate::contract::FaultKind;
+use crate::distribution::Distribution;
+use crate::id::NodeId;
+use crate::plan::parameters::{
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, UnsyncedWrites,
+};
+use crate::random::Probability;
+use crate::time::{ClockOffset, VirtualDuration};
+
+/// The execution, as one step sees it. "The process" is the one that the step concerns, and "the
+/// device" is the one that it runs on.
+pub trait Environment {
+    /// Adds `count` to the coverage of `fault`.
+    fn count_fault(&mut self, fault: FaultKind, count: u64);
+
+    /// Returns whether the engine's contract has `fault`.
+    fn is_fault_survived(&self, fault: FaultKind) -> bool;
+
+    /// Calls [`ActionKind::end`](super::ActionKind::end) after `delay`, or at the barrier.
+    fn schedule_end(&mut self, delay: VirtualDuration);
+
+    /// Hands the step's edit to the process as soon as that is ready.
+    fn queue_edit(&mut self);
+
+    /// Reads the process as soon as it is ready, and after each of its next `message_count` messages.
+    fn queue_read(&mut self, message_count: u32);
+
+    /// Takes the device's link down. Returns false if another outage had done so.
+    fn begin_outage(&mut self) -> bool;
+
+    /// Ends one outage. The link comes up after the last one.
+    fn end_outage(&mut self);
+
+    /// Breaks the connections of the device, and returns how many had been intact.
+    ///
+    /// `is_notified` receives the node of an end, and whether that end is on the device. If it returns
+    /// false, the end learns of the break only after the transport timeout, or after it has sent.
+    fn break_connections(&mut self, is_notified: &dyn Fn(NodeId, bool) -> bool) -> u64;
+
+    /// Keeps the processes of the device from handling events.
+    fn begin_suspension(&mut self);
+
+    /// Ends one suspension. The processes continue after the last one.
+    fn end_suspension(&mut self);
+
+    /// Keeps the processes of the device, which must be stopped, from starting.
+    fn begin_downtime(&mut self);
+
+    /// Ends one downtime. The processes start after the last one.
+    fn end_downtime(&mut self);
+
+    /// Crashes the process, now or at `trigger`, and counts that fault when it happens.
+    fn crash_process(
+        &mut self,
+        trigger: Option<CrashTrigger>,
+        unsynced_writes: UnsyncedWrites,
+        downtime: VirtualDuration,
+    );
+
+    /// Stops the processes of the device. They start after `downtime` with an empty disk.
+    fn wipe_disk(&mut self, downtime: VirtualDuration);
+
+    /// Copies the synced data of the device.
+    fn back_up_disk(&mut self);
+
+    /// Stops the processes of the device. They start after `downtime` from the backup of this step.
+    fn restore_disk(&mut self, downtime: VirtualDuration);
+
+    /// Returns whether a process has ever started on the device.
+    fn has_device_started(&self) -> bool;
+
+    /// Moves the device's wall clock.
+    fn shift_clock(&mut self, offset: ClockOffset);
+
+    /// Sets the microseconds that the device's wall clock gains in a second.
+    fn set_clock_drift(&mut self, parts_per_million: i32);
+
+    /// Applies `condition` to the matching links. `None` matches every node.
+    fn add_network_condition(
+        &mut self,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+        condition: &NetworkCondition,
+    );
+
+    /// Removes the condition of this step.
+    fn remove_network_condition(&mut self);
+
+    /// Applies `fault` to one message of a link.
+    fn add_message_fault(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: MessageSelector,
+        fault: MessageFault,
+    );
+
+    /// Sets the duration of the syncs of all devices.
+    fn set_sync_latency(&mut self, latency: &Distribution<VirtualDuration>);
+
+    /// Sets the probability of the engine's fault point `name`.
+    fn set_fault_point(&mut self, name: &str, probability: Probability);
+}

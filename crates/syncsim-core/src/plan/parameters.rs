@@ -1,0 +1,102 @@
+//! The values of faults that the simulator keeps after their steps have run.
+
+use serde::{Deserialize, Serialize};
+
+use crate::distribution::Distribution;
+use crate::id::MessageKey;
+use crate::random::Probability;
+use crate::time::VirtualDuration;
+
+/// Crashes a node inside a handler, right after its `count`-th effect of a kind from now on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CrashTrigger {
+    /// The kind of effect that is counted.
+    pub after_effect: EffectKind,
+    /// At least 1.
+    pub count: u32,
+}
+
+/// The effects that a [`CrashTrigger`] can count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EffectKind {
+    /// Any of the kinds below.
+    Any,
+    /// Any storage operation, including syncs.
+    Storage,
+    /// A creation of a file, or a write to a file or a key.
+    Write,
+    /// A deletion, rename or truncation of a file, or a deletion of a key.
+    Delete,
+    /// The start of a sync, which the crash interrupts.
+    SyncStart,
+    /// The completion of a sync, before the engine learns of it.
+    SyncCompletion,
+    /// A sent message.
+    Send,
+    /// A connection attempt.
+    Connect,
+    /// An acknowledgement or a rejection of an edit.
+    Acknowledgement,
+}
+
+/// What a crash does to writes that no completed sync covers. `Keep` is a process crash, and the
+/// others are power losses, after which whatever remains is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnsyncedWrites {
+    /// All of them are lost.
+    Lose,
+    /// They stay in the page cache: readable, and unsynced until a later sync covers them.
+    Keep,
+    /// A random prefix of them survives, each one whole.
+    KeepPrefix,
+    /// Each one is kept, lost or torn at random.
+    Tear,
+}
+
+/// What a `Network` step does to the messages of its links.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum NetworkCondition {
+    /// Each message takes this long.
+    Latency(Distribution<VirtualDuration>),
+    /// Each message is lost with this probability.
+    Loss(Probability),
+    /// Each message is duplicated with this probability.
+    Duplication(Probability),
+    /// Some messages take longer, so that later ones overtake them.
+    Reordering {
+        /// The probability that a message is delayed.
+        probability: Probability,
+        /// The time that is added to its latency.
+        delay: Distribution<VirtualDuration>,
+    },
+}
+
+/// Which message of a link gets a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum MessageSelector {
+    /// The message with this causal path, whenever it is sent; the step's time is informative.
+    Key(MessageKey),
+    /// The first message on the link from the step's time on, after `skip_count` others. This form
+    /// is readable and keeps its meaning on another build.
+    Next {
+        /// The number of messages that pass first.
+        skip_count: u32,
+    },
+}
+
+/// What happens to one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MessageFault {
+    /// In ordered mode this resets the connection.
+    Drop,
+    /// A copy arrives this long after sending. It has no effect in ordered mode.
+    Duplicate(VirtualDuration),
+    /// The message takes this long. In ordered mode later messages wait for it.
+    Delay(VirtualDuration),
+}

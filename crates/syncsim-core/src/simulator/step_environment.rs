@@ -1,0 +1,230 @@
+//! The operations on the world from which actions build their effects.
+
+use super::pending::{Cause, Input, Internal};
+use super::process::{Crash, Process};
+use super::world::World;
+use crate::contract::FaultKind;
+use crate::distribution::{Distribution, Sampler};
+use crate::id::NodeId;
+use crate::index::ProcessIndex;
+use crate::plan::action::Environment;
+use crate::plan::{
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Step, UnsyncedWrites,
+};
+use crate::random::Probability;
+use crate::time::{ClockOffset, VirtualDuration};
+use crate::trace::TraceEvent;
+
+pub(super) struct StepEnvironment<'a> {
+    pub(super) world: &'a mut World,
+    pub(super) step: &'a Step,
+    pub(super) step_index: u32,
+    /// `None` for an action without a node.
+    pub(super) process: Option<ProcessIndex>,
+    pub(super) cause: Cause,
+}
+
+impl StepEnvironment<'_> {
+    fn get_process(&self) -> ProcessIndex {
+        self.process
+            .expect("an action that changes a process or a device names its node")
+    }
+
+    fn change_device_processes(&mut self, change_process: fn(&mut Process)) {
+        self.world
+            .visit_device_processes(self.get_process(), |world, process| {
+                change_process(&mut world.processes[process])
+            });
+    }
+
+    fn queue_input(&mut self, input: Input, cause: Cause) {
+        let process = self.get_process();
+        self.world.processes[process]
+            .inbox
+            .push_back((input, cause));
+    }
+
+    fn notify_connectivity(&mut self, is_online: bool) {
+        let process = self.get_process();
+        self.world
+            .record_trace(process, || TraceEvent::ConnectivityChanged { is_online });
+        self.world
+            .visit_device_processes(process, |world, process| {
+                let input = Input::ConnectivityChanged {
+                    start_count: world.processes[process].get_start_count(),
+                    is_online,
+                };
+                let cause = world.derive_process_cause(process, self.cause);
+                world.schedule_input(world.now, process, cause, input);
+            });
+    }
+}
+
+impl Environment for StepEnvironment<'_> {
+    fn count_fault(&mut self, fault: FaultKind, count: u64) {
+        self.world.counters.count_fault(fault, count);
+    }
+
+    fn is_fault_survived(&self, fault: FaultKind) -> bool {
+        self.world.survived_faults.contains(&fault)
+    }
+
+    fn schedule_end(&mut self, delay: VirtualDuration) {
+        let process = self.process.unwrap_or_default();
+        let cause = self.cause.derive(u64::MAX);
+        self.world
+            .schedule_internal(delay, process, cause, Internal::EndFault(self.step_index));
+    }
+
+    fn queue_edit(&mut self) {
+        self.queue_input(
+            Input::Edit(self.step_index),
+            Cause::from_edit(self.cause.key),
+        );
+    }
+
+    fn queue_read(&mut self, message_count: u32) {
+        self.queue_input(Input::Read { message_count }, self.cause);
+    }
+
+    fn begin_outage(&mut self) -> bool {
+        let was_online = self.world.get_device_mut(self.get_process()).begin_outage();
+        if was_online {
+            self.notify_connectivity(false);
+        }
+        was_online
+    }
+
+    fn end_outage(&mut self) {
+        if self.world.get_device_mut(self.get_process()).end_outage() {
+            self.notify_connectivity(true);
+        }
+    }
+
+    fn break_connections(&mut self, is_notified: &dyn Fn(NodeId, bool) -> bool) -> u64 {
+        self.world
+            .break_connections(self.get_process(), self.cause, is_notified)
+    }
+
+    fn begin_suspension(&mut self) {
+        let process = self.get_process();
+        if !self.world.processes[process].is_suspended() {
+            self.world.record_client_suspension();
+            self.world
+                .activity
+                .record_suspension_change(process, self.world.now);
+        }
+        self.change_device_processes(Process::begin_suspension);
+        self.world.record_trace(process, || TraceEvent::Suspended);
+    }
+
+    fn end_suspension(&mut self) {
+        let process = self.get_process();
+        self.change_device_processes(Process::end_suspension);
+        if !self.world.processes[process].is_suspended() {
+            self.world
+                .activity
+                .record_suspension_change(process, self.world.now);
+            self.world.record_trace(process, || TraceEvent::Resumed);
+            self.world.record_client_resumption();
+        }
+    }
+
+    fn begin_downtime(&mut self) {
+        self.change_device_processes(Process::begin_downtime);
+    }
+
+    fn end_downtime(&mut self) {
+        self.change_device_processes(Process::end_downtime);
+    }
+
+    fn crash_process(
+        &mut self,
+        trigger: Option<CrashTrigger>,
+        unsynced_writes: UnsyncedWrites,
+        downtime: VirtualDuration,
+    ) {
+        let process = self.get_process();
+        let crash = Crash {
+            unsynced_writes,
+            downtime,
+            cause: self.cause,
+        };
+        let state = &mut self.world.processes[process];
+        match trigger {
+            Some(trigger) => state.armed_crashes.push((trigger, crash)),
+            None if state.is_running() => state.triggered_crash = Some(crash),
+            // A power loss also empties the page cache of a process that has crashed.
+            None => _ = self.world.crash_device(process, crash),
+        }
+    }
+
+    fn wipe_disk(&mut self, downtime: VirtualDuration) {
+        self.world
+            .wipe_device(self.get_process(), downtime, self.cause);
+    }
+
+    fn back_up_disk(&mut self) {
+        let mut backup = self.world.get_device(self.get_process()).disk.clone();
+        backup.crash(UnsyncedWrites::Lose, self.cause.key);
+        self.world.backups.insert(self.step_index, backup);
+    }
+
+    fn restore_disk(&mut self, downtime: VirtualDuration) {
+        let process = self.get_process();
+        let backup = self.world.backups.remove(&self.step_index);
+        let backup = backup.expect("the step has made its backup");
+        self.world
+            .replace_disk(process, backup, downtime, self.cause);
+        self.world.record_trace(process, || TraceEvent::Restored);
+    }
+
+    fn has_device_started(&self) -> bool {
+        self.world.get_device(self.get_process()).has_started()
+    }
+
+    fn shift_clock(&mut self, offset: ClockOffset) {
+        let device = self.world.get_device_mut(self.get_process());
+        device.clock.shift(offset);
+    }
+
+    fn set_clock_drift(&mut self, parts_per_million: i32) {
+        let now = self.world.now;
+        let device = self.world.get_device_mut(self.get_process());
+        device.clock.set_drift(now, parts_per_million);
+    }
+
+    fn add_network_condition(
+        &mut self,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+        condition: &NetworkCondition,
+    ) {
+        let conditions = &mut self.world.faults.conditions;
+        conditions.activate(self.step.id, from, to, condition);
+    }
+
+    fn remove_network_condition(&mut self) {
+        self.world.faults.conditions.deactivate(self.step.id);
+    }
+
+    fn add_message_fault(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: MessageSelector,
+        fault: MessageFault,
+    ) {
+        let conditions = &mut self.world.faults.conditions;
+        conditions.add_message_fault(self.step.at, (from, to), message, fault);
+    }
+
+    fn set_sync_latency(&mut self, latency: &Distribution<VirtualDuration>) {
+        self.world.faults.sync_latency = Some(Sampler::new(latency));
+    }
+
+    fn set_fault_point(&mut self, name: &str, probability: Probability) {
+        let fault_points = &mut self.world.faults.fault_points;
+        fault_points.insert(name.to_owned(), probability);
+    }
+}

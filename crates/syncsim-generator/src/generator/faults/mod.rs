@@ -1,0 +1,91 @@
+//! How each kind of fault gets into a plan. Each has a [`FaultGenerator`] and one line in
+//! `register_faults!`.
+
+mod clock;
+mod conditions;
+mod connection_reset;
+mod crash;
+mod half_open_connection;
+mod late_join;
+mod message;
+mod offline;
+mod restore;
+mod suspension;
+mod wipe;
+
+use syncsim_core::contract::FaultKind;
+
+use super::Generator;
+use super::fault_pairs::FaultKeys;
+use crate::scenario::Scenario;
+
+/// What the generator knows about one [`FaultKind`]. Its functions check the contract and the swarm
+/// variation themselves, most of them through [`Generator::draw_fault_keys`].
+struct FaultGenerator {
+    /// Returns whether the scenario asks for this kind.
+    is_stated: fn(&Scenario) -> bool,
+    /// Adds the steps that are not aimed. Later faults may be aimed at their ends.
+    add_initial_steps: Option<fn(&mut Generator<'_>)>,
+    /// Adds the steps that may be aimed at edits and at earlier faults. It receives the counted faults
+    /// that no pair has used.
+    add_aimed_steps: Option<fn(&mut Generator<'_>, &FaultKeys)>,
+}
+
+/// Defines the list of generators, and a lookup that fails to compile if a kind is missing.
+macro_rules! register_faults {
+    ($($kind:ident => $generator:path,)+) => {
+        const FAULT_GENERATORS: &[FaultGenerator] = &[$($generator),+];
+
+        fn get_fault_generator(kind: FaultKind) -> FaultGenerator {
+            match kind {
+                $(FaultKind::$kind => $generator,)+
+            }
+        }
+    };
+}
+
+// Steps are added in this order, which decides their IDs and what they can be aimed at.
+register_faults! {
+    ClockOffset => clock::CLOCK_OFFSET,
+    ClockDrift => clock::CLOCK_DRIFT,
+    LateJoin => late_join::LATE_JOIN,
+    Offline => offline::OFFLINE,
+    Suspension => suspension::SUSPENSION,
+    Wipe => wipe::WIPE,
+    Restore => restore::RESTORE,
+    ConnectionReset => connection_reset::CONNECTION_RESET,
+    HalfOpenConnection => half_open_connection::HALF_OPEN_CONNECTION,
+    BackendCrash => crash::BACKEND_CRASH,
+    ClientCrash => crash::CLIENT_CRASH,
+    TornWrite => crash::TORN_WRITE,
+    MessageLoss => message::MESSAGE_LOSS,
+    MessageDuplication => message::MESSAGE_DUPLICATION,
+    MessageReordering => message::MESSAGE_REORDERING,
+    ClockJump => clock::CLOCK_JUMP,
+}
+
+/// Returns whether `scenario` asks for faults of `kind`.
+pub fn is_fault_stated(scenario: &Scenario, kind: FaultKind) -> bool {
+    (get_fault_generator(kind).is_stated)(scenario)
+}
+
+impl Generator<'_> {
+    /// Adds the faults that are laid out in session time.
+    pub(super) fn add_session_faults(&mut self) {
+        self.add_network_conditions();
+        self.add_storage_conditions();
+        for add_steps in FAULT_GENERATORS
+            .iter()
+            .filter_map(|fault| fault.add_initial_steps)
+        {
+            add_steps(self);
+        }
+        let unpaired = self.add_fault_pairs();
+        for add_steps in FAULT_GENERATORS
+            .iter()
+            .filter_map(|fault| fault.add_aimed_steps)
+        {
+            add_steps(self, &unpaired);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Restores that are not part of a pair.
+
+use syncsim_core::plan::{Action, action};
+use syncsim_core::random::RandomKey;
+use syncsim_core::time::VirtualDuration;
+
+use super::FaultGenerator;
+use crate::generator::Generator;
+use crate::generator::fault_pairs::FaultKeys;
+
+pub(super) const RESTORE: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| !scenario.devices.restore_count.is_zero(),
+    add_initial_steps: None,
+    add_aimed_steps: Some(|generator, keys| generator.add_restores(keys)),
+};
+
+impl Generator<'_> {
+    pub(in crate::generator) fn draw_backup_age(&self, key: RandomKey) -> VirtualDuration {
+        let backup_ages = &self.scenario.devices.backup_age;
+        backup_ages.sample(key.derive_named("backup_age"))
+    }
+
+    fn add_restores(&mut self, keys: &FaultKeys) {
+        for &key in &keys.restores {
+            let backup_age = self.draw_backup_age(key);
+            let downtime = self.draw_downtime(key);
+            let moment = self.moments.draw_period(backup_age + downtime, key);
+            self.add_step(
+                moment.time,
+                Action::Restore(action::Restore {
+                    client: moment.client,
+                    backup_age,
+                    downtime,
+                }),
+            );
+            self.moments
+                .record_return(moment.time + backup_age + downtime, moment.client);
+        }
+    }
+}
