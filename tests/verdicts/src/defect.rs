@@ -83,6 +83,8 @@ pub enum Defect {
     FastEcho,
     /// The same after 500 ms.
     SlowEcho,
+    /// The same after 2 s, which is within the idle budget.
+    EchoWithinIdleBudget,
     /// A client answers every operation with another one after 20 ms.
     EchoOfEveryOperation,
     //

@@ -32,6 +32,7 @@ impl Receipts {
         let delay_millis = match defect {
             Defect::FastEcho if is_own => 20,
             Defect::SlowEcho if is_own => 500,
+            Defect::EchoWithinIdleBudget if is_own => 2_000,
             Defect::EchoOfEveryOperation => 20,
             _ => return,
         };

@@ -114,6 +114,16 @@ fn echo_through_a_slow_timer_fails() {
 }
 
 #[test]
+fn endless_writes_within_the_idle_budget_fail() {
+    assert_defect_is_reported(
+        "echo_within_idle_budget",
+        QUICK,
+        Oracle::Settlement,
+        "endless_activity",
+    );
+}
+
+#[test]
 fn echo_that_multiplies_fails_cheaply() {
     assert_livelock_fails_cheaply("echo_of_every_operation", QUICK.limit_seeds(3));
 }
