@@ -212,11 +212,23 @@ impl ActivityLog {
         self.latest_writes[0] = (device, self.edit_count);
     }
 
+    /// Records that the simulator delays the timers of `process` until `end`, to repeat a read.
+    pub fn record_timer_delay(
+        &mut self,
+        process: ProcessIndex,
+        now: VirtualTime,
+        end: VirtualTime,
+    ) {
+        self.devices[self.table.get_device(process)]
+            .stalls
+            .record_stall(now, end);
+    }
+
     #[inline]
     pub fn record_sync(&mut self, process: ProcessIndex, now: VirtualTime, end: VirtualTime) {
         let device = &mut self.devices[self.table.get_device(process)];
         device.writes.synced = device.writes.stored;
-        device.stalls.record_sync(now, end);
+        device.stalls.record_stall(now, end);
         self.longest_sync = self.longest_sync.max(end - now);
     }
 

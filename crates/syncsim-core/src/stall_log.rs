@@ -1,4 +1,5 @@
-//! The time in which the simulator holds a device back: its suspensions and its running syncs.
+//! The time in which the simulator holds a device back: its suspensions, its running syncs, and
+//! the repetitions of reads that delay its timers.
 //!
 //! An engine may sync its edits one after another, so on a slow disk a burst of edits delays the last
 //! one without bound. The oracles' timeouts therefore do not count this time.
@@ -18,7 +19,7 @@ pub(crate) struct StallLog {
     /// Ascending and disjoint.
     periods: Vec<Period>,
     is_suspended: bool,
-    last_sync_end: VirtualTime,
+    last_stall_end: VirtualTime,
 }
 
 impl StallLog {
@@ -28,9 +29,10 @@ impl StallLog {
         self.update_period(now);
     }
 
+    /// Records a sync, or another stall whose end is known.
     #[inline]
-    pub fn record_sync(&mut self, now: VirtualTime, end: VirtualTime) {
-        self.last_sync_end = self.last_sync_end.max(end);
+    pub fn record_stall(&mut self, now: VirtualTime, end: VirtualTime) {
+        self.last_stall_end = self.last_stall_end.max(end);
         self.update_period(now);
     }
 
@@ -50,7 +52,7 @@ impl StallLog {
     fn update_period(&mut self, now: VirtualTime) {
         let end = match self.is_suspended {
             true => u64::MAX,
-            false => self.last_sync_end.max(now).0,
+            false => self.last_stall_end.max(now).0,
         };
         match self.periods.last_mut() {
             Some(period) if period.end >= now.0 => period.end = end,
@@ -89,7 +91,7 @@ mod tests {
                 } else {
                     let end = now + draw(300 + index, 8);
                     syncs.push(now..end);
-                    log.record_sync(VirtualTime(now), VirtualTime(end));
+                    log.record_stall(VirtualTime(now), VirtualTime(end));
                 }
             }
             let start = draw(1, 40);

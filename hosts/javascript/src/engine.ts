@@ -19,10 +19,19 @@ import type { BackendNode, ClientNode, EngineOptions } from "./node.js";
 type Awaitable<Value> = Value | Promise<Value>;
 
 /**
- * A running client of a built-in model. A read returns what the user would see now. It may be
- * async, but it must not wait for a timer, a sync or the network.
+ * A read returns what the user would see now. It may wait for timers, storage and locks, but not for
+ * the network: meanwhile the client gets no message, edit or other read.
  */
-export interface Client<Edit, Item> {
+interface ClientBase {
+  /**
+   * Whether `applyEdit` may wait as a read does. The edit must then be visible when its promise
+   * resolves. Otherwise it must be visible before `applyEdit` first waits.
+   */
+  editsMayWait?: boolean;
+}
+
+/** A running client of a built-in model. */
+export interface Client<Edit, Item> extends ClientBase {
   /** Applies a user's edit. Acknowledge it, now or later, with `ClientNode.acknowledgeEdit`. */
   applyEdit(notebook: NotebookId, edit: Edit): Awaitable<void>;
   /** Returns the IDs of the visible notes or rows, in any order. */
@@ -35,7 +44,10 @@ export type NotebookClient = Client<NoteEdit, Note>;
 export type RowClient = Client<RowEdit, Row>;
 
 /** A running client of the `custom` model. */
-export interface CustomClient<EditKind extends string = string, State = unknown> {
+export interface CustomClient<
+  EditKind extends string = string,
+  State = unknown,
+> extends ClientBase {
   applyEdit(notebook: NotebookId, edit: CustomEdit<EditKind>): Awaitable<void>;
   /** Returns a JSON value. Clients are compared by it; the order of object keys is ignored. */
   readState(notebook: NotebookId): Awaitable<State>;

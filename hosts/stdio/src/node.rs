@@ -23,6 +23,8 @@ pub struct ChildNode {
     connection_numbers: BTreeMap<ConnectionId, u64>,
     /// Accepted connections get even numbers, and the child gives its own odd ones.
     last_accepted_number: u64,
+    /// Whether the child has deferred the latest request, whose response then needs no result.
+    is_request_deferred: bool,
 }
 
 impl ChildNode {
@@ -39,17 +41,20 @@ impl ChildNode {
             connections: BTreeMap::new(),
             connection_numbers: BTreeMap::new(),
             last_accepted_number: 0,
+            is_request_deferred: false,
         };
         let request = create_request(read_stored_data(context));
         node.run_handler::<IgnoredAny>(context, &request)?;
         Ok(node)
     }
 
+    /// Returns `None` if the child has deferred the request.
     fn run_handler<T: DeserializeOwned>(
         &mut self,
         context: &mut Context<'_>,
         request: &Request<'_>,
-    ) -> EngineResult<T> {
+    ) -> EngineResult<Option<T>> {
+        self.is_request_deferred = false;
         let frame = Frame {
             node: NodeName(context.get_node_id()),
             monotonic_micros: context.get_monotonic_time().as_micros(),
@@ -63,7 +68,10 @@ impl ChildNode {
                 self.apply_effect(context, effect)?;
             }
             let Some(name) = &response.fault_point else {
-                return parse_result(response);
+                if self.is_request_deferred {
+                    return parse_result::<IgnoredAny>(response).map(|_| None);
+                }
+                return parse_result(response).map(Some);
             };
             let inject = context.should_inject_fault(name);
             response = (self.session.borrow_mut()).send_message(&FaultDecision { inject })?;
@@ -116,6 +124,11 @@ impl ChildNode {
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
             Effect::ReportQueuedEdit { edit } => context.report_queued_edit(edit),
+            Effect::DeferOperation { description } => {
+                self.is_request_deferred = true;
+                context.defer_operation(&description);
+            }
+            Effect::CompleteOperation {} => context.complete_operation(),
             Effect::RecordEdit { edit, data } => {
                 self.session.borrow_mut().edit_data.insert(edit, data);
             }
@@ -235,7 +248,8 @@ impl<M: Model> Client<M> for ChildNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        self.run_handler(context, &Request::ListItems { notebook })
+        let items = self.run_handler(context, &Request::ListItems { notebook })?;
+        Ok(items.unwrap_or_default())
     }
 
     fn read_item(
@@ -244,7 +258,8 @@ impl<M: Model> Client<M> for ChildNode {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        parse_item::<M>(self.run_handler(context, &Request::ReadItem { notebook, item })?)
+        let result = self.run_handler(context, &Request::ReadItem { notebook, item })?;
+        result.map_or(Ok(None), parse_item::<M>)
     }
 
     fn read_notebook(
@@ -252,7 +267,8 @@ impl<M: Model> Client<M> for ChildNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        parse_notebook::<M>(self.run_handler(context, &Request::ReadNotebook { notebook })?)
+        let result = self.run_handler(context, &Request::ReadNotebook { notebook })?;
+        result.map_or_else(|| Ok(BTreeMap::new()), parse_notebook::<M>)
     }
 }
 

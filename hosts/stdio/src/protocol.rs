@@ -266,6 +266,10 @@ pub enum Effect {
     ReportQueuedEdit {
         edit: EditId,
     },
+    DeferOperation {
+        description: String,
+    },
+    CompleteOperation {},
     RecordEdit {
         edit: EditId,
         data: Value,

@@ -56,6 +56,23 @@ fn passes_every_fault_with_the_native_trace_hash(project: &Project) {
     assert!(coverage.sometimes_counts["new_records"] > 0);
 }
 
+#[test]
+fn typescript_reads_and_edits_may_wait() {
+    let scenario = read_fault_scenario();
+    let mut executor = TYPESCRIPT.start_executor(&[("waits", "true")]).unwrap();
+    for seed in 0..8 {
+        let result = execute_seed(&mut executor, &scenario, seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+    }
+    let options = [("waits", "true"), ("defect", "extra_note")];
+    let mut executor = TYPESCRIPT.start_executor(&options).unwrap();
+    let outcome = execute_seed(&mut executor, &create_minimal_scenario(), 0).outcome;
+    assert!(
+        matches!(&outcome, Outcome::Fail(violation) if violation.oracle == Oracle::Model),
+        "{outcome:?}"
+    );
+}
+
 fn each_defect_fails_its_oracle(project: &Project) {
     let scenario = create_minimal_scenario();
     for (defect, oracle, expected) in [

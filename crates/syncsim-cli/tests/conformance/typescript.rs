@@ -194,17 +194,17 @@ fn unhandled_rejection_is_logged_on_a_client_and_fails_the_backend() {
 }
 
 #[test]
-fn read_that_waits_is_unsupported_with_its_source_line() {
-    for (misuse, line_text) in [
-        ("slow_read", "misuse === \"slow_read\""),
-        ("blocked_read", "async readState()"),
-    ] {
+fn read_that_never_completes_is_unsupported_with_its_source_line() {
+    for misuse in ["remote_read", "blocked_read"] {
         let Outcome::HarnessError(error) = execute_misuse(misuse) else {
             panic!("{misuse} was not a harness error");
         };
         assert_eq!(error.reason, HarnessErrorReason::Unsupported);
-        assert_contains(&error.message, "waits for a timer");
-        assert_contains(&error.message, &find_line("src/engine.ts", line_text));
+        assert_contains(&error.message, "but not for the network");
+        assert_contains(
+            &error.message,
+            &find_line("src/engine.ts", "async readState()"),
+        );
     }
 }
 

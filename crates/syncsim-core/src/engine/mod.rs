@@ -94,7 +94,8 @@ pub trait Node {
     }
 }
 
-/// A running client. Its reads return what its user would see now.
+/// A running client. Its reads return what its user would see now. A read or an edit that must wait
+/// calls [`Context::defer_operation`].
 pub trait Client<M: Model>: Node {
     /// Applies a user's edit. Acknowledge it, now or later, with [`Context::acknowledge_edit`].
     fn apply_edit(

@@ -50,6 +50,8 @@ pub trait Model: Sized + 'static {
 
     /// Resolves `intent` against what its author sees, and records what the author saw. The edit is
     /// handed to the engine next. `None` means that no edit is possible.
+    ///
+    /// Return an error of `reader` before recording the edit: if a read must wait, this is called again.
     fn prepare_edit(
         &mut self,
         edit: EditId,

@@ -120,7 +120,7 @@ impl Context<'_> {
     }
 
     #[cold]
-    fn report_misuse(&mut self, kind: &str, message: fmt::Arguments<'_>) {
+    pub(super) fn report_misuse(&mut self, kind: &str, message: fmt::Arguments<'_>) {
         self.world
             .report_engine_error(self.world.handler.process, kind, &message.to_string());
     }

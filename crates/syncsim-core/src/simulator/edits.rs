@@ -1,90 +1,32 @@
-//! Handing edits to clients, and reading clients' visible state.
+//! Handing edits to clients.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::client_reader::ClientReader;
 use super::context::Context;
+use super::operation::Continuation;
 use super::pending::Cause;
-use super::read_consistency::read_loaded_items;
 use super::simulation::{Abort, Simulation};
 use super::world::World;
 use crate::contract::AcknowledgementLevel;
 use crate::contract::EditKind;
-use crate::engine::{Client, Engine, EngineResult, InvalidRead, validate_item_list};
+use crate::engine::{Client, Engine, EngineResult};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::view::{Reader, ViewLog};
 use crate::model::{Model, NotebookState, StateReader};
-use crate::plan::Action;
+use crate::plan::{Action, EditIntent, Step};
 use crate::trace::{Handler, TraceEvent};
-
-/// One notebook of one running client.
-pub(super) struct ClientReader<'a, C> {
-    world: &'a mut World,
-    instance: &'a mut C,
-    process: ProcessIndex,
-    notebook: NotebookId,
-}
-
-impl<'a, C> ClientReader<'a, C> {
-    pub(super) fn new(
-        world: &'a mut World,
-        instance: &'a mut C,
-        process: ProcessIndex,
-        notebook: NotebookId,
-    ) -> Self {
-        Self {
-            world,
-            instance,
-            process,
-            notebook,
-        }
-    }
-
-    fn enter_read_handler(&mut self) {
-        let process = self.process;
-        let key = self
-            .world
-            .seed_key
-            .derive_named("read")
-            .derive(self.world.processes[process].get_number())
-            .derive(self.world.now.0);
-        let read_number = self.world.processes[process].handled_event_count;
-        self.world.enter_handler(
-            process,
-            Handler::Read,
-            Cause::from_key(key.derive(read_number)),
-            self.notebook.0.into(),
-        );
-    }
-}
-
-impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
-    fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
-        self.enter_read_handler();
-        let context = &mut Context { world: self.world };
-        let items = self.instance.list_items(context, self.notebook);
-        self.world.tracer.observer.enter_model();
-        let items = items?;
-        validate_item_list(&items)?;
-        Ok(items)
-    }
-
-    fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
-        self.enter_read_handler();
-        let context = &mut Context { world: self.world };
-        let item = self.instance.read_item(context, self.notebook, item);
-        self.world.tracer.observer.enter_model();
-        item
-    }
-}
 
 /// Records what the author of an edit reads, for the `view` oracle.
 struct RecordingReader<'a, M: Model, C> {
     reader: ClientReader<'a, C>,
+    /// The result of a read that has waited. It answers in place of the client.
+    snapshot: Option<&'a NotebookState<M>>,
     view_log: &'a mut ViewLog,
     seen_items: Vec<(ItemId, M::Item)>,
 }
@@ -97,13 +39,19 @@ impl<M: Model, C> RecordingReader<'_, M, C> {
 
 impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
     fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
-        let ids = self.reader.list_items()?;
+        let ids = match self.snapshot {
+            Some(state) => state.keys().copied().collect(),
+            None => self.reader.list_items()?,
+        };
         self.view_log.record_list::<M>(self.describe_read(), &ids);
         Ok(ids)
     }
 
     fn read_item(&mut self, id: ItemId) -> EngineResult<Option<M::Item>> {
-        let item = self.reader.read_item(id)?;
+        let item = match self.snapshot {
+            Some(state) => state.get(&id).cloned(),
+            None => self.reader.read_item(id)?,
+        };
         if M::VIEW_SCHEMA.is_some() {
             self.view_log
                 .record_item::<M>(self.describe_read(), id, item.as_ref());
@@ -113,34 +61,46 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
     }
 }
 
+fn get_intent(step: &Step) -> &EditIntent {
+    match &step.action {
+        Action::Edit(intent) => intent,
+        _ => unreachable!("an edit input refers to an edit step"),
+    }
+}
+
 impl<E: Engine> Simulation<'_, E> {
+    /// Prepares the edit of a step against `snapshot`, or against reads of the client, and hands it over.
     pub(super) fn apply_edit(
         &mut self,
         process: ProcessIndex,
         step_index: u32,
         cause: Cause,
+        snapshot: Option<&NotebookState<E::Model>>,
     ) -> Result<(), Abort> {
         let step = &self.plan.steps[step_index as usize];
-        let Action::Edit(intent) = &step.action else {
-            unreachable!("an edit input refers to an edit step")
-        };
+        let intent = get_intent(step);
         let id = EditId(step.id.0);
         let notebook = intent.notebook;
-        self.executed_edit_count += 1;
         self.world.tracer.observer.enter_model();
         let mut reader = RecordingReader {
-            reader: ClientReader::new(
-                &mut self.world,
-                self.instances[process].get_client_mut(),
+            reader: ClientReader {
+                world: &mut self.world,
+                instance: self.instances[process].get_client_mut(),
                 process,
                 notebook,
-            ),
+            },
+            snapshot,
             view_log: &mut self.view_log,
             seen_items: Vec::new(),
         };
         let prepared = self.model.prepare_edit(id, intent, &mut reader);
         let seen_items = reader.seen_items;
-        let Some(edit) = self.finish_handler(prepared)? else {
+        let Some(prepared) = self.finish_read(process, prepared)? else {
+            (self.world).set_continuation(process, Continuation::PrepareEdit { step_index, cause });
+            return Ok(());
+        };
+        self.executed_edit_count += 1;
+        let Some(edit) = prepared else {
             return Ok(());
         };
 
@@ -167,10 +127,39 @@ impl<E: Engine> Simulation<'_, E> {
         let instance = self.instances[process].get_client_mut();
         let result = instance.apply_edit(&mut Context { world }, notebook, id, &edit);
         self.finish_handler(result)?;
-        if !self.has_visible_edit {
-            self.record_notebook_read(process, notebook)?;
+        if self.world.is_operation_deferred(process) {
+            (self.world).set_continuation(process, Continuation::FinishEdit(notebook));
+            return Ok(());
         }
-        Ok(())
+        self.finish_edit(process, notebook)
+    }
+
+    /// Continues an edit whose author has deferred a read. One read of the whole notebook replaces
+    /// the model's reads, which could otherwise see different states.
+    pub(super) fn resume_edit(
+        &mut self,
+        process: ProcessIndex,
+        step_index: u32,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let notebook = get_intent(&self.plan.steps[step_index as usize]).notebook;
+        let Some(state) = self.try_read_current_state(process, notebook)? else {
+            (self.world).set_continuation(process, Continuation::PrepareEdit { step_index, cause });
+            return Ok(());
+        };
+        self.apply_edit(process, step_index, cause, Some(&state))
+    }
+
+    /// Reads the author of an edit, until some read has shown that edits take effect.
+    pub(super) fn finish_edit(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> Result<(), Abort> {
+        if self.has_visible_edit {
+            return Ok(());
+        }
+        self.record_reads(process, [notebook].into(), false)
     }
 
     /// Returns how many edits of each kind the engine received and did not reject.
@@ -185,37 +174,6 @@ impl<E: Engine> Simulation<'_, E> {
         counts
             .map(|(kind, count)| (kind.to_string(), count))
             .collect()
-    }
-
-    pub(super) fn read_notebook(
-        &mut self,
-        process: ProcessIndex,
-        notebook: NotebookId,
-    ) -> Result<NotebookState<E::Model>, Abort> {
-        let mut reader = ClientReader::new(
-            &mut self.world,
-            self.instances[process].get_client_mut(),
-            process,
-            notebook,
-        );
-        reader.enter_read_handler();
-        let result = reader.instance.read_notebook(
-            &mut Context {
-                world: reader.world,
-            },
-            notebook,
-        );
-        let result = match result.as_ref().map_err(|error| error.get_invalid_read()) {
-            // After settlement, `check_read_consistency` still reports the item.
-            Err(Some(InvalidRead::UnreadableItem(_))) if self.contract.partial_cache => {
-                read_loaded_items(&mut reader)
-            }
-            _ => result,
-        };
-        let state = self.finish_handler(result)?;
-        self.world.tracer.observer.enter_model();
-        self.has_visible_edit |= self.model.shows_any_edit(notebook, &state);
-        Ok(state)
     }
 }
 

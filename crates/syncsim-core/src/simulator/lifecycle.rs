@@ -128,6 +128,7 @@ impl World {
         let number = self.processes[process].get_number();
         self.tracer.hasher.update(Tag::Crash, number, self.now.0);
         self.activity.record_stop(process, self.now);
+        self.end_operation(process);
         self.discard_deferred_effects(process);
         self.close_connections(process, cause);
         self.get_device_mut(process)

@@ -4,6 +4,7 @@
 //! code against it; `settlement` and `evaluation` are what follows the barrier.
 
 mod backend_pause;
+mod client_reader;
 mod clock;
 mod context;
 mod counters;
@@ -18,6 +19,7 @@ mod idle;
 mod instance;
 mod lifecycle;
 mod network;
+mod operation;
 mod pending;
 mod process;
 mod queue;

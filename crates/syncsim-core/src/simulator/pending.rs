@@ -19,6 +19,9 @@ pub(super) struct Cause {
 
 const FAST_CYCLE_COUNT_SHIFT: u32 = 32;
 const FROM_EDIT_BIT: u64 = 1 << 40;
+const READ_TAG_SHIFT: u32 = 48;
+/// The bits that describe the start of the causal path.
+const ORIGIN_MASK: u64 = FROM_EDIT_BIT | u64::MAX << READ_TAG_SHIFT;
 
 impl Cause {
     pub(super) fn from_key(key: RandomKey) -> Self {
@@ -27,6 +30,11 @@ impl Cause {
 
     pub(super) fn from_edit(key: RandomKey) -> Self {
         let path = FROM_EDIT_BIT;
+        Self { key, path }
+    }
+
+    pub(super) fn from_read(key: RandomKey, tag: u16) -> Self {
+        let path = u64::from(tag) << READ_TAG_SHIFT;
         Self { key, path }
     }
 
@@ -50,6 +58,12 @@ impl Cause {
         self.path & FROM_EDIT_BIT != 0
     }
 
+    /// Returns the tag of the read at which the causal path starts, or 0. Consecutive reads of a
+    /// process have different tags, unless they belong to one attempt of an operation.
+    pub(super) fn get_read_tag(self) -> u16 {
+        (self.path >> READ_TAG_SHIFT) as u16
+    }
+
     /// Returns how often the causal path has led from another event to a timer whose delay is too
     /// short for the idle budget, since its last longer delay. It saturates.
     #[inline]
@@ -60,8 +74,7 @@ impl Cause {
     /// Sets the depth to 0, for a timer with a delay.
     #[inline]
     pub(super) fn record_delay(&mut self, fast_cycle_count: u8) {
-        self.path =
-            self.path & FROM_EDIT_BIT | u64::from(fast_cycle_count) << FAST_CYCLE_COUNT_SHIFT;
+        self.path = self.path & ORIGIN_MASK | u64::from(fast_cycle_count) << FAST_CYCLE_COUNT_SHIFT;
     }
 }
 
@@ -95,11 +108,15 @@ pub(super) enum PendingKind {
 }
 
 impl PendingKind {
-    /// Whether this is a timer or a transport timeout. Settlement waits for neither.
+    /// Whether this is a timer or a timeout. Settlement waits for neither.
     pub(super) fn is_timeout(self) -> bool {
         matches!(
             self,
-            Self::Input(Input::Timer(_) | Input::Closed(_, CloseReason::TimedOut))
+            Self::Input(
+                Input::Timer(_)
+                    | Input::Closed(_, CloseReason::TimedOut)
+                    | Input::Operation(_, OperationEvent::Timeout)
+            )
         )
     }
 }
@@ -136,6 +153,17 @@ pub(super) enum Input {
         start_count: u32,
         is_online: bool,
     },
+    /// An event of the operation with this ID.
+    Operation(u32, OperationEvent),
+}
+
+/// What happens to a read or an edit that waits.
+#[derive(Clone, Copy)]
+pub(super) enum OperationEvent {
+    Completed,
+    /// The attempt with this read tag stops delaying other timers and syncs.
+    IsolationEnd(u16),
+    Timeout,
 }
 
 /// An event that runs no engine code.

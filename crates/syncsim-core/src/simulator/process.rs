@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::idle::ReconnectMeter;
+use super::operation::Operation;
 use super::pending::{Cause, Effect, Input, SyncCompletion};
 use super::storage::SyncScope;
 use crate::engine::ConnectionId;
@@ -42,6 +43,8 @@ pub(super) struct Process {
     device: DeviceIndex,
     /// The number of further messages after each of which the client is read.
     pub(super) pending_read_count: u32,
+    /// The read or edit that is waiting.
+    pub(super) operation: Option<Box<Operation>>,
     pub(super) handled_event_count: u64,
     /// The latest handler that sent to this process, and how many messages it sent.
     pub(super) latest_sender: (u64, u32),
@@ -74,6 +77,7 @@ impl Process {
             node: row.node,
             device: row.plan.device,
             pending_read_count: 0,
+            operation: None,
             handled_event_count: 0,
             latest_sender: (0, 0),
             reconnect_meter: ReconnectMeter::default(),

@@ -1,10 +1,11 @@
 //! Checks after settlement that a client's three reads describe one state. An engine that overrides
 //! `read_notebook` could otherwise hide a defect of the other two.
 
-use super::edits::ClientReader;
+use super::client_reader::ClientReader;
 use super::simulation::{Abort, Simulation};
 use crate::engine::{Engine, EngineResult, InvalidRead};
-use crate::id::ItemId;
+use crate::id::{ItemId, NotebookId};
+use crate::index::ProcessIndex;
 use crate::model::{Model, NotebookState, StateReader};
 use crate::oracle::digest::Observation;
 
@@ -21,19 +22,32 @@ impl<E: Engine> Simulation<'_, E> {
             let mut absent_items = self.model.list_created_items(notebook);
             absent_items.retain(|id| !variant.state.contains_key(id));
             for (client_index, &process) in variant.processes.iter().enumerate() {
-                let sample = select_sample(&visible_items, client_index)
-                    .chain(select_sample(&absent_items, client_index));
-                let mut reader = ClientReader::new(
-                    &mut self.world,
-                    self.instances[process].get_client_mut(),
-                    process,
-                    notebook,
-                );
-                let result = compare_reads(&mut reader, &variant.state, &visible_items, sample);
-                self.finish_handler(result)?;
+                let listed_items =
+                    self.call_read(process, notebook, |reader| reader.list_items())?;
+                let result = compare_list::<E::Model>(listed_items, &variant.state, &visible_items);
+                self.finish_handler(result.map_err(Into::into))?;
+                for id in select_sample(&visible_items, client_index)
+                    .chain(select_sample(&absent_items, client_index))
+                {
+                    let item = self.call_read(process, notebook, |reader| reader.read_item(id))?;
+                    let result = compare_item(id, item.as_ref(), variant.state.get(&id));
+                    self.finish_handler(result.map_err(Into::into))?;
+                }
             }
         }
         Ok(())
+    }
+
+    fn call_read<T>(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+        read: impl Fn(&mut ClientReader<'_, E::Client>) -> EngineResult<T>,
+    ) -> Result<T, Abort> {
+        self.wait_for_read(process, |simulation| {
+            let result = read(&mut simulation.create_client_reader(process, notebook));
+            simulation.finish_read(process, result)
+        })
     }
 }
 
@@ -44,44 +58,34 @@ fn select_sample(items: &[ItemId], client_index: usize) -> impl Iterator<Item = 
 }
 
 /// `state` is the result of `read_notebook`, and `visible_items` are its keys.
-fn compare_reads<M: Model>(
-    reader: &mut impl StateReader<M>,
+fn compare_list<M: Model>(
+    mut listed_items: Vec<ItemId>,
     state: &NotebookState<M>,
     visible_items: &[ItemId],
-    sample: impl Iterator<Item = ItemId>,
-) -> EngineResult<()> {
-    let mut listed_items = reader.list_items()?;
+) -> Result<(), InvalidRead> {
     listed_items.sort_unstable();
-    if listed_items != visible_items {
-        if let Some(&id) = (visible_items.iter()).find(|id| listed_items.binary_search(id).is_err())
-        {
-            return Err(InvalidRead::UnlistedItem(id).into());
-        }
-        if let Some(&id) = listed_items.iter().find(|id| !state.contains_key(id))
-            && !M::ALLOWS_UNREADABLE_ITEMS
-        {
-            return Err(InvalidRead::UnreadableItem(id).into());
-        }
+    if listed_items == visible_items {
+        return Ok(());
     }
-    for id in sample {
-        let defect = match (reader.read_item(id)?, state.get(&id)) {
-            (None, Some(_)) => InvalidRead::UnreadableItem(id),
-            (Some(_), None) => InvalidRead::UnlistedItem(id),
-            (Some(item), Some(expected)) if item != *expected => InvalidRead::InconsistentItem(id),
-            _ => continue,
-        };
-        return Err(defect.into());
+    if let Some(&id) = (visible_items.iter()).find(|id| listed_items.binary_search(id).is_err()) {
+        return Err(InvalidRead::UnlistedItem(id));
     }
-    Ok(())
+    match listed_items.iter().find(|id| !state.contains_key(id)) {
+        Some(&id) if !M::ALLOWS_UNREADABLE_ITEMS => Err(InvalidRead::UnreadableItem(id)),
+        _ => Ok(()),
+    }
 }
 
-/// Reads a notebook of a client with a partial cache, which may list an item that it has not loaded.
-pub(super) fn read_loaded_items<M: Model>(
-    reader: &mut impl StateReader<M>,
-) -> EngineResult<NotebookState<M>> {
-    let mut state = NotebookState::<M>::new();
-    for id in reader.list_items()? {
-        state.extend(reader.read_item(id)?.map(|item| (id, item)));
+/// `item` is the result of `read_item`, and `expected` is from that of `read_notebook`.
+fn compare_item<T: PartialEq>(
+    id: ItemId,
+    item: Option<&T>,
+    expected: Option<&T>,
+) -> Result<(), InvalidRead> {
+    match (item, expected) {
+        (None, Some(_)) => Err(InvalidRead::UnreadableItem(id)),
+        (Some(_), None) => Err(InvalidRead::UnlistedItem(id)),
+        _ if item != expected => Err(InvalidRead::InconsistentItem(id)),
+        _ => Ok(()),
     }
-    Ok(state)
 }

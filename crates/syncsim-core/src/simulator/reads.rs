@@ -1,5 +1,8 @@
 //! The read steps of a plan, which the `view` oracle judges.
 
+use std::collections::VecDeque;
+
+use super::operation::Continuation;
 use super::pending::{Cause, Input};
 use super::simulation::{Abort, Simulation};
 use super::world::World;
@@ -20,26 +23,33 @@ impl<E: Engine> Simulation<'_, E> {
         let client = self.world.get_client_id(process);
         let pending_count = &mut self.world.processes[process].pending_read_count;
         *pending_count = message_count.max(*pending_count);
-        for notebook in self.list_notebooks(client) {
-            let item_count = self.record_notebook_read(process, notebook)?;
-            self.world.record_trace(process, || TraceEvent::Read {
-                notebook,
-                item_count,
-            });
-        }
-        Ok(())
+        self.record_reads(process, self.list_notebooks(client).into(), true)
     }
 
-    /// Reads one notebook for the `view` oracle, and returns the number of its items.
-    pub(super) fn record_notebook_read(
+    /// Reads `notebooks` for the `view` oracle. The reads of a step appear in the trace.
+    pub(super) fn record_reads(
         &mut self,
         process: ProcessIndex,
-        notebook: NotebookId,
-    ) -> Result<u32, Abort> {
-        let state = self.read_notebook(process, notebook)?;
-        let reader = self.world.create_reader(process, notebook);
-        self.view_log.record_notebook::<E::Model>(reader, &state);
-        Ok(state.len() as u32)
+        mut notebooks: VecDeque<NotebookId>,
+        is_step: bool,
+    ) -> Result<(), Abort> {
+        while let Some(&notebook) = notebooks.front() {
+            let Some(state) = self.try_read_current_state(process, notebook)? else {
+                (self.world)
+                    .set_continuation(process, Continuation::RecordReads { notebooks, is_step });
+                break;
+            };
+            notebooks.pop_front();
+            let reader = self.world.create_reader(process, notebook);
+            self.view_log.record_notebook::<E::Model>(reader, &state);
+            if is_step {
+                self.world.record_trace(process, || TraceEvent::Read {
+                    notebook,
+                    item_count: state.len() as u32,
+                });
+            }
+        }
+        Ok(())
     }
 }
 

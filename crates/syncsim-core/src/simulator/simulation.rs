@@ -110,9 +110,10 @@ impl<'a, E: Engine> Simulation<'a, E> {
     }
 
     pub(super) fn run_until(&mut self, deadline: VirtualTime) -> Result<(), Abort> {
-        self.world
-            .queue
-            .push(deadline, Pending::from_kind(PendingKind::Deadline));
+        self.world.queue.push(
+            deadline.max(self.world.now),
+            Pending::from_kind(PendingKind::Deadline),
+        );
         self.run_events()
     }
 
@@ -280,13 +281,17 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return Err(self.report_exceeded_limit(process, cause));
         }
         let world = &mut self.world;
+        if world.processes[process].operation.is_some() && world.hold_input(process, input, cause) {
+            return Ok(());
+        }
         let event = match input {
+            Input::Operation(id, event) => return self.handle_operation_event(process, id, event),
             Input::Message {
                 connection,
                 payload,
                 is_copy,
             } => return self.handle_message(process, connection, payload, is_copy, cause),
-            Input::Edit(step_index) => return self.apply_edit(process, step_index, cause),
+            Input::Edit(step_index) => return self.apply_edit(process, step_index, cause, None),
             Input::Read { message_count } => return self.apply_read(process, message_count),
             Input::Timer(timer) => return self.handle_timer(process, timer, cause),
             Input::Readable(connection) => {

@@ -46,6 +46,7 @@ pub(super) struct RunningHandler {
     pub(super) cause: Cause,
     /// No crash is triggered during a read, because its edit has already been recorded.
     pub(super) is_read: bool,
+    pub(super) is_edit: bool,
     pub(super) output: HandlerOutput,
     choice_counts: [u32; 6],
 }
@@ -228,6 +229,7 @@ impl World {
             process,
             cause,
             is_read: handler == Handler::Read,
+            is_edit: handler == Handler::Edit,
             output: HandlerOutput::default(),
             choice_counts: [0; 6],
         };

@@ -1,14 +1,15 @@
 //! The traits of an async engine, and their adapter to the sans-I/O boundary.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use super::executor::AsyncNode;
+use super::operation::{Call, OperationRunner};
 use super::spawn_checked;
 use crate::model::{Model, NotebookState};
 use crate::{
-    BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine, EngineError,
-    EngineOptions, EngineResult, Event, ItemId, Node, NotebookId,
+    BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine, EngineOptions,
+    EngineResult, Event, ItemId, Node, NotebookId,
 };
 
 /// The async counterpart of [`Engine`]. No future needs to be `Send`.
@@ -35,10 +36,16 @@ pub trait AsyncEngine: Sized + 'static {
 
 /// The async counterpart of [`Client`].
 ///
-/// A read may wait for other tasks, but not for a timer, a message or a sync.
+/// A read may wait for timers, storage and locks, but not for the network. Meanwhile the client gets
+/// no message, edit or other read.
 pub trait AsyncClient<M: Model>: 'static {
+    /// Whether `apply_edit` may wait as a read does. The edit must then be visible when the future
+    /// completes, so spawn a task for whatever needs the network.
+    const EDITS_MAY_WAIT: bool = false;
+
     /// Applies a user's edit in a task of its own. The edit refers to the visible state at the time
-    /// of the call, so apply it before waiting for a timer, a message or a sync.
+    /// of the call. Without [`Self::EDITS_MAY_WAIT`], apply it before waiting for a timer, a message
+    /// or a sync.
     fn apply_edit(
         &self,
         notebook: NotebookId,
@@ -112,7 +119,11 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
             task_slot.spawn_waiting_edits();
             Ok(())
         })?;
-        Ok(AsyncClientNode { node, slot })
+        Ok(AsyncClientNode {
+            node,
+            slot,
+            operations: OperationRunner::default(),
+        })
     }
 
     fn start_backend(
@@ -152,30 +163,23 @@ impl<E: AsyncEngine> ClientSlot<E> {
 pub struct AsyncClientNode<E: AsyncEngine> {
     node: AsyncNode,
     slot: Rc<ClientSlot<E>>,
+    operations: OperationRunner,
 }
 
 impl<E: AsyncEngine> AsyncClientNode<E> {
     fn run_read<T: Default + 'static>(
-        &self,
+        &mut self,
         context: &mut Context<'_>,
+        call: Call,
         read: impl AsyncFnOnce(&E::Client) -> EngineResult<T> + 'static,
     ) -> EngineResult<T> {
         let Some(client) = self.slot.client.get().cloned() else {
             return Ok(T::default());
         };
-        let output = Rc::new(Cell::new(None));
-        let task_output = Rc::clone(&output);
-        self.node.run_task(context, async move {
-            task_output.set(Some(read(&client).await?));
-            Ok(())
-        })?;
-        output.take().ok_or_else(|| {
-            EngineError::with_kind(
-                "read_stalled",
-                "a read of the visible state waited for a timer, a message or a sync, perhaps \
-                 behind a lock; it must complete from the client's memory and storage",
-            )
-        })
+        // The simulator judges an error of a read, which a partial cache may excuse.
+        let future = async move { Ok(read(&client).await) };
+        let output = (self.operations).run_operation(&self.node, context, call, future)?;
+        output.unwrap_or_else(|| Ok(T::default()))
     }
 }
 
@@ -194,8 +198,16 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         edit: &<E::Model as Model>::Edit,
     ) -> EngineResult<()> {
         let slot = Rc::clone(&self.slot);
-        if slot.client.get().is_none() {
-            context.report_queued_edit(id);
+        match slot.client.get().cloned() {
+            None => context.report_queued_edit(id),
+            Some(client) if E::Client::EDITS_MAY_WAIT => {
+                let edit = edit.clone();
+                let future = async move { client.apply_edit(notebook, id, edit).await };
+                let operations = &mut self.operations;
+                return (operations.run_operation(&self.node, context, Call::ApplyEdit, future))
+                    .map(drop);
+            }
+            Some(_) => {}
         }
         (slot.waiting_edits.borrow_mut()).push((notebook, id, edit.clone()));
         self.node.run_task(context, async move {
@@ -209,7 +221,7 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        self.run_read(context, async move |client| {
+        self.run_read(context, Call::ListItems(notebook), async move |client| {
             client.list_items(notebook).await
         })
     }
@@ -220,9 +232,11 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<<E::Model as Model>::Item>> {
-        self.run_read(context, async move |client| {
-            client.read_item(notebook, item).await
-        })
+        self.run_read(
+            context,
+            Call::ReadItem(notebook, item),
+            async move |client| client.read_item(notebook, item).await,
+        )
     }
 
     fn read_notebook(
@@ -230,7 +244,7 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<E::Model>> {
-        self.run_read(context, async move |client| {
+        self.run_read(context, Call::ReadNotebook(notebook), async move |client| {
             client.read_notebook(notebook).await
         })
     }

@@ -32,6 +32,7 @@
 mod adapter;
 mod connection;
 mod executor;
+mod operation;
 mod reactor;
 mod request;
 pub mod storage;

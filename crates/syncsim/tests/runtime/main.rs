@@ -1,6 +1,7 @@
 //! The async API, on the real simulator.
 
 mod script;
+mod waiting;
 
 use std::time::Duration;
 

@@ -82,21 +82,15 @@ impl AsyncClient<RowModel> for EmptyClient {
     }
 }
 
-/// Returns the log, or the violation. The times of `steps` are in milliseconds. A message takes
-/// 10 ms and a sync 5 ms.
-pub fn run_script(
-    steps: Vec<(u64, Action)>,
-    start_client: impl AsyncFn() -> EngineResult<()> + 'static,
-    run_backend: impl AsyncFn() -> EngineResult<()> + 'static,
-) -> Result<Vec<(u64, String)>, Box<Violation>> {
-    let has_edit = steps.iter().any(|(_, action)| action.get_edit().is_some());
+/// Returns a plan for one client. The times of `steps` are in milliseconds.
+pub fn create_plan(steps: Vec<(u64, Action)>) -> Plan {
     let steps = steps.into_iter().zip(0..).map(|((at, action), id)| Step {
         id: StepId(id),
         at: VirtualDuration::from_millis(at).into(),
         action,
         process: None,
     });
-    let plan = Plan {
+    Plan {
         version: PLAN_VERSION,
         seed: Seed(1),
         clients: vec![ClientPlan {
@@ -111,7 +105,18 @@ pub fn run_script(
         },
         event_limit: 100_000,
         topology: None,
-    };
+    }
+}
+
+/// Returns the log, or the violation. The times of `steps` are in milliseconds. A message takes
+/// 10 ms and a sync 5 ms.
+pub fn run_script(
+    steps: Vec<(u64, Action)>,
+    start_client: impl AsyncFn() -> EngineResult<()> + 'static,
+    run_backend: impl AsyncFn() -> EngineResult<()> + 'static,
+) -> Result<Vec<(u64, String)>, Box<Violation>> {
+    let has_edit = steps.iter().any(|(_, action)| action.get_edit().is_some());
+    let plan = create_plan(steps);
     let engine = AsyncAdapter::new(Script(start_client, run_backend));
     let outcome = execute_plan(&engine, &plan, Box::new(NullObserver)).outcome;
     let log = LOG.take();

@@ -5,7 +5,7 @@ import type { NotebookId } from "../models.js";
 import { ObjectEntries } from "./channel.js";
 import type { EditRequest, ReadRequest } from "./protocol.js";
 import type { Realm } from "./realm.js";
-import { findDefinition, type SourceFrame } from "./stack.js";
+import { findDefinition } from "./stack.js";
 
 type AnyClient = Client<unknown, unknown> & CustomClient;
 
@@ -47,7 +47,7 @@ export class ClientDriver {
   readonly #realm: Realm;
   #client: AnyClient | undefined;
   #isCustom = false;
-  #lastReader: "listItems" | "readItem" | "readState" = "listItems";
+  #lastMethod: "applyEdit" | "listItems" | "readItem" | "readState" = "listItems";
   readonly #queuedEdits: EditRequest[] = [];
 
   constructor(realm: Realm) {
@@ -66,21 +66,24 @@ export class ClientDriver {
       }
     }
     this.#client = client as AnyClient;
-    for (const request of this.#queuedEdits.splice(0)) this.applyEdit(request);
+    for (const request of this.#queuedEdits.splice(0)) void this.applyEdit(request);
   }
 
-  applyEdit(request: EditRequest): void {
+  /** Returns a promise only if the runner must wait for it. */
+  applyEdit(request: EditRequest): Promise<void> | undefined {
     const client = this.#client;
     if (!client) {
       this.#realm.runtime.emitEffect({ type: "report_queued_edit", edit: request.edit });
       this.#queuedEdits.push(request);
-      return;
+      return undefined;
     }
     const edit = this.#realm.importJson(convertEdit(request));
+    this.#lastMethod = "applyEdit";
     // An engine cannot suppress this failure with an `unhandledrejection` listener.
-    (async () => client.applyEdit(request.notebook, edit))().catch((error: unknown) =>
-      this.#realm.runtime.fail(error),
+    const completion = (async () => client.applyEdit(request.notebook, edit))().catch(
+      (error: unknown) => this.#realm.runtime.fail(error),
     );
+    return client.editsMayWait ? completion : undefined;
   }
 
   async read(request: ReadRequest): Promise<unknown> {
@@ -92,20 +95,21 @@ export class ClientDriver {
     return new ObjectEntries(ids.map((id, index) => [String(id), items[index]]));
   }
 
-  /** Returns the definition of the method that the latest read called last. */
-  findLastReader(): SourceFrame | undefined {
-    return this.#client && findDefinition(Reflect.get(this.#client, this.#lastReader));
+  /** Returns the name and the source line of the client's method that was called last. */
+  describeLastCall(): string {
+    const frame = this.#client && findDefinition(Reflect.get(this.#client, this.#lastMethod));
+    return `\`${this.#lastMethod}\`${frame ? ` at ${frame.location}` : ""}`;
   }
 
   async #listItems(notebook: NotebookId): Promise<number[]> {
     if (!this.#client) return [];
-    this.#lastReader = "listItems";
+    this.#lastMethod = "listItems";
     return this.#isCustom ? [STATE_ITEM] : [...(await this.#client.listItems(notebook))];
   }
 
   async #readItem(notebook: NotebookId, id: number): Promise<unknown> {
     if (!this.#client) return null;
-    this.#lastReader = this.#isCustom ? "readState" : "readItem";
+    this.#lastMethod = this.#isCustom ? "readState" : "readItem";
     return this.#isCustom
       ? copyAsJson("the result of readState", await this.#client.readState(notebook))
       : copyAsJson("the result of readItem", await this.#client.readItem(notebook, id));

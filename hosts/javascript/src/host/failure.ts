@@ -6,7 +6,7 @@ import { readBundleLine } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { findMissingApi, type MissingApi } from "./missing-api.js";
 import type { Failure } from "./protocol.js";
-import { describeFrame, mapStack, type SourceFrame } from "./stack.js";
+import { describeFrame, mapStack } from "./stack.js";
 
 /** The use of an API that the simulation does not have. */
 export class UnsupportedError extends Error {
@@ -33,11 +33,9 @@ export function isUnsupported(thrown: unknown): boolean {
   );
 }
 
-/** `fallbackFrame` is the location if the stack of `thrown` has no frame of the engine. */
-export function describeFailure(thrown: unknown, fallbackFrame?: SourceFrame): Failure {
+export function describeFailure(thrown: unknown): Failure {
   const error = Object(thrown) as Partial<Error>;
   const frames = mapStack(getStack(error));
-  if (frames.length === 0 && fallbackFrame) frames.push(fallbackFrame);
   const name = error.name ?? "exception";
   const api = findApiOfError(error);
   const message = api

@@ -86,6 +86,8 @@ export type Effect =
   | { type: "sync_blocking"; scope: SyncScope }
   | { type: "acknowledge_edit"; edit: EditId; level: AcknowledgementLevel }
   | { type: "reject_edit" | "report_queued_edit"; edit: EditId }
+  | { type: "defer_operation"; description: string }
+  | { type: "complete_operation" }
   | { type: "record_edit"; edit: EditId; data: unknown }
   | { type: "assert_always" | "assert_sometimes"; name: string; condition: boolean }
   | { type: "log"; message: string };

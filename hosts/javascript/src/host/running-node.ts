@@ -3,7 +3,15 @@
 import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
 import { ClientDriver, copyAsJson } from "./client-driver.js";
 import { serveHttp } from "./network/http-server.js";
-import type { Frame, NodeRequest, ReadRequest, Response, StartRequest } from "./protocol.js";
+import { OperationRunner } from "./operations.js";
+import type {
+  EditRequest,
+  Frame,
+  NodeRequest,
+  ReadRequest,
+  Response,
+  StartRequest,
+} from "./protocol.js";
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
 import { loadSharedGlobal } from "./web/shared.js";
@@ -17,6 +25,7 @@ export class RunningNode {
   readonly #runtime: Runtime;
   readonly #realm: Realm;
   readonly #driver: ClientDriver;
+  readonly #operations: OperationRunner;
   readonly #options: EngineOptions;
 
   constructor(request: Frame & StartRequest, { options, isOrdered }: Configuration) {
@@ -24,6 +33,7 @@ export class RunningNode {
     this.#runtime.setFrame(request);
     this.#realm = new Realm(this.#runtime, request, isOrdered);
     this.#driver = new ClientDriver(this.#realm);
+    this.#operations = new OperationRunner(this.#runtime);
     this.#options = this.#realm.importJson(options);
   }
 
@@ -45,7 +55,7 @@ export class RunningNode {
           runtime.globalEvents.dispatchEvent(new Event(request.is_online ? "online" : "offline"));
         });
       case "apply_edit":
-        return runtime.runHandler(id, () => this.#driver.applyEdit(request));
+        return this.#applyEdit(id, request);
       case "list_items":
       case "read_item":
       case "read_notebook":
@@ -59,10 +69,19 @@ export class RunningNode {
   }
 
   #read(id: number, request: ReadRequest): Promise<Response> {
-    return this.#runtime.runQuery(id, {
-      subject: "a read of the client's state",
+    const item = request.type === "read_item" ? request.item : "";
+    return this.#operations.runOperation(id, {
+      key: `${request.type} ${request.notebook} ${item}`,
       run: () => this.#driver.read(request),
-      findPendingFrame: () => this.#driver.findLastReader(),
+      describe: () => this.#driver.describeLastCall(),
+    });
+  }
+
+  #applyEdit(id: number, request: EditRequest): Promise<Response> {
+    return this.#operations.runOperation(id, {
+      key: `${request.type} ${request.edit}`,
+      run: () => this.#driver.applyEdit(request),
+      describe: () => this.#driver.describeLastCall(),
     });
   }
 

@@ -9,7 +9,7 @@ import { describeFailure, isUnsupported, UnsupportedError } from "./failure.js";
 import { pendingRequestId } from "./hang.js";
 import type { Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
-import { mapLoggedFrames, type SourceFrame } from "./stack.js";
+import { mapLoggedFrames } from "./stack.js";
 import { type Task, TaskQueue } from "./task-queue.js";
 
 /** A computation that must have its result without virtual time passing. */
@@ -17,8 +17,6 @@ export interface Query {
   /** Names the computation in an error message. */
   subject: string;
   run: () => unknown;
-  /** Returns the engine's function that the computation is waiting for. */
-  findPendingFrame?: () => SourceFrame | undefined;
 }
 
 /** The effects whose answer comes in a later handler. */
@@ -100,7 +98,7 @@ export class Runtime {
     });
     if (!outcome) {
       const error = this.#waitError ?? createWaitError(query);
-      this.#failure ??= describeFailure(error, query.findPendingFrame?.());
+      this.#failure ??= describeFailure(error);
     }
     this.#query = this.#waitError = undefined;
     return { ...response, ...outcome, error: this.#failure };

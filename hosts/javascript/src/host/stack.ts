@@ -40,10 +40,17 @@ function mapFrame(text: string): SourceFrame | undefined {
   return line ? createFrame(functionName, Number(line), Number(column)) : undefined;
 }
 
+/** By the text of the function, because a search reads the whole bundle. */
+const definitions = new Map<string, SourceFrame | undefined>();
+
 /** Returns the start of the definition of a function of the engine. */
 export function findDefinition(engineFunction: { name: string }): SourceFrame | undefined {
-  const position = findBundlePosition(Function.prototype.toString.call(engineFunction));
-  return position && createFrame(engineFunction.name, ...position);
+  const text = Function.prototype.toString.call(engineFunction);
+  if (!definitions.has(text)) {
+    const position = findBundlePosition(text);
+    definitions.set(text, position && createFrame(engineFunction.name, ...position));
+  }
+  return definitions.get(text);
 }
 
 /** Returns the frames of `stack` that are in the project's sources or dependencies. */

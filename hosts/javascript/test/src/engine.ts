@@ -59,7 +59,7 @@ export default defineEngine({
         setTimeout(() => (isTouched = false), 1000);
       },
       async readState() {
-        if (misuse === "slow_read") await new Promise((resolve) => setTimeout(resolve));
+        if (misuse === "remote_read") await fetch("/empty");
         if (misuse === "blocked_read") await new Promise(() => undefined);
         if (misuse === "map_in_state") return { cards: new Map() };
         if (misuse === "iterator_in_state")

@@ -54,7 +54,7 @@ function startBackend(node: BackendNode): void {
   });
 }
 
-function startClient(node: ClientNode<"defect">): NotebookClient {
+function startClient(node: ClientNode<"defect" | "waits">): NotebookClient {
   const { storage } = node;
   const { defect } = node.options;
   const readRecords = (prefix: string) =>
@@ -93,8 +93,14 @@ function startClient(node: ClientNode<"defect">): NotebookClient {
   addEventListener("offline", exchangeRecords);
   handleTimer();
 
+  const shouldWait = node.options.waits === "true";
+  const sleep = () => new Promise((resolve) => setTimeout(resolve, 1));
+  const delayResult = <Value>(value: Value) => (shouldWait ? sleep().then(() => value) : value);
+
   return {
+    editsMayWait: shouldWait,
     async applyEdit(notebook, edit) {
+      if (shouldWait) await sleep();
       if (defect === "error" || edit.kind !== "create_note") throw new Error("injected error");
       node.assertAlways("no_defect", defect !== "assertion");
       const key = `${notebook}/${edit.note}`;
@@ -106,13 +112,13 @@ function startClient(node: ClientNode<"defect">): NotebookClient {
     },
     listItems(notebook) {
       const notes = readRecords(`${notebook}/`).map(([key]) => Number(key.split("/")[1]));
-      return defect === "extra_note" ? [...notes, EXTRA_NOTE] : notes;
+      return delayResult(defect === "extra_note" ? [...notes, EXTRA_NOTE] : notes);
     },
     readItem(notebook, note) {
       const title = note === EXTRA_NOTE ? "extra" : storage.getText(`${notebook}/${note}`);
       if (title === undefined) return undefined;
       const suffix = defect === "unsettled" ? String(replyCount) : "";
-      return { title: title + suffix, tags: [], counter: 0, parent: null, body: "" };
+      return delayResult({ title: title + suffix, tags: [], counter: 0, parent: null, body: "" });
     },
   };
 }
@@ -120,7 +126,7 @@ function startClient(node: ClientNode<"defect">): NotebookClient {
 export default defineEngine({
   name: "conformance",
   model: "notebook",
-  options: { defect: "" },
+  options: { defect: "", waits: "" },
   contract: {
     transportMode: "unordered",
     editKinds: ["create_note"],

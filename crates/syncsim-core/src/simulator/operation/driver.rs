@@ -1,0 +1,112 @@
+//! Continuing an operation when the engine has completed it.
+
+use super::{Continuation, MAX_OPERATION_TIME, Progress};
+use crate::engine::Engine;
+use crate::index::ProcessIndex;
+use crate::result::HarnessErrorReason;
+use crate::simulator::pending::{OperationEvent, Pending, PendingKind};
+use crate::simulator::simulation::{Abort, Simulation};
+use crate::time::VirtualDuration;
+
+/// How often an oracle looks whether an operation of the plan has ended.
+const POLL_INTERVAL: VirtualDuration = VirtualDuration::from_millis(10);
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Handles an `Input::Operation`, unless the operation `id` has ended.
+    #[cold]
+    pub(in crate::simulator) fn handle_operation_event(
+        &mut self,
+        process: ProcessIndex,
+        id: u32,
+        event: OperationEvent,
+    ) -> Result<(), Abort> {
+        let operation = self.world.processes[process].operation.as_deref_mut();
+        let Some(operation) = operation.filter(|operation| operation.id == id) else {
+            return Ok(());
+        };
+        match event {
+            OperationEvent::Completed => self.resume_operation(process),
+            OperationEvent::Timeout => self.check_operation_time(process),
+            OperationEvent::IsolationEnd(tag) if tag == operation.attempt.tag => {
+                operation.attempt.is_isolated = false;
+                let held_inputs = std::mem::take(&mut operation.held_inputs);
+                self.world.return_inputs(process, held_inputs);
+                self.advance_device(process)
+            }
+            OperationEvent::IsolationEnd(_) => Ok(()),
+        }
+    }
+
+    /// Repeats `read` until the engine does not defer it, and runs the world in between. Only the
+    /// oracles call it, from outside the event loop.
+    pub(in crate::simulator) fn wait_for_read<T>(
+        &mut self,
+        process: ProcessIndex,
+        read: impl Fn(&mut Self) -> Result<Option<T>, Abort>,
+    ) -> Result<T, Abort> {
+        while self.world.processes[process].operation.is_some() {
+            self.resume_timers();
+            self.run_until(self.world.now + POLL_INTERVAL)?;
+        }
+        loop {
+            if let Some(value) = read(self)? {
+                self.finish_operation(process)?;
+                return Ok(value);
+            }
+            self.world.set_continuation(process, Continuation::Observe);
+            self.resume_timers();
+            self.run_events()?;
+        }
+    }
+
+    fn resume_operation(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        let operation = self.world.get_operation(process);
+        operation.progress = Progress::Resumed;
+        match (operation.continuation.take()).expect("a deferred call has a continuation") {
+            Continuation::PrepareEdit { step_index, cause } => {
+                self.resume_edit(process, step_index, cause)?;
+            }
+            Continuation::FinishEdit(notebook) => self.finish_edit(process, notebook)?,
+            Continuation::RecordReads { notebooks, is_step } => {
+                self.record_reads(process, notebooks, is_step)?;
+            }
+            Continuation::Observe => {
+                let deadline = Pending::from_kind(PendingKind::Deadline);
+                self.world.queue.push(self.world.now, deadline);
+                return Ok(());
+            }
+        }
+        self.finish_operation(process)
+    }
+
+    /// Ends the operation of `process`, unless it has none or the engine has deferred another call.
+    fn finish_operation(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        if self.world.processes[process].operation.is_none()
+            || self.world.is_operation_deferred(process)
+        {
+            return Ok(());
+        }
+        self.world.end_operation(process);
+        self.advance_device(process)
+    }
+
+    fn check_operation_time(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let now = world.now;
+        let operation = world.get_operation(process);
+        let id = operation.id;
+        let started_at = operation.started_at;
+        let client = world.get_client_id(process);
+        if !(world.activity).has_run_for(client, started_at, now, MAX_OPERATION_TIME) {
+            world.schedule_operation_timeout(process, id);
+            return Ok(());
+        }
+        let node = world.get_node_id(process);
+        let description = &world.get_operation(process).description;
+        let message = format!(
+            "{description} of {node} began at {started_at} and did not complete within \
+             {MAX_OPERATION_TIME}; it may wait for timers, storage and locks, but not for the network"
+        );
+        Err(Abort::from_reason(HarnessErrorReason::Unsupported, message))
+    }
+}

@@ -1,0 +1,267 @@
+//! Reads and edits that wait for timers, storage or locks.
+//!
+//! A client defers such an operation and completes it in a later handler. Meanwhile it gets only its
+//! timers and syncs; its messages, edits and reads are held. So no two operations overlap, and to the
+//! oracles each is still one point in time. This file has the state, and `driver` calls the engine.
+//!
+//! A timer or sync that a read did not cause may change the state after the read has looked at it.
+//! Such a read is *disturbed*, and is repeated, because an edit's offsets must fit the current state.
+
+mod driver;
+
+use std::any::Any;
+use std::collections::VecDeque;
+
+use serde::Serialize;
+
+use super::context::Context;
+use super::pending::{Cause, Input, OperationEvent};
+use super::world::World;
+use crate::id::NotebookId;
+use crate::index::ProcessIndex;
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// The longest running time of one edit, or of all attempts to read one notebook.
+const MAX_OPERATION_TIME: VirtualDuration = VirtualDuration::from_secs(60);
+
+/// What the simulator continues with when an operation has completed.
+pub(super) enum Continuation {
+    /// Reads the notebook, and hands over the edit of this step.
+    PrepareEdit { step_index: u32, cause: Cause },
+    /// The engine has applied an edit of this notebook.
+    FinishEdit(NotebookId),
+    /// Reads these notebooks for the `view` oracle.
+    RecordReads {
+        notebooks: VecDeque<NotebookId>,
+        is_step: bool,
+    },
+    /// Returns from the event loop to an oracle.
+    Observe,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// The engine has deferred a call.
+    Waiting,
+    /// The engine has completed it, and an `OperationEvent::Completed` is queued.
+    Completed,
+    /// The simulator may call the engine.
+    Resumed,
+}
+
+/// One attempt to read a notebook.
+struct Attempt {
+    index: u32,
+    /// See `Cause::get_read_tag`.
+    tag: u16,
+    started_at: VirtualTime,
+    is_disturbed: bool,
+    /// Whether timers and syncs that would disturb it are held too.
+    is_isolated: bool,
+    /// The encoded result of the previous attempt.
+    previous_result: Vec<u8>,
+}
+
+/// It lasts from the first deferred call until nothing continues it.
+pub(super) struct Operation {
+    id: u32,
+    progress: Progress,
+    continuation: Option<Continuation>,
+    /// The engine's description of the latest deferred call.
+    description: String,
+    started_at: VirtualTime,
+    attempt: Attempt,
+    held_inputs: VecDeque<(Input, Cause)>,
+    /// The `LoadedItems` of a notebook that is read item by item.
+    pub(super) loaded_items: Option<Box<dyn Any>>,
+}
+
+impl Attempt {
+    fn new(tag: u16, started_at: VirtualTime) -> Self {
+        Self {
+            index: 0,
+            tag,
+            started_at,
+            is_disturbed: false,
+            is_isolated: false,
+            previous_result: Vec::new(),
+        }
+    }
+}
+
+/// Reads and edits that wait.
+impl Context<'_> {
+    /// Declares that the running read or `apply_edit` must wait for a timer, a sync or a lock. The
+    /// client gets no message, edit or read until it calls [`Context::complete_operation`].
+    ///
+    /// The result of a deferred read is ignored. After the completion the client is read again: by
+    /// the same call, or by `read_notebook`. A wait of 60 s is the harness error `unsupported`, whose
+    /// message has `description`.
+    pub fn defer_operation(&mut self, description: &str) {
+        let world = &mut *self.world;
+        if !world.handler.is_read && !world.handler.is_edit {
+            return self.report_misuse(
+                "invalid_deferral",
+                format_args!("deferred {description:?} outside a read or an edit"),
+            );
+        }
+        let process = world.handler.process;
+        if world.processes[process].operation.is_none() {
+            world.begin_operation(process);
+        }
+        let operation = world.get_operation(process);
+        operation.progress = Progress::Waiting;
+        description.clone_into(&mut operation.description);
+    }
+
+    /// Declares that the deferred edit is visible, or that the deferred read can be answered.
+    pub fn complete_operation(&mut self) {
+        let world = &mut *self.world;
+        let process = world.handler.process;
+        match world.processes[process].operation.as_deref_mut() {
+            Some(operation) if operation.progress == Progress::Waiting => {
+                operation.progress = Progress::Completed;
+                let completed = Input::Operation(operation.id, OperationEvent::Completed);
+                world.schedule_input(world.now, process, Cause::default(), completed);
+            }
+            _ => self.report_misuse(
+                "invalid_deferral",
+                format_args!("completed an operation, but none is deferred"),
+            ),
+        }
+    }
+}
+
+impl World {
+    /// Returns whether the latest read or edit of `process` was deferred and has not been resumed.
+    #[inline]
+    pub(super) fn is_operation_deferred(&self, process: ProcessIndex) -> bool {
+        (self.processes[process].operation.as_ref())
+            .is_some_and(|operation| operation.progress != Progress::Resumed)
+    }
+
+    /// Returns the tag for the cause of the next read of `process`.
+    #[inline]
+    pub(super) fn get_read_tag(&self, process: ProcessIndex) -> u16 {
+        match &self.processes[process].operation {
+            Some(operation) => operation.attempt.tag,
+            None => self.create_read_tag(),
+        }
+    }
+
+    /// Call it after a deferred call.
+    pub(super) fn set_continuation(&mut self, process: ProcessIndex, continuation: Continuation) {
+        self.get_operation(process).continuation = Some(continuation);
+    }
+
+    /// Returns true if `input` waits for the end of the operation of `process`.
+    #[cold]
+    pub(super) fn hold_input(&mut self, process: ProcessIndex, input: Input, cause: Cause) -> bool {
+        if matches!(input, Input::Timer(timer) if self.timers.get(timer).is_none()) {
+            return false;
+        }
+        let operation = self.get_operation(process);
+        let attempt = &mut operation.attempt;
+        let is_foreign = cause.get_read_tag() != attempt.tag;
+        let is_sync = |input: &Input| matches!(input, Input::SyncCompleted { .. });
+        let is_held = match input {
+            Input::Operation(..) => false,
+            Input::Timer(_) | Input::SyncCompleted { .. } => {
+                let mut held_inputs = operation.held_inputs.iter();
+                let is_held = attempt.is_isolated
+                    && (is_foreign
+                        || is_sync(&input) && held_inputs.any(|(held, _)| is_sync(held)));
+                attempt.is_disturbed |= is_foreign && !is_held;
+                is_held
+            }
+            _ => true,
+        };
+        if is_held {
+            operation.held_inputs.push_back((input, cause));
+        }
+        is_held
+    }
+
+    /// Returns true if `state`, which `process` has just returned, is its current state. Otherwise
+    /// it begins another attempt.
+    pub(super) fn accept_read(&mut self, process: ProcessIndex, state: &impl Serialize) -> bool {
+        let now = self.now;
+        let next_attempt = Attempt::new(self.create_read_tag(), now);
+        let Some(operation) = self.processes[process].operation.as_deref_mut() else {
+            return true;
+        };
+        let attempt = std::mem::replace(&mut operation.attempt, next_attempt);
+        if attempt.is_disturbed {
+            let result = postcard::to_stdvec(state).expect("a model's items serialize");
+            // A read that waits for a periodic timer is always disturbed.
+            if attempt.index < 2 || result != attempt.previous_result {
+                operation.attempt.index = attempt.index + 1;
+                operation.attempt.previous_result = result;
+                if attempt.index == 0 {
+                    self.isolate_attempt(process, now - attempt.started_at);
+                }
+                return false;
+            }
+        }
+        operation.started_at = now;
+        true
+    }
+
+    /// Ends the operation of `process`, if it has one, and returns what it has held to the inbox.
+    /// An edit that the engine has not received comes first.
+    pub(super) fn end_operation(&mut self, process: ProcessIndex) {
+        let Some(mut operation) = self.processes[process].operation.take() else {
+            return;
+        };
+        if let Some(Continuation::PrepareEdit { step_index, cause }) = operation.continuation {
+            (operation.held_inputs).push_front((Input::Edit(step_index), cause));
+        }
+        self.return_inputs(process, operation.held_inputs);
+    }
+
+    fn return_inputs(&mut self, process: ProcessIndex, mut inputs: VecDeque<(Input, Cause)>) {
+        let inbox = &mut self.processes[process].inbox;
+        inputs.append(inbox);
+        *inbox = inputs;
+    }
+
+    fn begin_operation(&mut self, process: ProcessIndex) {
+        let id = self.event_count as u32;
+        self.processes[process].operation = Some(Box::new(Operation {
+            id,
+            progress: Progress::Waiting,
+            continuation: None,
+            description: String::new(),
+            started_at: self.now,
+            attempt: Attempt::new(self.handler.cause.get_read_tag(), self.now),
+            held_inputs: VecDeque::new(),
+            loaded_items: None,
+        }));
+        self.schedule_operation_timeout(process, id);
+    }
+
+    fn schedule_operation_timeout(&mut self, process: ProcessIndex, id: u32) {
+        let timeout = Input::Operation(id, OperationEvent::Timeout);
+        self.schedule_timeout(MAX_OPERATION_TIME, process, Cause::default(), timeout);
+    }
+
+    /// Delays other timers and syncs, but only for a limited time: the read may be waiting for them.
+    fn isolate_attempt(&mut self, process: ProcessIndex, previous_duration: VirtualDuration) {
+        let end_time = self.now + VirtualDuration(2 * previous_duration.0 + 1);
+        self.activity
+            .record_timer_delay(process, self.now, end_time);
+        let operation = self.get_operation(process);
+        operation.attempt.is_isolated = true;
+        let event = OperationEvent::IsolationEnd(operation.attempt.tag);
+        let input = Input::Operation(operation.id, event);
+        self.schedule_input(end_time, process, Cause::default(), input);
+    }
+
+    fn create_read_tag(&self) -> u16 {
+        (self.event_count as u16).max(1)
+    }
+
+    fn get_operation(&mut self, process: ProcessIndex) -> &mut Operation {
+        (self.processes[process].operation.as_deref_mut()).expect("the process has an operation")
+    }
+}
