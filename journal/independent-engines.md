@@ -66,7 +66,7 @@ Six escapes needed a value, a size or a connection age that no plan had. Three w
 | `subscription_expires` | Long sessions in swarm seeds | 4 of 243 `release` |
 | `optimistic_cycle` | `view: parent_cycle` | 1 of 100 `quick` |
 | `slow_rewrite_loop` | `settlement: endless_activity` for slow loops | 96 of 100 `quick` |
-| `restart_never_confirms` | None | 0 |
+| `restart_never_confirms` | The contract field `resumes_acknowledgements`; without it the check is listed as untested | Not rerun; the same defect in tests/verdicts fails |
 
 The options below were weighed by argument; only the chosen ones were built.
 

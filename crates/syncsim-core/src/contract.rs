@@ -43,6 +43,9 @@ pub struct Contract {
     pub partial_cache: bool,
     /// The checks that are switched off. Every output lists them.
     pub disabled_checks: BTreeSet<Check>,
+    /// Whether a client that has restarted still acknowledges `backend` for, or rejects, each edit
+    /// that it had acknowledged `local`. For that it must store the IDs of edits.
+    pub resumes_acknowledgements: bool,
 }
 
 impl Contract {
@@ -70,6 +73,7 @@ impl Default for Contract {
             fault_points: BTreeSet::new(),
             persistence_delay: VirtualDuration::from_secs(120),
             partial_cache: false,
+            resumes_acknowledgements: false,
             disabled_checks: BTreeSet::new(),
         }
     }
@@ -118,6 +122,8 @@ pub enum Check {
     ImpossibleAcknowledgement,
     /// No timer keeps sending or writing above the idle budget.
     EndlessActivity,
+    /// An edit from before a restart reaches `backend`, if the contract says so.
+    ResumedAcknowledgement,
 }
 
 impl Check {
@@ -130,6 +136,7 @@ impl Check {
         Self::LateAcknowledgement,
         Self::ImpossibleAcknowledgement,
         Self::EndlessActivity,
+        Self::ResumedAcknowledgement,
     ];
 }
 

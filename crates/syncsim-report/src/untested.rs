@@ -140,6 +140,11 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
             _ if missing_checks.contains(&name.as_str()) => continue,
             _ if !engine.contract.is_check_enabled(check) => "switched off by the contract",
             Some(1..) => continue,
+            None if check == Check::ResumedAcknowledgement
+                && !engine.contract.resumes_acknowledgements =>
+            {
+                "needs `resumes_acknowledgements` in the contract"
+            }
             Some(0) => "had nothing to judge",
             None => "not applicable to this model or contract, or never reached",
         };

@@ -36,7 +36,8 @@ export type CheckName =
   | "leaked_state"
   | "late_acknowledgement"
   | "impossible_acknowledgement"
-  | "endless_activity";
+  | "endless_activity"
+  | "resumed_acknowledgement";
 
 export interface ConflictPolicy {
   /** Which of two writes to one field wins. The default is `causal`. */
@@ -85,6 +86,11 @@ export interface Contract<EditKind extends string = string> {
   persistenceDelay?: Duration;
   /** Whether a read before settlement may leave out an item that is not loaded. The default is false. */
   partialCache?: boolean;
+  /**
+   * Whether a client that has restarted still acknowledges `backend` for, or rejects, each edit that
+   * it had acknowledged `local`. The default is false.
+   */
+  resumesAcknowledgements?: boolean;
   /** The checks that are switched off. Every output lists them. The default is none. */
   disabledChecks?: readonly CheckName[];
 }

@@ -53,6 +53,8 @@ pub struct NotesClient {
     replicas: BTreeMap<NotebookId, Replica>,
     connection: ConnectionState,
     receipts: Receipts,
+    /// The edits that were made since this start.
+    new_edits: Vec<EditId>,
     status_connections: StatusConnections,
 }
 
@@ -71,6 +73,7 @@ impl NotesClient {
             .collect();
         let mut client = Self {
             defect,
+            new_edits: Vec::new(),
             journal,
             replicas,
             connection: ConnectionState::Disconnected,
@@ -194,7 +197,9 @@ impl NotesClient {
         let outbox = &self.get_replica(operation.notebook).outbox;
         let is_own_edit = outbox.iter().any(|pending| pending.id == operation.id);
         (self.receipts).schedule_receipt(context, &operation, is_own_edit, self.defect);
-        if is_own_edit {
+        let is_forgotten = self.defect == Defect::RecoveredEditsNotAcknowledged
+            && !self.new_edits.contains(&operation.id);
+        if is_own_edit && !is_forgotten {
             context.acknowledge_edit(operation.id, AcknowledgementLevel::Backend);
         }
         // No sync is needed: a crash also sets the cursor back, so the backend sends this again.
@@ -307,6 +312,7 @@ impl Client<NotebookModel> for NotesClient {
         self.save_record(context, Record::Local(operation.clone()))?;
         context.sync_blocking(syncsim::SyncScope::All);
         // From here on, syncsim requires the edit to survive a crash of this device.
+        self.new_edits.push(id);
         match self.defect {
             Defect::LocalNeverAcknowledged => {}
             Defect::AcknowledgedAfterBurst => {

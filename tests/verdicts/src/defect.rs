@@ -43,6 +43,8 @@ pub enum Defect {
     // Acknowledgements and reads before settlement.
     /// The outbox is never stored, and no edit is acknowledged `local`.
     LocalNeverAcknowledged,
+    /// An edit that is recovered from the outbox is never acknowledged `backend`.
+    RecoveredEditsNotAcknowledged,
     /// An edit is acknowledged `local` only if the client is connected.
     LocalNeedsConnection,
     /// No defect: an edit is synced, and acknowledged `local` after the edits that wait behind it.

@@ -48,6 +48,8 @@ impl Engine for NotesEngine {
         Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
+            // The outbox stores the IDs of edits.
+            resumes_acknowledgements: true,
             transport_timeout: match self.defect {
                 Defect::NoKeepalive => syncsim::VirtualDuration::from_secs(300 * 86_400),
                 _ => Contract::default().transport_timeout,

@@ -30,6 +30,42 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
     Err(create_violation("unacknowledged_edit", message, record))
 }
 
+/// Checks that every edit which a restarted client has kept was acknowledged `backend` or rejected.
+pub(crate) fn check_resumed_edits(
+    evidence: Evidence<'_>,
+    coverage: &mut Coverage,
+) -> Result<(), Box<Violation>> {
+    let contract = evidence.contract;
+    let level = AcknowledgementLevel::Backend;
+    if !contract.resumes_acknowledgements
+        || !contract.acknowledgement_levels.contains(&level)
+        || !contract.is_check_enabled(Check::ResumedAcknowledgement)
+    {
+        return Ok(());
+    }
+    let mut resumed_count = 0;
+    for record in evidence.ledger.get_records() {
+        let process = (evidence.activity).get_start(record.client, record.start_count);
+        let Some(stopped_at) = process.stopped_at else {
+            continue;
+        };
+        match find_answer_time(record, level) {
+            Some(time) => resumed_count += u64::from(time > stopped_at),
+            None if record.requirement == Requirement::Required => {
+                let message = format!(
+                    "{} was never acknowledged `{level}` after {} restarted with it, although the contract has `resumes_acknowledgements`",
+                    record.id, record.client
+                );
+                let kind = Check::ResumedAcknowledgement.to_string();
+                return Err(create_violation(&kind, message, record));
+            }
+            None => {}
+        }
+    }
+    coverage.count_check(contract, Check::ResumedAcknowledgement, resumed_count);
+    Ok(())
+}
+
 /// Checks that every edit reached `local` within the persistence delay, online or not. An edit that
 /// never does is optional after a crash, so that no other oracle would report its loss.
 pub(crate) fn check_local_delays(

@@ -61,6 +61,7 @@ impl<E: Engine> Simulation<'_, E> {
         let evidence = self.get_evidence();
         acknowledgement::check_claims(evidence, self.has_visible_edit, coverage)?;
         acknowledgement::check_local_delays(evidence, self.world.now, coverage)?;
+        acknowledgement::check_resumed_edits(evidence, coverage)?;
         let mut states = settled.list_agreed_states();
         if self.contract.survived_faults.contains(&FaultKind::Wipe)
             && states.any(|(notebook, state)| self.model.shows_any_edit(notebook, state))

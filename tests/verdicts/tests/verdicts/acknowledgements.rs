@@ -120,3 +120,13 @@ fn template_scenarios_exercise_every_claimed_fault_and_check() {
         );
     }
 }
+
+#[test]
+fn edit_from_before_a_restart_must_reach_the_backend_level_if_that_is_declared() {
+    assert_defect_is_reported(
+        "recovered_edits_not_acknowledged",
+        QUICK,
+        Oracle::Acknowledgement,
+        "resumed_acknowledgement",
+    );
+}

@@ -35,6 +35,8 @@ impl Engine for NotesEngine {
         Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
+            // The outbox stores the IDs of edits.
+            resumes_acknowledgements: true,
             edit_kinds: [
                 EditKind::CreateNote,
                 EditKind::DeleteNote,
