@@ -3,7 +3,7 @@
 set -euo pipefail
 
 scripts/install-npm-packages hosts/javascript adapters/{automerge-repo,tinybase} adapters/yjs{,/13.5.10,/13.5.11}
-SYNCSIM_WASM_TOOLCHAIN=$(scripts/install-wasm-toolchain)
+SYNCSIM_WASM_TOOLCHAIN=$(scripts/install-target-toolchain)
 export SYNCSIM_WASM_TOOLCHAIN
 export CARGO_TARGET_DIR="$PWD/target"
 cargo test --workspace --locked --features syncsim-cli/conformance --test conformance
