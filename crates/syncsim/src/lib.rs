@@ -1,4 +1,5 @@
-//! Deterministic simulation testing for offline-first sync engines.
+#![doc = include_str!("tutorial.md")]
+#![warn(missing_docs)]
 
 pub mod ambient;
 pub mod model;

@@ -1,5 +1,7 @@
 //! The shrinker's guarantees, on executors that judge a plan by a predicate.
 
+mod costly_passes;
+
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
@@ -35,7 +37,7 @@ impl<F: FnMut(&Plan) -> Judgment> CandidateExecutor for PredicateExecutor<F> {
 }
 
 fn create_plan(seed: u64) -> Plan {
-    let scenario = Scenario::parse(include_str!("../../../scenarios/small.toml")).unwrap();
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/small.toml")).unwrap();
     generate_plan(&scenario, &Contract::default(), Seed(seed)).unwrap()
 }
 
