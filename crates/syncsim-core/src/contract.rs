@@ -13,6 +13,7 @@ use crate::time::VirtualDuration;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Contract {
+    /// The delivery guarantees that the engine needs.
     pub transport_mode: TransportMode,
     /// The time after which the transport's keepalive reports a silently broken connection as
     /// closed. An end that sends learns of it within 60 s. Both count towards `max_convergence_time`.
@@ -23,6 +24,7 @@ pub struct Contract {
     pub acknowledgement_levels: BTreeSet<AcknowledgementLevel>,
     /// Whether the engine may reject edits.
     pub rejects_edits: bool,
+    /// Which outcomes of concurrent edits are right.
     pub conflict_policy: ConflictPolicy,
     /// The longest time from the last fault until all clients agree.
     pub max_convergence_time: VirtualDuration,
@@ -79,6 +81,7 @@ impl Default for Contract {
     }
 }
 
+/// The delivery guarantees of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TransportMode {
@@ -88,6 +91,7 @@ pub enum TransportMode {
     Ordered,
 }
 
+/// How far an edit has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AcknowledgementLevel {
@@ -150,11 +154,15 @@ impl fmt::Display for Check {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConflictPolicy {
+    /// Which write of a register wins.
     pub registers: RegisterPolicy,
+    /// The unit in which writes conflict.
     pub scope: ConflictScope,
+    /// What wins between a deletion and a concurrent update.
     pub deletion: DeletionPolicy,
 }
 
+/// Which of several writes of a register must win.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RegisterPolicy {
@@ -165,6 +173,7 @@ pub enum RegisterPolicy {
     WallClock,
 }
 
+/// The unit of data in which writes conflict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ConflictScope {
@@ -177,9 +186,11 @@ pub enum ConflictScope {
     ServerWins,
 }
 
+/// The outcome of a deletion and a concurrent update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DeletionPolicy {
+    /// The item is deleted.
     #[default]
     DeleteWins,
     /// An update that is concurrent with a deletion keeps the item.
@@ -189,25 +200,38 @@ pub enum DeletionPolicy {
     LastWriterWins,
 }
 
+/// A kind of edit that a plan can contain.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EditKind {
+    /// Creates a note.
     CreateNote,
+    /// Deletes a note.
     DeleteNote,
+    /// Changes a note's parent.
     MoveNote,
+    /// Replaces a note's title.
     SetTitle,
+    /// Adds or removes a tag.
     SetTag,
+    /// Adds to a note's counter.
     IncrementCounter,
+    /// Inserts text into a note's body.
     InsertText,
+    /// Deletes text from a note's body.
     DeleteText,
+    /// Inserts a row.
     InsertRow,
+    /// Replaces one column of a row.
     UpdateRow,
+    /// Deletes a row.
     DeleteRow,
     /// An edit kind of an engine's own model, or an [`OptionalEditKind`] of a built-in one.
     Custom(String),
 }
 
 impl EditKind {
+    /// The default kinds of the notebook model.
     pub const NOTEBOOK_KINDS: [Self; 8] = [
         Self::CreateNote,
         Self::DeleteNote,
@@ -218,6 +242,7 @@ impl EditKind {
         Self::InsertText,
         Self::DeleteText,
     ];
+    /// The default kinds of the row model.
     pub const ROW_KINDS: [Self; 3] = [Self::InsertRow, Self::UpdateRow, Self::DeleteRow];
 }
 
@@ -233,8 +258,11 @@ impl fmt::Display for EditKind {
 /// What an edit kind does to the set of items.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ItemEffect {
+    /// Adds an item.
     Create,
+    /// Changes an existing item.
     Update,
+    /// Removes an item.
     Delete,
 }
 

@@ -51,7 +51,9 @@ define_id!(
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeId {
+    /// The backend.
     Backend,
+    /// One client.
     Client(ClientId),
 }
 

@@ -4,23 +4,29 @@
 //! function in it is deterministic.
 
 mod activity;
+#[warn(missing_docs)]
 pub mod contract;
 pub mod distribution;
+#[warn(missing_docs)]
 pub mod engine;
 mod fault_kind;
+#[warn(missing_docs)]
 pub mod id;
 pub mod index;
 pub mod ledger;
+#[warn(missing_docs)]
 pub mod model;
 mod optional_edit_kind;
 mod oracle;
 pub mod plan;
 mod process_table;
 pub mod random;
+#[warn(missing_docs)]
 pub mod result;
 pub mod simulator;
 mod stall_log;
 mod text_serde;
+#[warn(missing_docs)]
 pub mod time;
 pub mod trace;
 pub mod unknown_name;

@@ -12,27 +12,40 @@ use crate::unknown_name::{UnknownName, implement_open_enum};
 /// The outcome and trace hash of one execution.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExecutionResult {
+    /// How the execution ended.
     pub outcome: Outcome,
+    /// The hash of all trace records.
     pub trace_hash: TraceHash,
+    /// The number of clients that ran.
     pub client_count: u32,
+    /// The number of edits that ran.
     pub edit_count: u32,
+    /// The number of events.
     pub event_count: u64,
+    /// What the execution exercised.
     pub coverage: Coverage,
 }
 
+/// How an execution ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
+    /// No oracle found a violation.
     Pass,
+    /// An oracle found a violation.
     Fail(Box<Violation>),
+    /// The execution says nothing about the engine's correctness.
     HarnessError(HarnessError),
 }
 
 /// An [`Outcome`] without its messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutcomeKind {
+    /// No oracle found a violation.
     Pass,
+    /// This oracle found a violation.
     Fail(Oracle),
+    /// The execution could not be judged, for this reason.
     HarnessError(HarnessErrorReason),
 }
 
@@ -41,7 +54,9 @@ pub enum OutcomeKind {
 /// `Kind` is [`OutcomeKind`], or its counterpart in a versioned encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint<Kind = OutcomeKind> {
+    /// The outcome without its messages.
     pub outcome: Kind,
+    /// The hash of all trace records.
     pub trace_hash: TraceHash,
 }
 
@@ -89,13 +104,21 @@ impl ExecutionResult {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Oracle {
+    /// Engine code returned an error, panicked or crashed.
     EngineError,
+    /// The engine comes to rest after the barrier.
     Settlement,
+    /// All members of a notebook show the same state.
     Convergence,
+    /// The final state has every required edit.
     Durability,
+    /// The final state is one that the edits and the conflict policy allow.
     Model,
+    /// Each edit reaches the declared levels, and no acknowledgement is impossible.
     Acknowledgement,
+    /// The state survives a restart, and a client with an empty disk obtains it.
     Recovery,
+    /// Reads before settlement are valid and do not regress.
     View,
     /// An oracle of a newer release. Further variants follow this one.
     Unknown(UnknownName),
@@ -106,18 +129,21 @@ implement_open_enum!(Oracle);
 /// An oracle's finding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
+    /// The oracle that found it.
     pub oracle: Oracle,
     /// The failure kind, such as `missing_edit` or a panic's source location. It holds no ID, time
     /// or count, because shrinking must preserve it and failures are grouped by it.
     pub kind: String,
     /// One sentence that names the values involved.
     pub message: String,
+    /// The edit, item and clients involved.
     pub witness: Witness,
     /// Further lines for the reader: acknowledgement times, a diff of states, a backtrace.
     pub details: Vec<String>,
 }
 
 impl Violation {
+    /// Returns a violation without a witness or details.
     pub fn new(oracle: Oracle, kind: impl Into<String>, message: impl Into<String>) -> Box<Self> {
         Box::new(Self {
             oracle,
@@ -146,19 +172,26 @@ impl Violation {
 /// The part of a plan that a violation is about. The shrinker slices to it first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
+    /// The edit that is missing or wrong.
     pub edit: Option<EditId>,
+    /// The notebook that shows the violation.
     pub notebook: Option<NotebookId>,
+    /// The note or row that shows it.
     pub item: Option<ItemId>,
+    /// The clients involved.
     pub clients: Vec<ClientId>,
 }
 
 /// A reason why an execution or a seed says nothing about the engine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HarnessError {
+    /// The class of the error.
     pub reason: HarnessErrorReason,
+    /// What happened, with the values involved.
     pub message: String,
 }
 
+/// Why an execution or a seed has neither passed nor failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(remote = "Self", rename_all = "snake_case")]
 pub enum HarnessErrorReason {
@@ -166,7 +199,9 @@ pub enum HarnessErrorReason {
     Nondeterminism,
     /// Three attempts ended without a result.
     AttemptsExhausted,
+    /// The execution exceeded its memory limit.
     MemoryLimit,
+    /// The execution exceeded the plan's `event_limit`.
     EventLimit,
     /// The plan is malformed or asks for what the engine's contract excludes.
     InvalidPlan,
@@ -193,6 +228,7 @@ pub struct Coverage {
     pub sometimes_counts: BTreeMap<String, u64>,
     /// How often timers of each name fired.
     pub timer_counts: BTreeMap<String, u64>,
+    /// The edits that the final state had to contain.
     pub required_edit_count: u64,
     /// The required edits whose loss would have been visible in the final state.
     pub checked_edit_count: u64,
@@ -229,6 +265,7 @@ impl Coverage {
         }
     }
 
+    /// Adds the counters of `other`, saturating.
     pub fn merge(&mut self, other: &Self) {
         merge_counts(&mut self.check_counts, &other.check_counts);
         merge_counts(&mut self.edit_counts, &other.edit_counts);

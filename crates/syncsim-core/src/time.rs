@@ -20,12 +20,15 @@ pub struct VirtualTime(pub u64);
 pub struct ClockOffset(pub i64);
 
 impl VirtualDuration {
+    /// No time.
     pub const ZERO: Self = Self(0);
 
+    /// Converts from milliseconds.
     pub const fn from_millis(milliseconds: u64) -> Self {
         Self(milliseconds.saturating_mul(1_000))
     }
 
+    /// Converts from seconds.
     pub const fn from_secs(seconds: u64) -> Self {
         Self(seconds.saturating_mul(1_000_000))
     }
@@ -157,13 +160,20 @@ pub fn describe_month_unit(text: &str) -> Option<String> {
 /// Why a text is no duration or clock offset.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ParseTimeError {
+    /// The text is no duration.
     #[error("invalid duration {text:?}: {error}")]
     InvalidDuration {
+        /// The text that was parsed.
         text: String,
+        /// The parser's error.
         error: humantime::DurationError,
     },
+    /// The offset does not fit in 64 bits of microseconds.
     #[error("clock offset {text:?} is too large")]
-    LargeOffset { text: String },
+    LargeOffset {
+        /// The text that was parsed.
+        text: String,
+    },
 }
 
 impl std::str::FromStr for VirtualDuration {

@@ -5,6 +5,7 @@ use std::panic::Location;
 
 use super::InvalidRead;
 
+/// The result of engine code.
 pub type EngineResult<T> = Result<T, EngineError>;
 
 /// Any `std::error::Error` converts into this type with `?`, which records the source location.
@@ -27,6 +28,7 @@ impl EngineError {
         Self(Box::new((kind.into(), message.to_string(), None)))
     }
 
+    /// Returns the failure kind, by which failures are grouped.
     pub fn get_kind(&self) -> &str {
         &self.0.0
     }

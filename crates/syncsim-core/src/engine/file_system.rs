@@ -15,8 +15,11 @@ pub struct FileHandle(pub(crate) u64);
 /// What a handle may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
+    /// `O_RDONLY`.
     Read,
+    /// `O_WRONLY`.
     Write,
+    /// `O_RDWR`.
     ReadWrite,
 }
 
@@ -48,6 +51,7 @@ pub enum LockMode {
 pub struct Metadata {
     /// The inode number. For a file that has a name, the calls that take a [`FileId`] accept it.
     pub file: FileId,
+    /// False for a regular file.
     pub is_directory: bool,
     /// False once the name has been removed or replaced.
     pub is_linked: bool,
@@ -59,26 +63,37 @@ pub struct Metadata {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[non_exhaustive]
 pub enum StorageError {
+    /// The path does not exist.
     #[error("no such file or directory")]
     NotFound,
+    /// The handle is closed, or lacks the access mode.
     #[error("the handle is closed, or was not opened with this access")]
     BadHandle,
+    /// Another handle holds a conflicting lock.
     #[error("another handle holds a conflicting lock")]
     Locked,
+    /// The path is in use.
     #[error("the root, `.` and `..` cannot be renamed or replaced, nor the root removed")]
     Busy,
+    /// The path exists.
     #[error("the path exists")]
     AlreadyExists,
+    /// The call needs a directory.
     #[error("a component of the path is not a directory")]
     NotADirectory,
+    /// The call needs a regular file.
     #[error("the path is a directory")]
     IsADirectory,
+    /// An argument is invalid.
     #[error("invalid path, range or handle for this call")]
     InvalidArgument,
+    /// The file would exceed the size limit.
     #[error("a file holds at most 1 GiB")]
     FileTooLarge,
+    /// The path exceeds the length limit.
     #[error("a name has at most 255 bytes, and a path at most 4,095")]
     NameTooLong,
+    /// The directory has entries.
     #[error("the directory is not empty")]
     DirectoryNotEmpty,
 }

@@ -30,13 +30,17 @@ pub type EngineOptions = BTreeMap<String, String>;
 
 /// A sync engine: a factory of clients and backends.
 pub trait Engine: Sized + 'static {
+    /// Selects the edits and their checks.
     type Model: Model;
+    /// The state of one running client.
     type Client: Client<Self::Model>;
+    /// The state of the running backend.
     type Backend: Node;
 
     /// Creates the engine. An unknown option should be an error.
     fn configure(options: &EngineOptions) -> EngineResult<Self>;
 
+    /// Returns what the engine needs and promises.
     fn get_contract(&self) -> Contract;
 
     /// Starts a client from whatever its storage holds: at first, and after every crash.
@@ -64,13 +68,16 @@ pub trait Engine: Sized + 'static {
     }
 }
 
+/// What a client knows when it starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientConfig {
+    /// The ID of this client.
     pub client: ClientId,
     /// The notebooks that the client must sync, ascending.
     pub notebooks: Vec<NotebookId>,
 }
 
+/// What the backend knows when it starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackendConfig {
     /// The members of each notebook, ascending, including clients that join later.
@@ -79,6 +86,7 @@ pub struct BackendConfig {
 
 /// A running client or backend.
 pub trait Node {
+    /// Handles one event. An error fails the `engine_error` oracle.
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()>;
 
     /// Only a node that calls [`Context::listen`] or [`Context::connect_stream`] gets these events.

@@ -18,20 +18,34 @@ pub struct StreamId(pub(crate) ConnectionId);
 pub enum StreamEvent {
     /// `peer` has connected to `port`, on which this process listens.
     Accepted {
+        /// The new stream.
         stream: StreamId,
+        /// The node that connected.
         peer: NodeId,
+        /// The listener's port.
         port: u16,
     },
     /// This process's `connect_stream` succeeded.
-    Connected { stream: StreamId },
+    Connected {
+        /// The stream whose state changed.
+        stream: StreamId,
+    },
     /// Bytes or the end of the peer's data have arrived. Bytes that stay unread are not reported again.
-    Readable { stream: StreamId },
+    Readable {
+        /// The stream whose state changed.
+        stream: StreamId,
+    },
     /// The send buffer, which was full, has room again.
-    Writable { stream: StreamId },
+    Writable {
+        /// The stream whose state changed.
+        stream: StreamId,
+    },
     /// `connect_stream` failed, or the stream broke. It is the stream's last event. What arrived
     /// earlier can still be read.
     Failed {
+        /// The stream that failed.
         stream: StreamId,
+        /// The cause.
         error: StreamError,
     },
 }
@@ -40,20 +54,28 @@ pub enum StreamEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[non_exhaustive]
 pub enum StreamError {
+    /// This process has no such open stream.
     #[error("the stream is closed, or belongs to another process")]
     BadStream,
+    /// There is nothing to read, or no room to write.
     #[error("the call can succeed only after the stream's next event")]
     WouldBlock,
+    /// The stream can no longer be written.
     #[error("this end has shut down its writes")]
     BrokenPipe,
+    /// The port already has a listener.
     #[error("this process already listens on the port")]
     AddressInUse,
+    /// The peer cannot be reached.
     #[error("the peer was offline or stopped, or this device was offline")]
     Unreachable,
+    /// The stream was aborted.
     #[error("the stream was reset")]
     Reset,
+    /// The peer stopped answering.
     #[error("the peer did not answer data or a keepalive")]
     TimedOut,
+    /// The port has no listener.
     #[error("the peer does not listen on the port")]
     Refused,
 }

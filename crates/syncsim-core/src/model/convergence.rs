@@ -21,6 +21,7 @@ const CONTEXT_CHAR_COUNTS: (usize, usize) = (40, 120);
 
 /// The edits and items of a [`ConvergenceModel`].
 pub trait Workload: Default + 'static {
+    /// What the engine's `apply_edit` receives.
     type Edit: Clone + Debug + Serialize + DeserializeOwned;
     /// Equal items must serialize equally. `serde_json::Value` works.
     type Item: Clone + Debug + PartialEq + Serialize + DeserializeOwned;

@@ -27,10 +27,13 @@ pub type NotebookState<M> = BTreeMap<ItemId, <M as Model>::Item>;
 
 /// The visible state of one notebook on the author of an edit.
 pub trait StateReader<M: Model> {
+    /// Returns the IDs of the visible items.
     fn list_items(&mut self) -> EngineResult<Vec<ItemId>>;
+    /// Returns `None` for an item that is unknown or deleted.
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>>;
 }
 
+/// Makes the edits of an execution, and judges the state that they lead to.
 pub trait Model: Sized + 'static {
     /// The name in reports, such as `notebook`.
     const NAME: &'static str;
@@ -46,6 +49,7 @@ pub trait Model: Sized + 'static {
     /// harness digests, so equal states must serialize equally.
     type Item: Clone + Debug + PartialEq + Serialize + DeserializeOwned;
 
+    /// Creates the model of one execution.
     fn new(plan: &Plan, contract: &Contract) -> Self;
 
     /// Resolves `intent` against what its author sees, and records what the author saw. The edit is

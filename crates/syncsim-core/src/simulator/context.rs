@@ -40,6 +40,7 @@ impl Context<'_> {
         Context { world: self.world }
     }
 
+    /// Returns the node whose handler is running.
     #[inline]
     pub fn get_node_id(&self) -> NodeId {
         self.world.get_node_id(self.world.handler.process)
@@ -62,6 +63,7 @@ impl Context<'_> {
         Duration::from_micros(self.get_device().clock.get_micros(self.world.now))
     }
 
+    /// Returns a value that depends only on the seed and the execution.
     #[inline]
     pub fn generate_random_u64(&mut self) -> u64 {
         self.world.derive_choice(Choice::Random).key.0
@@ -76,6 +78,7 @@ impl Context<'_> {
         device.allocate_serial_number()
     }
 
+    /// Returns whether the device has a network.
     #[inline]
     pub fn is_online(&self) -> bool {
         self.get_device().is_online()
@@ -212,6 +215,7 @@ impl Context<'_> {
         (self.get_disk().find_entry(entry)).unwrap_or_else(|| self.create_entry(entry, name))
     }
 
+    /// Returns the file `name`, if it exists.
     pub fn find_file(&self, name: &str) -> Option<FileId> {
         self.find_named_file(name).map(|(_, file)| file)
     }
@@ -235,12 +239,14 @@ impl Context<'_> {
         }
     }
 
+    /// Writes `data` at the end of `file`.
     #[inline]
     pub fn append_file(&mut self, file: FileId, data: &[u8]) {
         let length = read_linked_file(&self.get_device().disk, file).len();
         self.write_file(file, length as u64, data);
     }
 
+    /// Truncates `file`, or extends it with zeros.
     pub fn set_file_length(&mut self, file: FileId, length: u64) {
         if self.check_file(file, length) {
             self.set_inode_length(file, length);
@@ -277,6 +283,7 @@ impl Context<'_> {
         self.rename_entry(rename, to);
     }
 
+    /// Returns the value of `key`, including unsynced writes.
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
         self.read_disk().get_value(key)
     }
@@ -289,10 +296,12 @@ impl Context<'_> {
         self.read_disk().scan_prefix(prefix)
     }
 
+    /// Sets the value of `key`. It is durable only after a sync.
     pub fn put_value(&mut self, key: &[u8], value: &[u8]) {
         self.write_batch(&[(key, Some(value))]);
     }
 
+    /// Removes `key`. The removal is durable only after a sync.
     pub fn delete_value(&mut self, key: &[u8]) {
         self.write_batch(&[(key, None)]);
     }

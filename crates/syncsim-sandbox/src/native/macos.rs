@@ -22,6 +22,11 @@ pub const PROBES: &[Probe] = &[Probe {
 /// A process cannot be pinned to a core here.
 pub enum CorePin {}
 
+/// The supervisor drops a pin explicitly.
+impl Drop for CorePin {
+    fn drop(&mut self) {}
+}
+
 impl CorePin {
     pub fn acquire(_process_id: libc::pid_t) -> Option<Self> {
         None

@@ -73,6 +73,7 @@ pub struct Task {
 }
 
 impl Task {
+    /// Returns the values of `--engine-option`.
     pub fn get_options(&self) -> &EngineOptions {
         &self.configuration.options
     }
@@ -82,6 +83,7 @@ impl Task {
         &self.configuration.metadata
     }
 
+    /// Returns the execution's memory limit.
     pub fn get_memory_limit_bytes(&self) -> u64 {
         self.settings.limits.memory_limit_bytes
     }

@@ -14,12 +14,15 @@ use crate::{
 
 /// The async counterpart of [`Engine`]. No future needs to be `Send`.
 pub trait AsyncEngine: Sized + 'static {
+    /// Selects the edits and their checks.
     type Model: Model;
+    /// The state of one running client.
     type Client: AsyncClient<Self::Model>;
 
     /// Creates the engine. An unknown option should be an error.
     fn configure(options: &EngineOptions) -> EngineResult<Self>;
 
+    /// Returns what the engine needs and promises.
     fn get_contract(&self) -> Contract;
 
     /// Starts a client from whatever its storage holds, and spawns its background tasks. Until the
@@ -82,6 +85,7 @@ pub trait AsyncClient<M: Model>: 'static {
 pub struct AsyncAdapter<E>(Rc<E>);
 
 impl<E> AsyncAdapter<E> {
+    /// Wraps an engine that is already configured.
     pub fn new(engine: E) -> Self {
         Self(Rc::new(engine))
     }

@@ -12,6 +12,7 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Returns the node at the other end.
     pub fn get_peer(&self) -> NodeId {
         self.peer
     }

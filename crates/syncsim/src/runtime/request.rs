@@ -9,6 +9,7 @@ use crate::{EngineResult, NodeId};
 /// Why [`send_request`] has no response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
+    /// No connection opened, so the peer has not seen the request.
     #[error("the peer was unreachable, so it did not handle the request")]
     NotSent,
     /// This includes "committed, but the response was lost".

@@ -52,6 +52,7 @@ pub async fn list_files() -> Vec<String> {
     with_context(|context| context.list_files())
 }
 
+/// Returns the value of `key`, including unsynced writes.
 pub async fn get_value(key: &[u8]) -> Option<Vec<u8>> {
     with_context(|context| context.get_value(key).map(Vec::from))
 }
@@ -66,10 +67,12 @@ pub async fn scan_prefix(prefix: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     })
 }
 
+/// Sets the value of `key`. It is durable only after a sync.
 pub async fn put_value(key: &[u8], value: &[u8]) {
     with_context(|context| context.put_value(key, value));
 }
 
+/// Removes `key`. The removal is durable only after a sync.
 pub async fn delete_value(key: &[u8]) {
     with_context(|context| context.delete_value(key));
 }

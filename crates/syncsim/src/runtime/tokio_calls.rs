@@ -29,6 +29,7 @@ pub struct TokioCall {
     pub line_number: usize,
     /// Such as `tokio::time::sleep`.
     pub path: String,
+    /// What an engine calls instead.
     pub replacement: &'static str,
 }
 

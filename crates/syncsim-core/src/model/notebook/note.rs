@@ -59,51 +59,74 @@ pub enum NoteEdit {
     /// Creates a top-level note with no tags, a counter of 0 and an empty body. Each `note` is
     /// created once.
     CreateNote {
+        /// The ID of the new note.
         note: ItemId,
+        /// Its first title.
         title: String,
     },
     /// Deletes the note, but not its children. It is visible, unless the contract has `delete_absent`.
     DeleteNote {
+        /// The note to delete.
         note: ItemId,
     },
     /// `parent` is visible, and is neither the note nor one of its visible descendants on this
     /// client. It may still descend from the note through a deleted note.
     MoveNote {
+        /// The note to move.
         note: ItemId,
+        /// The new parent, or `None` for the top level.
         parent: Option<ItemId>,
     },
+    /// Replaces the title.
     SetTitle {
+        /// The note to change.
         note: ItemId,
+        /// The new title.
         title: String,
     },
     /// Each `tag` is added once, so a removed tag never returns, unless the contract has `readd_tag`.
     AddTag {
+        /// The note to change.
         note: ItemId,
+        /// The tag to add.
         tag: String,
     },
+    /// Removes a tag.
     RemoveTag {
+        /// The note to change.
         note: ItemId,
+        /// The tag to remove.
         tag: String,
     },
+    /// Adds to the counter.
     IncrementCounter {
+        /// The note to change.
         note: ItemId,
+        /// The increment.
         amount: u64,
     },
     /// `text` is not empty.
     InsertText {
+        /// The note to change.
         note: ItemId,
+        /// The position in the author's version of the body.
         offset: TextOffset,
+        /// The text to insert.
         text: String,
     },
     /// Deletes the non-empty range `start..end`.
     DeleteText {
+        /// The note to change.
         note: ItemId,
+        /// The start of the range, inclusive.
         start: TextOffset,
+        /// The end of the range, exclusive.
         end: TextOffset,
     },
 }
 
 impl NoteEdit {
+    /// Returns the note that this edit concerns.
     pub fn get_note_id(&self) -> ItemId {
         match self {
             Self::CreateNote { note, .. }

@@ -24,20 +24,29 @@ pub struct Row {
 pub enum RowEdit {
     /// `columns` has a value for each of [`COLUMN_NAMES`]. Each `row` is inserted once.
     InsertRow {
+        /// The ID of the new row.
         row: ItemId,
+        /// Its values, by column name.
         columns: BTreeMap<String, String>,
     },
+    /// Replaces one value.
     UpdateRow {
+        /// The row to change.
         row: ItemId,
+        /// One of [`COLUMN_NAMES`].
         column: String,
+        /// The new value.
         value: String,
     },
+    /// Deletes a row.
     DeleteRow {
+        /// The row to delete.
         row: ItemId,
     },
 }
 
 impl RowEdit {
+    /// Returns the row that this edit concerns.
     pub fn get_row_id(&self) -> ItemId {
         match self {
             Self::InsertRow { row, .. } | Self::UpdateRow { row, .. } | Self::DeleteRow { row } => {
