@@ -70,7 +70,7 @@ pub struct TaskRequest<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "one value exists at a time")]
 pub enum TaskInput<'a> {
-    /// Asks for a [`TaskMessage::Description`] instead of an execution.
+    /// Asks for a [`TaskOutput::Description`] instead of an execution.
     Describe,
     Seed(PlanRequest<'a>),
     /// An encoded plan.

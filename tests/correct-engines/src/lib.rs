@@ -2,7 +2,7 @@
 //! false alarm. None disables a check.
 //!
 //! Each file in `designs` states a contract and configures one of three protocols: `log_sync`,
-//! `record_sync` or `gossip`. All replicate the same [`record::Record`], which `models` converts to
+//! `record_sync` or `gossip`. All replicate the same `record::Record`, which `models` converts to
 //! notes and rows.
 
 mod designs;

@@ -72,7 +72,7 @@ pub enum StorageError {
     /// Another handle holds a conflicting lock.
     #[error("another handle holds a conflicting lock")]
     Locked,
-    /// The path is in use.
+    /// The path is the root, or ends in `.` or `..`.
     #[error("the root, `.` and `..` cannot be renamed or replaced, nor the root removed")]
     Busy,
     /// The path exists.

@@ -32,7 +32,7 @@ pub enum RegistryError {
     Signature,
 }
 
-/// A registry that its own last authority has signed. [`Self::is_trusted_by`] tells whether that
+/// A registry that its own last authority has signed. `is_trusted_by` tells whether that
 /// authority is the farm's.
 #[derive(Clone, Debug)]
 pub struct SignedRegistry {
