@@ -80,8 +80,9 @@ The options below were weighed by argument; only the chosen ones were built.
 - **A leak is growth, not a count.** An engine may have a connection for each note. The check therefore misses a leak that only
   faults drive, such as one connection for each heartbeat timeout.
 - **Imports end their plan and have at most 3 readers.** Larger insertions everywhere would slow every later read on up to 200 clients.
-- **Acknowledgements after a restart stay optional.** A correct engine need not store syncsim's edit IDs, and then cannot give
-  them. Requiring them needs a new contract field. The edits themselves are still required, through `local`.
+- **Acknowledgements after a restart are declared.** A correct engine need not store syncsim's edit IDs, and then cannot give
+  one. Requiring it by default would blame such engines, and inferring it from one resumed acknowledgement would miss an engine
+  that never gives any. So `resumes_acknowledgements` turns the check on, and every output lists it as untested otherwise.
 
 ### Cost
 
