@@ -28,7 +28,7 @@ from .restore import Backup
 from .revoked_certificates import RevokedCertificates
 from .single_node_probes import TEAM as LOST_TEAM
 from .single_node_probes import probe_new_farm, probe_reused_ids
-from .upgrade import upgrade_stores, upgrade_workers
+from .upgrade import run_old_client, upgrade_stores, upgrade_workers
 
 # The faults that need no proxy.
 FAULT_KINDS = (
@@ -179,6 +179,7 @@ class OperationsRecorder(ThreadGroup):
         self._run_fault()
         upgrade_workers(farm, farm.workers[1:])
         old_load.finish_campaigns()
+        run_old_client(farm, self._evidence, workloads["buggy"])
         old_load.read_all_campaigns()
         old_load.command_team.program = None
         old_load.command_team.export_retained_campaigns()

@@ -5,11 +5,14 @@ from collections.abc import Callable
 
 from ..command_team import COMMAND_TEAM
 from ..evidence import Evidence
+from ..exports import read_export
 from ..history import Probe
-from ..program import probe_status
+from ..program import probe_status, run_syncsim
+from ..workloads import Workload
 from .farm import OperatedFarm
 
 TOPIC = "upgrade"
+OLD_CLIENT_SEED_COUNT = 4
 
 
 def upgrade_stores(
@@ -34,6 +37,18 @@ def upgrade_stores(
 def upgrade_workers(farm: OperatedFarm, names: list[str]) -> None:
     for name in names:
         _upgrade_node(farm, name)
+
+
+def run_old_client(farm: OperatedFarm, evidence: Evidence, workload: Workload) -> None:
+    """Runs a failing campaign whose failures only upgraded workers can shrink."""
+    directory, seeds = evidence.directory / "old-client-run", workload.seeds[:OLD_CLIENT_SEED_COUNT]
+    status = run_syncsim(
+        *("run", *workload.options, "--farm", farm.get_client_config(COMMAND_TEAM)),
+        *("--first-seed", seeds.start, "--seed-count", len(seeds), "--output-directory", directory),
+        expected_statuses=(1,),
+        program=workload.program,
+    ).returncode
+    evidence.exports.append(read_export(directory, "old client", workload.name, seeds, status))
 
 
 def _upgrade_node(farm: OperatedFarm, name: str) -> None:
