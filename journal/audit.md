@@ -110,12 +110,18 @@ Unit tests doctor a correct history for each new check. Two one-off runs used re
 - A wrapper whose `farm revoke --team` and `farm rotate-authority` only claimed success failed the checks of revoked certificates, idle
   connections, the waiting request and the exit status. Its idle connections stayed open, so no idle timeout passes for a revocation.
 
-### Finding
+### Findings
 
 `farm revoke` exited with 0 although no store node had answered, whenever all addresses were on loopback. It assumed that
 such nodes are stopped and read the operator's directory at their next start. A paused node does not, and kept serving the revoked
 team after it resumed. Nor does a node that runs from a copy. The status is now 0 only if every port refuses connections and
 a node has run from that directory. A renewal needs only the first, so that a new farm can be renewed before its first start.
+
+An old client could not export a failure that an upgraded worker had shrunk, and exited with 2. Plans had gained the fields `process` and
+`topology`. The worker wrote them as `null`, and the released client rejects unknown fields. The load hit this once, in the seconds between the upgrade of
+the workers and that of the clients, so an old client now always runs a failing campaign there. The worker omits the null
+members of a plan for a campaign of version 1, and a unit test fails for any other new field. `skip_serializing_if` was no option,
+because the same types are encoded with postcard.
 
 ### Wrong guesses
 
