@@ -135,6 +135,12 @@ impl Process {
         self.is_running && !self.is_blocked && self.suspension_count == 0
     }
 
+    /// Whether the process is ready, and has no operation that could hold an input back.
+    #[inline]
+    pub(super) fn accepts_any_input(&self) -> bool {
+        self.is_ready() && self.operation.is_none()
+    }
+
     pub(super) fn can_start(&self) -> bool {
         !self.is_running
             && !self.is_blocked

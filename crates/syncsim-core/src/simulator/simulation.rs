@@ -131,15 +131,19 @@ impl<'a, E: Engine> Simulation<'a, E> {
             debug_assert!(time >= self.world.now, "virtual time never goes back");
             self.world.now = time;
             match kind {
-                PendingKind::Input(input) if self.world.processes[process].is_ready() => {
+                PendingKind::Input(input) if self.world.processes[process].accepts_any_input() => {
                     self.handle_input(process, input, cause)?;
                     if self.world.processes[process].triggered_crash.is_some() {
                         self.advance_device(process)?;
                     }
                 }
-                PendingKind::Input(input) => self.world.processes[process]
-                    .inbox
-                    .push_back((input, cause)),
+                PendingKind::Input(input) => {
+                    let state = &mut self.world.processes[process];
+                    state.inbox.push_back((input, cause));
+                    if state.is_ready() {
+                        self.advance_device(process)?;
+                    }
+                }
                 PendingKind::Internal(event) => {
                     self.world
                         .handle_internal_event(self.plan, process, event, cause);
@@ -187,7 +191,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
             } else if state.is_ready()
                 && let Some((input, cause)) = state.inbox.pop_front()
             {
-                self.handle_input(process, input, cause)?;
+                if state.operation.is_none() || !self.world.hold_input(process, input, cause) {
+                    self.handle_input(process, input, cause)?;
+                }
             } else {
                 return Ok(false);
             }
@@ -281,9 +287,6 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return Err(self.report_exceeded_limit(process, cause));
         }
         let world = &mut self.world;
-        if world.processes[process].operation.is_some() && world.hold_input(process, input, cause) {
-            return Ok(());
-        }
         let event = match input {
             Input::Operation(id, event) => return self.handle_operation_event(process, id, event),
             Input::Message {

@@ -14,6 +14,8 @@ use crate::trace::{DropCause, Handler, TraceEvent};
 
 impl<E: Engine> Simulation<'_, E> {
     /// Call it once the handler of `Input::Opened` has been entered.
+    #[cold]
+    #[inline(never)]
     pub(super) fn report_opened_stream(
         &mut self,
         process: ProcessIndex,
@@ -32,6 +34,8 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Call it once the handler of `Input::Closed` has been entered.
+    #[cold]
+    #[inline(never)]
     pub(super) fn report_failed_stream(
         &mut self,
         process: ProcessIndex,
@@ -51,6 +55,8 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Handles the orderly close of the peer, which leaves this end open.
+    #[cold]
+    #[inline(never)]
     pub(super) fn handle_peer_close(
         &mut self,
         process: ProcessIndex,
@@ -77,6 +83,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.report_readable_stream(process, connection, cause)
     }
 
+    #[cold]
     #[inline(never)]
     pub(super) fn handle_segment(
         &mut self,
@@ -129,6 +136,8 @@ impl<E: Engine> Simulation<'_, E> {
         self.call_stream_handler(process, StreamEvent::Readable { stream })
     }
 
+    #[cold]
+    #[inline(never)]
     pub(super) fn report_readable_stream(
         &mut self,
         process: ProcessIndex,
@@ -145,6 +154,8 @@ impl<E: Engine> Simulation<'_, E> {
         self.call_stream_handler(process, StreamEvent::Readable { stream })
     }
 
+    #[cold]
+    #[inline(never)]
     pub(super) fn handle_window_update(
         &mut self,
         process: ProcessIndex,

@@ -12,7 +12,8 @@ use crate::time::VirtualDuration;
 const POLL_INTERVAL: VirtualDuration = VirtualDuration::from_millis(10);
 
 impl<E: Engine> Simulation<'_, E> {
-    /// Handles an `Input::Operation`, unless the operation `id` has ended.
+    /// Handles an `Input::Operation`, unless the operation `id` has ended. The input comes from the
+    /// inbox, so the caller goes on to handle what this returns to the inbox.
     #[cold]
     pub(in crate::simulator) fn handle_operation_event(
         &mut self,
@@ -31,7 +32,7 @@ impl<E: Engine> Simulation<'_, E> {
                 operation.attempt.is_isolated = false;
                 let held_inputs = std::mem::take(&mut operation.held_inputs);
                 self.world.return_inputs(process, held_inputs);
-                self.advance_device(process)
+                Ok(())
             }
             OperationEvent::IsolationEnd(_) => Ok(()),
         }
@@ -50,7 +51,10 @@ impl<E: Engine> Simulation<'_, E> {
         }
         loop {
             if let Some(value) = read(self)? {
-                self.finish_operation(process)?;
+                if self.world.processes[process].operation.is_some() {
+                    self.world.end_operation(process);
+                    self.advance_device(process)?;
+                }
                 return Ok(value);
             }
             self.world.set_continuation(process, Continuation::Observe);
@@ -76,18 +80,10 @@ impl<E: Engine> Simulation<'_, E> {
                 return Ok(());
             }
         }
-        self.finish_operation(process)
-    }
-
-    /// Ends the operation of `process`, unless it has none or the engine has deferred another call.
-    fn finish_operation(&mut self, process: ProcessIndex) -> Result<(), Abort> {
-        if self.world.processes[process].operation.is_none()
-            || self.world.is_operation_deferred(process)
-        {
-            return Ok(());
+        if !self.world.is_operation_deferred(process) {
+            self.world.end_operation(process);
         }
-        self.world.end_operation(process);
-        self.advance_device(process)
+        Ok(())
     }
 
     fn check_operation_time(&mut self, process: ProcessIndex) -> Result<(), Abort> {
