@@ -49,6 +49,10 @@ The engine in `crates/syncsim-core/tests/stream_engine` pads each entry to 8 KiB
 
 The last one is rare because it needs a silent break after which the client neither writes nor sees another fault.
 
+A one-time probe on Linux's loopback agreed on half-close, and on bytes that stay readable after a reset. It corrected one
+guess: a write after the peer's orderly close ends in `EPIPE`, not `ECONNRESET`. It is no test, because it has to wait in
+real time for each delivery.
+
 ## Not simulated
 
 Loopback streams, a listen backlog, urgent data and addresses. A reset is reported to every later call, where Linux

@@ -61,7 +61,7 @@ pub enum StreamError {
     #[error("the call can succeed only after the stream's next event")]
     WouldBlock,
     /// The stream can no longer be written.
-    #[error("this end has shut down its writes")]
+    #[error("this end has shut down its writes, or the peer has reset after the end of its data")]
     BrokenPipe,
     /// The port already has a listener.
     #[error("this process already listens on the port")]

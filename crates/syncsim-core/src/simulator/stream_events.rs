@@ -46,6 +46,7 @@ impl<E: Engine> Simulation<'_, E> {
         let error = match reason {
             CloseReason::Unreachable if state.is_refused => StreamError::Refused,
             CloseReason::Unreachable => StreamError::Unreachable,
+            CloseReason::Reset if state.has_peer_shut_down => StreamError::BrokenPipe,
             CloseReason::Reset | CloseReason::ClosedByPeer => StreamError::Reset,
             CloseReason::TimedOut => StreamError::TimedOut,
         };

@@ -232,7 +232,7 @@ fn write_after_the_peers_close_causes_a_reset() {
         (10, "Err(BadStream)"),
         (20, "([], Ok(0))"),
         (1_000, "Ok(1)"),
-        (1_010, "client 0: Reset"),
+        (1_010, "client 0: BrokenPipe"),
     ];
     assert_log(&log, &expected);
 }
