@@ -51,6 +51,19 @@ The delay caused a false alarm of its own: an engine that shows an edit 50 ms af
 A wrong guess: we expected an edit that waits without declaring it to fail `own_edit_missing` at once. The oracle grants
 10 s, so such an engine passes unless its edits overlap or get stale offsets.
 
+## Cost for engines that never wait
+
+Instructions under cachegrind, with and without handles, streams and waiting operations. Trace hashes were equal, and so were the
+whole traces of 3,000 `quick` executions of the first two rows.
+
+| Version | Relay workload | Seed 1 of `full_scale.toml` |
+| --- | --- | --- |
+| Without them | 879.6 million | 2,045.0 million |
+| Holding inputs at the top of `handle_input` | +2.3% | +1.2% |
+| Holding them only on the way out of the inbox, and stream handlers marked cold | +0.4% | +0.4% |
+
+The test itself is one instruction. The rest seems to have been register pressure from passing each input to a cold function.
+
 ## What remains unsound
 
 - A read that is disturbed in every attempt, and whose state changes just after the last one has looked, gives a stale

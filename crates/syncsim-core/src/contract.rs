@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
 pub use crate::fault_kind::FaultKind;
 pub use crate::optional_edit_kind::OptionalEditKind;
 use crate::time::VirtualDuration;
@@ -248,30 +249,7 @@ impl EditKind {
 
 impl fmt::Display for EditKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Custom(name) => formatter.write_str(name),
-            _ => self.serialize(formatter),
-        }
-    }
-}
-
-/// What an edit kind does to the set of items.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ItemEffect {
-    /// Adds an item.
-    Create,
-    /// Changes an existing item.
-    Update,
-    /// Removes an item.
-    Delete,
-}
-
-/// Returns the effect of an edit of `kind`.
-pub fn get_item_effect(kind: &EditKind) -> ItemEffect {
-    match kind {
-        EditKind::CreateNote | EditKind::InsertRow => ItemEffect::Create,
-        EditKind::DeleteNote | EditKind::DeleteRow => ItemEffect::Delete,
-        _ => ItemEffect::Update,
+        formatter.write_str(self.get_properties().name)
     }
 }
 

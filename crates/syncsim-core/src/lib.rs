@@ -7,6 +7,7 @@ mod activity;
 #[warn(missing_docs)]
 pub mod contract;
 pub mod distribution;
+mod edit_kind_table;
 #[warn(missing_docs)]
 pub mod engine;
 mod fault_kind;

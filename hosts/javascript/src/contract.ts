@@ -1,56 +1,33 @@
 /** What an engine declares about itself. Plans and oracles stay within the contract. */
 
-/** Every fault that syncsim can inject. */
-export const ALL_FAULTS = [
-  "message_loss",
-  "message_duplication",
-  "message_reordering",
-  "offline",
-  "connection_reset",
-  "half_open_connection",
-  "client_crash",
-  "backend_crash",
-  "torn_write",
-  "suspension",
-  "late_join",
-  "wipe",
-  "restore",
-  "clock_offset",
-  "clock_drift",
-  "clock_jump",
-] as const;
+import {
+  type AcknowledgementLevel,
+  ALL_FAULTS,
+  type CheckName,
+  type ConflictScope,
+  type DeletionPolicy,
+  type FaultKind,
+  type RegisterPolicy,
+  type TransportMode,
+} from "./generated.js";
 
-export type FaultKind = (typeof ALL_FAULTS)[number];
-
-/** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
-export type AcknowledgementLevel = "local" | "backend";
+export { type AcknowledgementLevel, ALL_FAULTS, type CheckName, type FaultKind };
 
 /** A length of virtual time, such as `"90s"` or `"1h 30m"`. */
 export type Duration = string;
 
-/** A check that a contract may switch off. */
-export type CheckName =
-  | "own_edit_missing"
-  | "read_regressed"
-  | "invalid_read"
-  | "leaked_state"
-  | "late_acknowledgement"
-  | "impossible_acknowledgement"
-  | "endless_activity"
-  | "resumed_acknowledgement";
-
 export interface ConflictPolicy {
   /** Which of two writes to one field wins. The default is `causal`. */
-  registers?: "causal" | "wall_clock";
+  registers?: RegisterPolicy;
   /** The unit that a conflict replaces. The default is `per_field`. */
-  scope?: "per_field" | "per_row" | "server_wins";
+  scope?: ConflictScope;
   /** The default is `delete_wins`. */
-  deletion?: "delete_wins" | "update_wins" | "last_writer_wins";
+  deletion?: DeletionPolicy;
 }
 
 export interface Contract<EditKind extends string = string> {
   /** The default is `ordered`, which `WebSocket` and `fetch` require. */
-  transportMode?: "ordered" | "unordered";
+  transportMode?: TransportMode;
   /**
    * The time after which a keepalive closes a silently broken connection. It counts towards
    * `maxConvergenceTime`. The default is `"60s"`.

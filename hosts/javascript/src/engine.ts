@@ -9,9 +9,9 @@ import type {
   NotebookId,
   NoteEdit,
   NoteEditKind,
-  RedundantEditKind,
   Row,
   RowEdit,
+  RowEditKind,
   Violation,
 } from "./models.js";
 import type { BackendNode, ClientNode, EngineOptions } from "./node.js";
@@ -78,7 +78,7 @@ export interface NotebookEngine<OptionName extends string = string> extends Engi
 
 export interface RowEngine<OptionName extends string = string> extends EngineBase<
   OptionName,
-  RowEdit["kind"] | "write_edge_case" | RedundantEditKind,
+  RowEditKind,
   RowClient
 > {
   model: "rows";

@@ -1,6 +1,13 @@
 /** The edits and the visible state of each model. */
 
-import type { AcknowledgementLevel } from "./contract.js";
+import type {
+  AcknowledgementLevel,
+  ColumnName,
+  NoteEditContent,
+  RowEditContent,
+} from "./generated.js";
+
+export type { ColumnName, NoteEditKind, RowEditKind } from "./generated.js";
 
 export type ClientId = number;
 export type NotebookId = number;
@@ -22,33 +29,10 @@ export interface Note {
 
 /**
  * An edit of the `notebook` model. It refers to the state that the client returned from its reads
- * immediately before. Offsets are indexes into `body`, in UTF-16 code units.
+ * immediately before. Offsets are indexes into `body`, in UTF-16 code units. The edit kind
+ * `set_tag` stands for `add_tag` and `remove_tag`.
  */
-export type NoteEdit = { id: EditId; note: ItemId } & (
-  | { kind: "create_note"; title: string }
-  | { kind: "delete_note" }
-  | { kind: "move_note"; parent: ItemId | null }
-  | { kind: "set_title"; title: string }
-  | { kind: "add_tag"; tag: string }
-  | { kind: "remove_tag"; tag: string }
-  | { kind: "increment_counter"; amount: number }
-  | { kind: "insert_text"; offset: number; text: string }
-  | { kind: "delete_text"; start: number; end: number }
-);
-
-/** The values of `Contract.editKinds`. `set_tag` stands for `add_tag` and `remove_tag`. */
-export type NoteEditKind =
-  | Exclude<NoteEdit["kind"], "add_tag" | "remove_tag">
-  | "set_tag"
-  | "readd_tag"
-  | "write_edge_case"
-  | "repeat_increment"
-  | RedundantEditKind;
-
-/** Edits that change nothing in what their author sees. A contract must declare them. */
-export type RedundantEditKind = "rewrite_value" | "delete_absent";
-
-export type ColumnName = "name" | "status" | "owner" | "comment";
+export type NoteEdit = { id: EditId } & NoteEditContent;
 
 /** A row as its user sees it. */
 export interface Row {
@@ -56,11 +40,7 @@ export interface Row {
 }
 
 /** An edit of the `rows` model. */
-export type RowEdit = { id: EditId; row: ItemId } & (
-  | { kind: "insert_row"; columns: Record<ColumnName, string> }
-  | { kind: "update_row"; column: ColumnName; value: string }
-  | { kind: "delete_row" }
-);
+export type RowEdit = { id: EditId } & RowEditContent;
 
 /** An edit of the `custom` model. The engine derives the edit's target and values from it. */
 export interface CustomEdit<EditKind extends string = string> {

@@ -217,3 +217,20 @@ fn event_limit_and_invalid_plan_are_harness_errors() {
         "invalid_plan"
     );
 }
+
+#[test]
+fn deferral_outside_an_operation_and_completion_without_one_are_engine_errors() {
+    let misuses: [fn(&mut Context<'_>); 2] = [
+        |context| context.defer_operation("a start"),
+        |context| context.complete_operation(),
+    ];
+    for misuse in misuses {
+        let execution = execute_script(&create_one_edit_plan(), move |_, context, _| {
+            misuse(context)
+        });
+        assert_eq!(
+            execution.describe_outcome(),
+            "engine_error/invalid_deferral"
+        );
+    }
+}

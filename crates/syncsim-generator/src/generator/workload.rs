@@ -1,7 +1,7 @@
 //! The edits of a plan: bursts by one author, some of which conflict with the previous burst.
 
-use syncsim_core::contract::{EditKind, OptionalEditKind};
-use syncsim_core::contract::{ItemEffect, get_item_effect};
+use syncsim_core::contract::EditKind;
+use syncsim_core::contract::{ItemEffect, SizeMeaning, get_item_effect};
 use syncsim_core::distribution::{Distribution, Sampler, WeightedIndex};
 use syncsim_core::id::{ClientId, ItemId, NotebookId, StepId};
 use syncsim_core::plan::{Action, EditIntent, MAX_EDIT_BYTES, Step};
@@ -96,10 +96,7 @@ fn enlarge_insertions(workload: &Workload, steps: &mut [Step], key: RandomKey) {
 }
 
 fn is_sized_insertion(kind: &EditKind) -> bool {
-    matches!(
-        kind,
-        EditKind::InsertText | EditKind::InsertRow | EditKind::UpdateRow | EditKind::Custom(_)
-    ) && OptionalEditKind::from_edit_kind(kind).is_none()
+    kind.get_properties().size == SizeMeaning::InsertedBytes
 }
 
 fn schedule_edits(
@@ -193,7 +190,7 @@ impl EditChooser<'_> {
         } else {
             *group_target = target.filter(|_| get_item_effect(kind) != ItemEffect::Delete);
         }
-        let sizes = if *kind == EditKind::DeleteText {
+        let sizes = if kind.get_properties().size == SizeMeaning::DeletedBytes {
             &self.delete_bytes
         } else {
             &self.insert_bytes

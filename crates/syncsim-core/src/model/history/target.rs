@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{FieldHistory, History};
-use crate::contract::EditKind;
+use crate::contract::{ItemEffect, get_item_effect};
 use crate::engine::{EngineResult, InvalidRead};
 use crate::id::{EditId, ItemId};
 use crate::model::{Model, StateReader};
@@ -17,7 +17,7 @@ use crate::random::RandomKey;
 const RECENT_DELETION_COUNT: usize = 4;
 
 fn is_deletion(intent: &EditIntent) -> bool {
-    matches!(intent.kind, EditKind::DeleteNote | EditKind::DeleteRow)
+    get_item_effect(&intent.kind) == ItemEffect::Delete
 }
 
 /// Returns the items that `plan` both creates and deletes.

@@ -51,20 +51,14 @@ impl ActionKind for EditIntent {
             .target
             .map_or("an item".to_owned(), |item| item.to_string());
         let encoding = if self.non_ascii { " non-ASCII" } else { "" };
-        let size = self.size_bytes;
-        let operation = match &self.kind {
-            EditKind::CreateNote => format!("creates a note ({})", ItemId(id.0)),
-            EditKind::InsertRow => format!("inserts a row ({})", ItemId(id.0)),
-            EditKind::DeleteNote | EditKind::DeleteRow => format!("deletes {target}"),
-            EditKind::MoveNote => format!("moves {target}"),
-            EditKind::SetTitle => format!("sets a{encoding} title on {target}"),
-            EditKind::SetTag => format!("changes a tag of {target}"),
-            EditKind::IncrementCounter => format!("increments the counter of {target}"),
-            EditKind::InsertText => format!("inserts{encoding} text (size {size}) into {target}"),
-            EditKind::DeleteText => format!("deletes text (size {size}) from {target}"),
-            EditKind::UpdateRow => format!("updates {target}"),
-            EditKind::Custom(name) => format!("applies {name:?} to {target}"),
-        };
+        let properties = self.kind.get_properties();
+        // The name comes last, because a custom one may look like a placeholder.
+        let operation = (properties.description)
+            .replace("{item}", &ItemId(id.0).to_string())
+            .replace("{target}", &target)
+            .replace("{encoding}", encoding)
+            .replace("{size}", &self.size_bytes.to_string())
+            .replace("{name}", &format!("{:?}", properties.name));
         write!(
             output,
             "{} {operation} in {} (edit {})",
