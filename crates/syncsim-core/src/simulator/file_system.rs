@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use super::context::{Context, MAX_FILE_BYTES};
+use super::context::Context;
 use super::pending::{StorageOperation, SyncCompletion};
 use super::storage::{FileId, OpenFile, OpenTarget, SyncScope};
+use super::storage_calls::MAX_FILE_BYTES;
 use crate::engine::SyncId;
 use crate::engine::file_system::{
     Access, FileHandle, LockMode, Metadata, OpenMode, StorageError, StorageResult,

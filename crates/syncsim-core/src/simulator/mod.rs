@@ -31,6 +31,7 @@ mod simulation;
 mod step_environment;
 mod steps;
 mod storage;
+mod storage_calls;
 mod stream_calls;
 mod stream_events;
 mod timers;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::PROMPT_LATENCY;
-use super::stream::StreamEnd;
+use super::stream_end::StreamEnd;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
@@ -288,7 +288,7 @@ impl World {
         connection: ConnectionId,
     ) -> Option<VirtualDuration> {
         match &self.get_ends(connection, process).0.stream {
-            Some(stream) => stream.get_silence_timeout(),
+            Some(stream) => stream.get_silence_timeout(SEND_TIMEOUT),
             None => Some(self.transport_timeout),
         }
     }

@@ -5,6 +5,7 @@ mod connection;
 mod message;
 mod payloads;
 mod stream;
+mod stream_end;
 
 pub(super) use self::conditions::Conditions;
 pub use self::conditions::PROMPT_LATENCY;
