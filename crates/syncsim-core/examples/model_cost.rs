@@ -65,12 +65,14 @@ fn create_record(step: &Step, intent: &EditIntent) -> EditRecord {
 
 /// Returns the time to prepare all edits, the time to check the result, and the longest body.
 fn measure_plan(plan: &Plan) -> (Duration, Duration, usize) {
-    let (mut prepare_time, mut check_time) = (Duration::ZERO, Duration::ZERO);
+    let mut prepare_time = Duration::ZERO;
+    let mut check_time = Duration::ZERO;
     let mut model = measure(&mut prepare_time, || {
         NotebookModel::new(plan, &Contract::default())
     });
     let mut notebooks: BTreeMap<NotebookId, Notebook> = BTreeMap::new();
-    let (mut ledger, mut coverage) = (Ledger::default(), Coverage::default());
+    let mut ledger = Ledger::default();
+    let mut coverage = Coverage::default();
     for step in &plan.steps {
         let Action::Edit(intent) = &step.action else {
             continue;
@@ -107,8 +109,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let text = include_str!("../../../scenarios/full_scale.toml")
             .replace("edit_count = 5000", &format!("edit_count = {edit_count}"));
         let scenario = Scenario::parse(&text)?;
-        let (mut prepare_time, mut check_time, mut max_body_bytes) =
-            (Duration::ZERO, Duration::ZERO, 0);
+        let mut prepare_time = Duration::ZERO;
+        let mut check_time = Duration::ZERO;
+        let mut max_body_bytes = 0;
         for seed in 0..SEED_COUNT {
             let plan = generate_plan(&scenario, &Contract::default(), Seed(seed.into()))?;
             let (prepare, check, body_bytes) = measure_plan(&plan);

@@ -57,7 +57,8 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
 
 #[test]
 fn correct_engine_passes_and_reaches_all_that_it_declares() {
-    let (engine, mut coverage) = (ReferenceEngine::default(), Coverage::default());
+    let engine = ReferenceEngine::default();
+    let mut coverage = Coverage::default();
     for plan in generate_plans(300) {
         let result = execute(&engine, &plan);
         assert_eq!(result.outcome, Outcome::Pass, "seed {}", plan.seed);
@@ -86,7 +87,8 @@ fn each_common_bug_fails_its_oracle() {
         .iter()
         .filter(|&&bug| bug != Bug::LateSnapshotDropsEdit)
     {
-        let (engine, expected) = (create_engine("bug", bug), get_expected_oracle(bug));
+        let engine = create_engine("bug", bug);
+        let expected = get_expected_oracle(bug);
         let plan = generate_plans(MAX_SEED_COUNT)
             .find(|plan| get_failed_oracle(&engine, plan) == Some(expected))
             .unwrap_or_else(|| panic!("{bug} never failed {expected}"));

@@ -176,7 +176,8 @@ impl<T: Quantity> Sampler<T> {
     /// An invalid distribution yields unspecified values, but never a panic.
     pub fn new(distribution: &Distribution<T>) -> Self {
         let (low, high) = distribution.get_parameter_range();
-        let (low, high) = (low.to_units(), high.to_units().max(low.to_units()));
+        let low = low.to_units();
+        let high = high.to_units().max(low);
         let compute_log_ratio =
             || compute_log2(high.max(1) as u64) - compute_log2(low.max(1) as u64);
         let shape = match distribution {

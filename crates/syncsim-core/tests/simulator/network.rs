@@ -54,10 +54,8 @@ fn list_numbers(plan: &Plan, mode: TransportMode) -> Vec<u8> {
 }
 
 fn create_faulty_plan() -> Plan {
-    let (probability, delay) = (
-        Probability::from_percent(10),
-        Distribution::Uniform(to_duration(1), to_duration(900)),
-    );
+    let probability = Probability::from_percent(10);
+    let delay = Distribution::Uniform(to_duration(1), to_duration(900));
     create_plan([
         (
             0,

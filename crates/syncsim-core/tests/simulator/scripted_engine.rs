@@ -399,10 +399,8 @@ pub fn execute_with_contract(
     contract: Contract,
     script: impl Fn(&mut State, &mut Context<'_>, Call<'_>) + 'static,
 ) -> Execution {
-    let (engine, recording) = (
-        ScriptedEngine(Rc::new(script), contract),
-        Rc::new(RefCell::default()),
-    );
+    let engine = ScriptedEngine(Rc::new(script), contract);
+    let recording = Rc::new(RefCell::default());
     let result = execute_plan(&engine, plan, Box::new(Recorder(recording.clone())));
     IS_IN_MODEL.set(None);
     assert_eq!(

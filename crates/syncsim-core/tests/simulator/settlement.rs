@@ -187,10 +187,8 @@ fn timer_loop_without_delay_fails() {
 
 #[test]
 fn timeout_starts_when_the_last_delayed_message_has_arrived() {
-    let (message, fault) = (
-        MessageSelector::Next { skip_count: 0 },
-        MessageFault::Delay(to_duration(7_200_000)),
-    );
+    let message = MessageSelector::Next { skip_count: 0 };
+    let fault = MessageFault::Delay(to_duration(7_200_000));
     let delay = Action::MessageFault(MessageFaultPlan {
         from: AUTHOR_NODE,
         to: NodeId::Backend,

@@ -116,7 +116,8 @@ fn assert_view_fails_within<M: EditModel>(
 /// Few plans of `quick` restart an offline client minutes after it has received an edit.
 #[track_caller]
 fn assert_late_checkpoint_fails(create_design: impl Fn() -> Design<RowModel>) {
-    let (kind, text) = ("read_regressed", "`persistence_delay` of 2m");
+    let kind = "read_regressed";
+    let text = "`persistence_delay` of 2m";
     let restart_scenario = Scenario::parse(RESTART_SCENARIO).unwrap();
     assert_view_fails(create_design(), restart_scenario, kind, text);
     assert_view_fails_within(1_000, create_design(), load_quick_scenario(), kind, text);

@@ -38,7 +38,8 @@ pub(super) fn generate_edits(
     duration: VirtualDuration,
     key: RandomKey,
 ) -> Result<Vec<Step>, GenerationError> {
-    let (workload, key) = (&scenario.workload, key.derive_named("workload"));
+    let workload = &scenario.workload;
+    let key = key.derive_named("workload");
     let edit_count = scenario.edit_count.sample(key).clamp(1, MAX_EDIT_COUNT) as usize;
     let schedule = schedule_edits(
         workload,

@@ -37,7 +37,8 @@ impl NotebookLog {
         notebook: NotebookId,
         defects: Defects,
     ) -> EngineResult<Self> {
-        let (mut history, mut versions) = (History::new(0), VersionVector::default());
+        let mut history = History::new(0);
+        let mut versions = VersionVector::default();
         let log_file = LogFile::open(context, notebook);
         for payload in log_file.read_records(context, 0) {
             match postcard::from_bytes(payload)? {

@@ -308,7 +308,8 @@ fn rewrite_operations(
     let cursor = replica.get_cursor();
     let known_timestamp = replica.read_document(context)?.get_timestamp();
     let mut latest_timestamp = known_timestamp;
-    let (mut operations, mut position) = (Vec::new(), page.start);
+    let mut operations = Vec::new();
+    let mut position = page.start;
     let mut reader = OperationReader::new(page.operations);
     while let Some((mut operation, _)) = reader.read_operation()? {
         let is_old = is_response && operation.id.timestamp < known_timestamp;

@@ -131,10 +131,8 @@ impl Subscription {
         let delay = connection.compute_backoff(self.retry_count);
         self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
         let max_count = if self.is_behind { 0 } else { MAX_PAGE_LENGTH };
-        let (cursor, operations) = (
-            self.replica.get_cursor(),
-            self.replica.encode_outbox(max_count),
-        );
+        let cursor = self.replica.get_cursor();
+        let operations = self.replica.encode_outbox(max_count);
         let verb = if operations.is_empty() {
             "pull"
         } else {
@@ -155,7 +153,8 @@ impl Subscription {
         context.assert_sometimes(sometimes::PAGE_REORDERED, true);
         context.log(format_args!("deferred {}..{}", page.start, page.end));
         if self.pending_pages.len() < MAX_PENDING_PAGE_COUNT {
-            let (end, operations) = (page.end, page.operations.to_vec());
+            let end = page.end;
+            let operations = page.operations.to_vec();
             (self.pending_pages).insert(page.start, PendingPage { end, operations });
         }
     }

@@ -54,7 +54,8 @@ fn pull_operations(replicas: &mut [TestReplica], target: usize, source: usize) {
 }
 
 fn apply_action(replicas: &mut [TestReplica], index: usize, action: Action) {
-    let (replica, note) = (&mut replicas[index], NOTE);
+    let replica = &mut replicas[index];
+    let note = NOTE;
     let edit = match action {
         Action::Insert(selector, text) => {
             let offset = replica.get_offset(selector);

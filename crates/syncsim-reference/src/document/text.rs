@@ -71,7 +71,8 @@ impl Text {
         let mut span_start = 0;
         for span in &self.spans {
             let span_end = span_start + span.visible_length as usize;
-            let (start, end) = (offsets.start.max(span_start), offsets.end.min(span_end));
+            let start = offsets.start.max(span_start);
+            let end = offsets.end.min(span_end);
             if start < end {
                 ranges.push(TextRange {
                     insertion: span.insertion,
@@ -89,7 +90,8 @@ impl Text {
 
     /// Does nothing if `anchor` is unknown.
     pub fn insert_text(&mut self, id: OperationId, anchor: Option<TextAnchor>, text: &[u8]) {
-        let (mut position, mut remainder) = (Position::default(), None);
+        let mut position = Position::default();
+        let mut remainder = None;
         if let Some(TextAnchor { insertion, offset }) = anchor {
             let previous_byte = offset.checked_sub(1);
             let Some(found) = previous_byte.and_then(|byte| self.find_span(insertion, byte)) else {
@@ -153,7 +155,8 @@ impl Text {
     /// the position of the part between them.
     fn isolate_range(&mut self, position: Position, start: u32, end: u32) -> Position {
         let span = &mut self.spans[position.index];
-        let (suffix, middle) = (span.split_off(end), span.split_off(start));
+        let suffix = span.split_off(end);
+        let middle = span.split_off(start);
         let next = self.skip_span(position);
         match (middle, suffix) {
             (Some(middle), Some(suffix)) => {

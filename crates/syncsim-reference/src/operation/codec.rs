@@ -154,7 +154,8 @@ impl<'a> OperationReader<'a> {
 
     #[inline(always)]
     fn read_fields(&mut self) -> Option<Operation<'a>> {
-        let (id, note) = (self.read_id()?, ItemId(self.read_integer()?));
+        let id = self.read_id()?;
+        let note = ItemId(self.read_integer()?);
         let change = match *self.remainder.split_off_first()? {
             tag::CREATE => Change::Create {
                 title: self.read_text()?,
@@ -198,7 +199,8 @@ impl<'a> OperationReader<'a> {
                 .try_into()
                 .ok();
         }
-        let (mut value, mut shift) = (0, 0);
+        let mut value = 0;
+        let mut shift = 0;
         while shift < u64::BITS {
             let byte = *self.remainder.split_off_first()?;
             value |= u64::from(byte & 0x7f) << shift;
@@ -278,7 +280,8 @@ mod tests {
             timestamp: u32::MAX,
             author: AuthorId(*b"author-1"),
         };
-        let (insertion, text) = (id, "é😀");
+        let insertion = id;
+        let text = "é😀";
         let changes = [
             Change::Create { title: text },
             Change::SetDeleted(true),

@@ -88,7 +88,8 @@ impl SchedulerHandle {
     /// Answers an exchange after its batches are committed and their events applied. It may wait
     /// for up to `worker.wait_millis`, and may be canceled.
     pub async fn answer_exchange(&self, worker: WorkerState) -> ExchangeResponse {
-        let (id, sequence) = (worker.id, worker.sequence);
+        let id = worker.id;
+        let sequence = worker.sequence;
         let (sender, mut receiver) = oneshot::channel();
         self.update_shell(|shell, now| {
             if shell.is_closed {

@@ -156,7 +156,8 @@ impl Scheduler {
         state: WorkerState,
         now: Instant,
     ) -> Option<ExchangeResponse> {
-        let (id, sequence) = (state.id, state.sequence);
+        let id = state.id;
+        let sequence = state.sequence;
         if self
             .workers
             .get(&id)

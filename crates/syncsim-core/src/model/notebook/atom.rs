@@ -43,7 +43,8 @@ impl Atom {
         if matches!(rest, [b'0', b'0'..=b'9', ..]) || !rest.first()?.is_ascii_digit() {
             return None;
         }
-        let (mut edit, mut ordinal) = (0_u32, 0_u32);
+        let mut edit = 0_u32;
+        let mut ordinal = 0_u32;
         while let [digit @ b'0'..=b'9', tail @ ..] = rest {
             edit = edit.checked_mul(10)?.checked_add(u32::from(digit - b'0'))?;
             rest = tail;

@@ -9,6 +9,7 @@ mod body;
 mod counter;
 mod difference;
 mod edge_cases;
+mod field_checks;
 mod fields;
 mod insertion_order;
 mod moves;

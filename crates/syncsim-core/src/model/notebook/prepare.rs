@@ -78,7 +78,9 @@ impl NotebookModel {
         request: &Request<'_>,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<NoteEdit>> {
-        let (edit, note, seen) = (request.edit, request.id, request.seen);
+        let edit = request.edit;
+        let note = request.id;
+        let seen = request.seen;
         Ok(match kind {
             EditKind::MoveNote => self.select_parent(request, reader)?.map(|parent| {
                 let fields = &mut self.history.get_item_mut(note).fields;
@@ -137,7 +139,8 @@ impl NotebookModel {
 
     /// One selector in three removes a tag, if the note has one.
     fn prepare_tag_edit(&mut self, request: &Request<'_>) -> NoteEdit {
-        let (note, tags) = (request.id, &request.seen.tags);
+        let note = request.id;
+        let tags = &request.seen.tags;
         let fields = &mut self.history.get_item_mut(note).fields;
         let selector = request.intent.selector as usize;
         if selector % 3 == 2
@@ -159,7 +162,8 @@ impl NotebookModel {
         request: &Request<'_>,
         alphabet: Alphabet,
     ) -> NoteEdit {
-        let (intent, body) = (request.intent, &request.seen.body);
+        let intent = request.intent;
+        let body = &request.seen.body;
         let offset = select_offset(body, intent.selector);
         let history = &mut self.history.get_item_mut(request.id).fields.body;
         let size_bytes = intent.size_bytes as usize;
@@ -189,7 +193,8 @@ impl NotebookModel {
         request: &Request<'_>,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<Option<ItemId>>> {
-        let (selector, current_parent) = (request.intent.selector, request.seen.parent);
+        let selector = request.intent.selector;
+        let current_parent = request.seen.parent;
         if selector % 8 == 7 && current_parent.is_some() {
             return Ok(Some(None));
         }

@@ -128,7 +128,8 @@ mod tests {
 
     #[test]
     fn a_copy_of_any_length_outlives_its_original() {
-        let (mut payloads, bytes) = (Payloads::default(), Vec::from_iter(240..=255));
+        let mut payloads = Payloads::default();
+        let bytes = Vec::from_iter(240..=255);
         for length in 0..=bytes.len() {
             let original = payloads.insert(&bytes[..length]);
             let copy = payloads.duplicate(original);

@@ -90,7 +90,8 @@ fn machine_that_fails_every_execution_exhausts_no_seed_beside_a_slow_one() {
     let mut fixture = Fixture::new();
     fixture.execution_duration = Duration::from_secs(10);
     fixture.add_seeds(20);
-    let (mut slow_worker, mut faulty_worker) = (create_worker(1), create_worker(2));
+    let mut slow_worker = create_worker(1);
+    let mut faulty_worker = create_worker(2);
     fixture.take_leases(&mut slow_worker);
     for second in 0..500 {
         if second % 10 == 0 {
@@ -192,7 +193,8 @@ fn seed_that_fails_on_every_machine_gets_all_its_attempts() {
 fn machine_of_a_failed_attempt_reruns_it_if_no_other_does() {
     let mut fixture = Fixture::new();
     fixture.add_seeds(1);
-    let (mut busy_worker, mut worker) = (create_worker(1), create_worker(2));
+    let mut busy_worker = create_worker(1);
+    let mut worker = create_worker(2);
     fixture.take_leases(&mut busy_worker);
     fixture.take_leases(&mut worker);
     fixture.save_results(&mut busy_worker, 1);
