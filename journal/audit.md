@@ -143,3 +143,8 @@ Several tests had been changed together with the code, and were compared with th
 | `long_insertion_dropped` | Accepted any failure of `view`, and now only `own_edit_missing` |
 | An unknown oracle, a small rejected plan, a shrunk hang, a replay with an option | Each regained an assertion |
 | The others | As strict as before |
+
+### Cost
+
+On 32 cores with a load average of 100 to 180, the three audits of `audit.sh` take 88 s together, and 230 s of CPU time. The audit of an upgrade
+from the unoptimized release takes 118 s and 219 s of CPU time, beside the other upgrade tests. With the first two in sequence, `audit.sh` took 189 s.

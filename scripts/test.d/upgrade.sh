@@ -30,6 +30,9 @@ if [[ -z "${SYNCSIM_RELEASED_PROGRAM:-}" ]]; then
     export SYNCSIM_RELEASED_PROGRAM="$program_directory/syncsim"
 fi
 # conformance.sh runs at the same time. With other features it would replace the programs under test.
+scripts/audit --operations --duration 1s --seed 2 --upgrade-from "$SYNCSIM_RELEASED_PROGRAM" &
+audit_process=$!
+trap 'kill "$audit_process" 2>/dev/null || true' EXIT
 cargo nextest run --workspace --locked --features syncsim-cli/conformance --no-fail-fast --run-ignored only \
     --filterset 'binary(end_to_end) & test(/^upgrade::/)'
-scripts/audit --operations --duration 1s --seed 2 --upgrade-from "$SYNCSIM_RELEASED_PROGRAM"
+wait "$audit_process"
