@@ -29,10 +29,10 @@ if [[ -z "${SYNCSIM_RELEASED_PROGRAM:-}" ]]; then
     [[ -d "$program_directory" ]] || build_released_programs
     export SYNCSIM_RELEASED_PROGRAM="$program_directory/syncsim"
 fi
-# conformance.sh runs at the same time. With other features it would replace the programs under test.
 scripts/audit --operations --duration 1s --seed 2 --upgrade-from "$SYNCSIM_RELEASED_PROGRAM" &
 audit_process=$!
 trap 'kill "$audit_process" 2>/dev/null || true' EXIT
+# conformance.sh runs at the same time. With other features it would replace the programs under test.
 cargo nextest run --workspace --locked --features syncsim-cli/conformance --no-fail-fast --run-ignored only \
     --filterset 'binary(end_to_end) & test(/^upgrade::/)'
 wait "$audit_process"
