@@ -11,6 +11,7 @@ mod difference;
 mod edge_cases;
 mod field_checks;
 mod fields;
+mod inserted_text;
 mod insertion_order;
 mod moves;
 mod note;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::atom::{Alphabet, Atom, find_previous_boundary, split_tokens};
+use super::inserted_text::InsertedText;
 use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
 use super::{Note, NoteEdit, NotebookModel};
 use crate::id::EditId;
@@ -48,6 +49,7 @@ pub(in crate::model) struct NoteCells {
     increments: Vec<(u64, usize)>,
     runs: BTreeMap<EditId, Run>,
     insertions: Vec<Insertion>,
+    inserted_text: InsertedText,
     /// For each atom, whether any edit deleted it.
     is_atom_deleted: Vec<bool>,
     /// The cell and the atoms of each text deletion.
@@ -138,7 +140,7 @@ fn record_text_insertion(item: &mut ItemCells, body: &str, offset: usize, text: 
         cell: item.add_cell(CellKind::TextInsertion, Value::PRESENT, dependencies),
         insertion_index: item.note_cells.insertions.len(),
         first_atom: item.note_cells.is_atom_deleted.len(),
-        atom_count: split_tokens(text).count(),
+        atom_count: item.note_cells.inserted_text.append_atoms(text),
         alphabet: Alphabet::from_text(text),
     };
     let edit = item.get_origin().edit;
@@ -259,14 +261,24 @@ fn read_body(
     let note_cells = &item.note_cells;
     let mut positions = vec![None; note_cells.is_atom_deleted.len()];
     let mut fragments = Vec::new();
-    for (position, (token, entry)) in (0..).zip(note_cells.resolve_tokens(body)) {
-        let Some((run, atom)) = entry else {
+    let mut position = 0;
+    let mut rest = body;
+    while let Some((token, entry)) = note_cells.resolve_tokens(rest).next() {
+        let Some((run, first_atom)) = entry else {
             fragments.push(token);
+            rest = &rest[token.len()..];
             continue;
         };
-        if positions[atom].replace(position).is_some() {
-            let edit = item.cells[run.cell].writes[0].origin.edit;
-            return Err(InvalidValue::Duplicated(describe_token(token), edit));
+        let candidates = first_atom..run.first_atom + run.atom_count;
+        let (atoms, length) = note_cells.inserted_text.match_prefix(candidates, rest);
+        rest = &rest[length..];
+        for atom in atoms {
+            if positions[atom].replace(position).is_some() {
+                let edit = item.cells[run.cell].writes[0].origin.edit;
+                let token = note_cells.inserted_text.get_atom(atom);
+                return Err(InvalidValue::Duplicated(describe_token(token), edit));
+            }
+            position += 1;
         }
     }
     if let Some(&fragment) = fragments.first() {

@@ -69,6 +69,13 @@ pub(crate) struct ItemRead {
     values: Range<u32>,
 }
 
+impl ItemRead {
+    /// Reads with equal keys showed the same values, with no edit of their item between them.
+    pub fn get_values_key(&self) -> u32 {
+        self.values.start
+    }
+}
+
 /// The writes and the reads of one execution.
 #[derive(Default)]
 pub(crate) struct ViewLog {

@@ -109,7 +109,7 @@ impl ReadContext<'_> {
         let shown_cells = self.shown_writes.get(&(self.reader.process, id));
         let item = self.evidence.view_log.items.get(&id);
         item.is_some_and(|item| self.find_own_write(&item.cells[index]).is_some())
-            || shown_cells.is_some_and(|cells| self.find_shown_write(cells, index).is_some())
+            || shown_cells.is_some_and(|shown| self.find_shown_write(&shown.cells, index).is_some())
     }
 
     /// Returns the new entry of the cell `index`, if only one write explains `value`.

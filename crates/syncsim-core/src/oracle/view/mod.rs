@@ -33,8 +33,16 @@ const CHECKS: [Check; 4] = [
     Check::LeakedState,
 ];
 
-/// For each cell of each item, the write that each process showed last.
-type ShownWrites = BTreeMap<(ProcessIndex, ItemId), Vec<Option<ShownWrite>>>;
+/// What each process has shown of each item.
+type ShownWrites = BTreeMap<(ProcessIndex, ItemId), ShownItem>;
+
+#[derive(Default)]
+struct ShownItem {
+    /// For each cell, the write that the process showed last.
+    cells: Vec<Option<ShownWrite>>,
+    /// The values key and the `start_count` of a read that needs no check when it is repeated.
+    valid_read: Option<(u32, u32)>,
+}
 
 /// What the oracles know about an execution that has ended.
 #[derive(Clone, Copy)]
@@ -94,13 +102,19 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
             is_loaded = evidence.is_loaded(reader.client, reader.start_count, reader.time);
         }
         let key = (reader.process, read.item);
+        let shown_item = shown_writes.get(&key);
+        let read_key = Some((read.get_values_key(), reader.start_count));
+        if shown_item.is_some_and(|item| item.valid_read == read_key) {
+            counts[Check::ReadRegressed as usize] += 1;
+            continue;
+        }
         let context = ReadContext {
             evidence,
             shown_writes: &shown_writes,
             reader,
             id: read.item,
             item: &log.items[&read.item],
-            shown_cells: shown_writes.get(&key).map_or(&[], Vec::as_slice),
+            shown_cells: shown_item.map_or(&[], |item| &item.cells),
             is_loaded,
             is_optimistic,
         };
@@ -108,9 +122,13 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
         if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
             continue;
         }
+        // A value of the latest write stays valid, unless a rejection must hide it.
+        let mut stays_valid = evidence.activity.author_rejections.is_empty();
         for (index, &value) in values.iter().enumerate() {
             if value != Value::UNDETERMINED && !context.is_trivially_valid(index, value, counts) {
                 context.check_cell(index, value, counts)?;
+                let latest_write = context.list_writes(&context.item.cells[index]).last();
+                stays_valid &= latest_write.is_some_and(|write| write.value == value);
                 is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
                 updates.extend(
                     context
@@ -119,8 +137,10 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
                 );
             }
         }
-        if !updates.is_empty() {
-            let cells = shown_writes.entry(key).or_default();
+        stays_valid &= values[PRESENCE_CELL] == Value::PRESENT;
+        if stays_valid || !updates.is_empty() {
+            let ShownItem { cells, valid_read } = shown_writes.entry(key).or_default();
+            *valid_read = read_key.filter(|_| stays_valid);
             cells.resize(cells.len().max(values.len()), None);
             for (index, shown) in updates.drain(..) {
                 cells[index] = Some(shown);
