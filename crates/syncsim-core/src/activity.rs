@@ -20,13 +20,12 @@ use crate::time::{VirtualDuration, VirtualTime};
 const TIMEOUT_SYNC_COUNT: u64 = 8;
 
 /// For each kind of message of one process, the number of edits made before the latest one.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct MessageCounts {
     /// The process received a message since its latest start.
     received: u32,
     /// Another process received a message of this one.
     delivered: u32,
-    is_client: bool,
 }
 
 /// For each kind of write to one disk, the number of edits made before the latest one.
@@ -106,11 +105,7 @@ impl ActivityLog {
     pub fn new(table: Rc<ProcessTable>) -> Self {
         Self {
             edit_count: 0,
-            message_counts: table.rows.map(|row| MessageCounts {
-                received: 0,
-                delivered: 0,
-                is_client: row.node != NodeId::Backend,
-            }),
+            message_counts: table.rows.map(|_| MessageCounts::default()),
             devices: table.device_processes.map(|_| DeviceLog::default()),
             table,
             longest_sync: VirtualDuration::ZERO,
@@ -192,12 +187,13 @@ impl ActivityLog {
 
     #[inline]
     pub fn record_delivery(&mut self, sender: ProcessIndex, receiver: ProcessIndex) {
-        let sender = &mut self.message_counts[sender];
-        sender.delivered = self.edit_count;
-        let is_from_client = sender.is_client;
-        let receiver = &mut self.message_counts[receiver];
-        receiver.received = self.edit_count;
-        self.has_peer_message |= is_from_client & receiver.is_client;
+        self.message_counts[sender].delivered = self.edit_count;
+        self.message_counts[receiver].received = self.edit_count;
+    }
+
+    /// Records the delivery of a message from one client to another.
+    pub fn record_peer_message(&mut self) {
+        self.has_peer_message = true;
     }
 
     #[inline]

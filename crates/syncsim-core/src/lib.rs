@@ -7,17 +7,14 @@ mod activity;
 #[warn(missing_docs)]
 pub mod contract;
 pub mod distribution;
-mod edit_kind_table;
 #[warn(missing_docs)]
 pub mod engine;
-mod fault_kind;
 #[warn(missing_docs)]
 pub mod id;
 pub mod index;
 pub mod ledger;
 #[warn(missing_docs)]
 pub mod model;
-mod optional_edit_kind;
 mod oracle;
 pub mod plan;
 mod process_table;

@@ -5,14 +5,15 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use syncsim::{Contract, Engine, EngineOptions, Seed};
-use syncsim_core::plan::Plan;
+use syncsim_core::index::ProcessIndex;
+use syncsim_core::plan::{Plan, Topology};
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::{FiredFault, Interest, NullObserver, Observer};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, ReferenceEngine};
-use syncsim_runner::failure::ShrinkStatus;
+use syncsim_runner::failure::{Failure, ShrinkStatus};
 use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 const MAX_SEED_COUNT: u64 = 3_000;
@@ -115,4 +116,51 @@ fn each_common_bug_shrinks() {
         .copied()
         .filter(|&bug| bug != Bug::LateSnapshotDropsEdit)
         .for_each(check_shrinking);
+}
+
+#[test]
+fn shrinking_and_failure_files_keep_a_topology() {
+    let options = [("bug".into(), Bug::LongInsertionDropped.to_string())];
+    let engine = ReferenceEngine::configure(&options.into()).unwrap();
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let is_large_failure = |plan: &Plan| {
+        plan.clients.len() >= 4
+            && matches!(
+                execute_plan(&engine, plan, Box::new(NullObserver)).outcome,
+                Outcome::Fail(_)
+            )
+    };
+    let mut plan = (0..MAX_SEED_COUNT)
+        .map(|seed| generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap())
+        .find(is_large_failure)
+        .unwrap();
+    plan.topology = Some(Topology::create_default(
+        plan.clients.iter().map(|client| client.id),
+    ));
+    for step in &mut plan.steps {
+        step.process = (step.action.find_node()).map(|node| ProcessIndex(node.to_number()));
+    }
+
+    let outcome = shrink_plan(
+        &mut InProcessExecutor(&engine),
+        &plan,
+        ShrinkOptions::default(),
+    );
+    let Ok(ShrinkOutcome::Shrunk(shrunk)) = outcome else {
+        panic!("seed {} was not shrunk", plan.seed)
+    };
+    let clients = shrunk.plan.clients.iter().map(|client| client.id);
+    assert!(clients.len() <= 2, "{:?}", shrunk.plan);
+    assert_eq!(
+        shrunk.plan.topology,
+        Some(Topology::create_default(clients))
+    );
+
+    let mut failure = Failure::from_json(include_str!(
+        "../../syncsim-runner/tests/fixtures/failure_v1.json"
+    ))
+    .unwrap();
+    failure.shrunk_failure = Some(shrunk);
+    failure.shrunk_failure.as_mut().unwrap().plan = plan;
+    assert_eq!(Failure::from_json(&failure.to_json()).unwrap(), failure);
 }

@@ -2,6 +2,7 @@
 //! agreed on. It shares no merge code with any engine.
 
 pub mod convergence;
+mod edit_kinds;
 mod history;
 pub mod notebook;
 pub mod rows;

@@ -3,12 +3,7 @@
 //! The backend first handles `MAX_UNOBSERVED_TIMER_COUNT` timers, so a backend with few timers never
 //! pauses. When a client resumes, the timers that became due fire in their order.
 
-use super::pending::{Cause, Internal};
-use super::world::World;
-use crate::id::NodeId;
-use crate::index::ProcessIndex;
-use crate::time::{VirtualDuration, VirtualTime};
-use crate::trace::TraceEvent;
+use crate::time::VirtualTime;
 
 /// Enough for a daily job to run on every day of a pause of two years.
 const MAX_UNOBSERVED_TIMER_COUNT: u64 = 1_000;
@@ -42,55 +37,43 @@ impl BackendPause {
         self.skipped_timer_count -= u64::from(is_skipped);
         is_skipped
     }
-}
 
-impl World {
-    pub(super) fn record_client_suspension(&mut self) {
-        let pause = &mut self.backend_pause;
+    pub(super) fn record_client_suspension(&mut self, now: VirtualTime) {
         assert!(
-            pause.unsuspended_client_count > 0,
+            self.unsuspended_client_count > 0,
             "only a client that is not suspended begins a suspension"
         );
-        pause.unsuspended_client_count -= 1;
-        pause.idle_start = self.now;
-        pause.timer_count = 0;
+        self.unsuspended_client_count -= 1;
+        self.idle_start = now;
+        self.timer_count = 0;
     }
 
-    pub(super) fn record_client_resumption(&mut self) {
-        let pause = &mut self.backend_pause;
-        pause.unsuspended_client_count += 1;
-        let Some(pause_start) = pause.pause_start.take() else {
-            return;
+    /// Returns true if the backend is paused and must resume.
+    pub(super) fn record_client_resumption(&mut self, now: VirtualTime) -> bool {
+        self.unsuspended_client_count += 1;
+        let Some(pause_start) = self.pause_start.take() else {
+            return false;
         };
-        let timer_period = (pause_start - pause.idle_start).0 / MAX_UNOBSERVED_TIMER_COUNT;
-        pause.skipped_timer_count += 2 * (self.now - pause_start).0 / timer_period.max(1);
-        let delay = VirtualDuration::ZERO;
-        for &service in self.table.clone().list_node_processes(NodeId::Backend) {
-            self.schedule_internal(delay, service, Cause::default(), Internal::ResumeBackend);
-        }
+        let timer_period = (pause_start - self.idle_start).0 / MAX_UNOBSERVED_TIMER_COUNT;
+        self.skipped_timer_count += 2 * (now - pause_start).0 / timer_period.max(1);
+        true
     }
 
-    /// Call it after the backend has handled the timer `name`, which had a delay.
-    pub(super) fn pause_backend_if_idle(&mut self, name: &'static str) {
-        let pause = &mut self.backend_pause;
-        if pause.unsuspended_client_count > 0 {
-            return;
+    /// Records that the backend has handled the timer `name`, which had a delay. Returns true if the
+    /// backend must pause.
+    #[inline]
+    pub(super) fn record_timer(&mut self, name: &'static str, now: VirtualTime) -> bool {
+        if self.unsuspended_client_count > 0 {
+            return false;
         }
-        if !pause.timer_names.contains(&name) {
-            pause.timer_names.push(name);
+        if !self.timer_names.contains(&name) {
+            self.timer_names.push(name);
         }
-        pause.timer_count += 1;
-        if pause.timer_count == MAX_UNOBSERVED_TIMER_COUNT {
-            pause.pause_start = Some(self.now);
-            for &service in self.table.clone().list_node_processes(NodeId::Backend) {
-                self.processes[service].begin_suspension();
-                self.record_trace(service, || TraceEvent::Suspended);
-            }
+        self.timer_count += 1;
+        let must_pause = self.timer_count == MAX_UNOBSERVED_TIMER_COUNT;
+        if must_pause {
+            self.pause_start = Some(now);
         }
-    }
-
-    pub(super) fn resume_backend(&mut self, service: ProcessIndex) {
-        self.processes[service].end_suspension();
-        self.record_trace(service, || TraceEvent::Resumed);
+        must_pause
     }
 }

@@ -167,7 +167,7 @@ impl Context<'_> {
         match self
             .world
             .connections
-            .get_mut(connection.0 as usize)
+            .find_mut(connection)
             .map(|state| (state.is_broken, state.get_ends(process)))
         {
             Some((is_broken, (end, peer_end)))

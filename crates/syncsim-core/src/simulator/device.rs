@@ -1,8 +1,13 @@
 //! What the processes of one device share: its disk, its wall clock and its network link.
 
+use std::collections::BTreeMap;
+
 use super::clock::WallClock;
 use super::storage::Disk;
+use crate::id::StepId;
 use crate::index::ProcessIndex;
+use crate::plan::UnsyncedWrites;
+use crate::random::RandomKey;
 
 #[repr(C, align(64))]
 pub(super) struct Device {
@@ -17,6 +22,8 @@ pub(super) struct Device {
     /// because no other process of the device runs until that sync completes.
     blocking_process: Option<ProcessIndex>,
     pub(super) disk: Disk,
+    /// By the step that will restore them.
+    backups: BTreeMap<StepId, Disk>,
 }
 
 impl Device {
@@ -29,6 +36,7 @@ impl Device {
             serial_number_count: 0,
             blocking_process: None,
             disk: Disk::new(),
+            backups: BTreeMap::new(),
         }
     }
 
@@ -76,6 +84,20 @@ impl Device {
         );
         self.disk = disk;
         self.disk_replacement_count += 1;
+    }
+
+    /// Copies the synced data for `step`.
+    pub(super) fn back_up_disk(&mut self, step: StepId, key: RandomKey) {
+        let mut backup = self.disk.clone();
+        backup.crash(UnsyncedWrites::Lose, key);
+        let earlier_backup = self.backups.insert(step, backup);
+        assert!(earlier_backup.is_none(), "a step makes one backup");
+    }
+
+    pub(super) fn take_backup(&mut self, step: StepId) -> Disk {
+        self.backups
+            .remove(&step)
+            .expect("the step has made its backup")
     }
 
     pub(super) fn get_blocking_process(&self) -> Option<ProcessIndex> {

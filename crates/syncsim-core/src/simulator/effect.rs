@@ -277,7 +277,7 @@ impl World {
         if record.rejected_at.is_some() && record.acknowledged_backend_at.is_some() {
             let message = format!("{edit} was both rejected and acknowledged `backend`");
             self.report_engine_error(process, "rejected_acknowledged_edit", &message);
-        } else if level.is_none() && !self.allows_rejections {
+        } else if level.is_none() && !self.contract.rejects_edits {
             let message = format!("rejected {edit}, but the contract's `rejects_edits` is false");
             self.report_engine_error(process, "undeclared_rejection", &message);
         }

@@ -67,7 +67,7 @@ impl<E: Engine> Simulation<'_, E> {
                 bytes += world.payloads.get(&payload).len() as u64;
             }
         };
-        for pending in world.queue.list_items() {
+        for pending in world.scheduler.list_items() {
             if let PendingKind::Input(Input::Message { payload, .. }) = pending.kind {
                 add_message(payload, pending.cause);
             }

@@ -1,4 +1,4 @@
-//! Stopping, crashing and blocking processes, and what that does to their device.
+//! Stopping, crashing, blocking and pausing processes, and what that does to their device.
 //!
 //! A function that is named after the device takes any process of it.
 
@@ -122,6 +122,30 @@ impl World {
         self.activity
             .record_disk_replacement(process, disk.change_count == 0);
         self.get_device_mut(process).replace_disk(disk);
+    }
+
+    pub(super) fn record_client_resumption(&mut self) {
+        if self.backend_pause.record_client_resumption(self.now) {
+            for &service in self.table.clone().list_node_processes(NodeId::Backend) {
+                let delay = VirtualDuration::ZERO;
+                self.schedule_internal(delay, service, Cause::default(), Internal::ResumeBackend);
+            }
+        }
+    }
+
+    /// Call it after the backend has handled the timer `name`, which had a delay.
+    pub(super) fn pause_backend_if_idle(&mut self, name: &'static str) {
+        if self.backend_pause.record_timer(name, self.now) {
+            for &service in self.table.clone().list_node_processes(NodeId::Backend) {
+                self.processes[service].begin_suspension();
+                self.record_trace(service, || TraceEvent::Suspended);
+            }
+        }
+    }
+
+    pub(super) fn resume_backend(&mut self, service: ProcessIndex) {
+        self.processes[service].end_suspension();
+        self.record_trace(service, || TraceEvent::Resumed);
     }
 
     fn stop_process(&mut self, process: ProcessIndex, downtime: VirtualDuration, cause: Cause) {

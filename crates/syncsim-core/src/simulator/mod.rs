@@ -3,6 +3,8 @@
 //! `world` is the environment and knows no engine; `simulation` is the event loop that runs engine
 //! code against it; `settlement` and `evaluation` are what follows the barrier.
 
+#![warn(missing_docs)]
+
 mod backend_pause;
 mod client_reader;
 mod clock;
@@ -20,12 +22,14 @@ mod instance;
 mod lifecycle;
 mod network;
 mod operation;
+mod payloads;
 mod pending;
 mod process;
 mod queue;
 mod read_consistency;
 mod reads;
 mod recovery;
+mod scheduler;
 mod settlement;
 mod simulation;
 mod step_environment;

@@ -1,6 +1,6 @@
 //! The items of the event queue, and the effects that a process may have pending.
 
-use super::network::PayloadId;
+use super::payloads::PayloadId;
 use super::storage::{FileId, SyncScope};
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId, TimerId};

@@ -235,7 +235,9 @@ mod tests {
     #[test]
     fn order_equals_that_of_a_binary_heap() {
         for seed in 0..50 {
-            let (mut queue, mut expected, mut now) = (EventQueue::new(), BinaryHeap::new(), 0);
+            let mut queue = EventQueue::new();
+            let mut expected = BinaryHeap::new();
+            let mut now = 0;
             for index in 0..4_000 {
                 let key = RandomKey(seed).derive(index);
                 if key.draw_below(100) < 52 {

@@ -82,10 +82,14 @@ impl World {
     pub(super) fn record_delivery(
         &mut self,
         sender: ProcessIndex,
+        sender_node: NodeId,
         receiver: ProcessIndex,
         cause: Cause,
     ) {
         self.activity.record_delivery(sender, receiver);
+        if sender_node != NodeId::Backend && self.get_node_id(receiver) != NodeId::Backend {
+            self.activity.record_peer_message();
+        }
         let pending_count = &mut self.processes[receiver].pending_read_count;
         if *pending_count > 0 {
             *pending_count -= 1;

@@ -107,16 +107,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Stops firing timers and transport timeouts, and runs until all messages and syncs are done.
     pub(super) fn drain_events(&mut self) -> Result<(), Abort> {
         self.begin_phase("drain");
-        let (timers, others): (Vec<_>, Vec<_>) = self
-            .world
-            .queue
-            .take_all(self.world.now)
-            .into_iter()
-            .partition(|(_, pending)| pending.kind.is_timeout());
-        others
-            .into_iter()
-            .for_each(|(time, pending)| self.world.queue.push(time, pending));
-        self.world.stopped_timers = Some(timers);
+        self.world.scheduler.stop_timeouts(self.world.now);
 
         let baseline = self.measure_activity();
         let event_count =
@@ -134,17 +125,11 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     pub(super) fn resume_timers(&mut self) {
-        for (time, pending) in self.world.stopped_timers.take().unwrap_or_default() {
-            self.world.queue.push(time.max(self.world.now), pending);
-        }
+        self.world.scheduler.resume_timeouts(self.world.now);
     }
 
-    fn is_idle(&mut self) -> bool {
-        let events = self.world.queue.take_all(self.world.now);
-        events
-            .iter()
-            .for_each(|&(time, pending)| self.world.queue.push(time, pending));
-        events.is_empty()
+    fn is_idle(&self) -> bool {
+        self.world.scheduler.list_items().next().is_none()
     }
 
     fn check_unchanged(

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use super::context::Context;
 use super::idle::IdleState;
 use super::instance::Instance;
-use super::network::{EndState, PayloadId};
+use super::network::EndState;
+use super::payloads::PayloadId;
 use super::pending::{Cause, Input, Pending, PendingKind};
 use super::timers::Timer;
 use super::world::World;
@@ -110,7 +111,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     }
 
     pub(super) fn run_until(&mut self, deadline: VirtualTime) -> Result<(), Abort> {
-        self.world.queue.push(
+        self.world.scheduler.push(
             deadline.max(self.world.now),
             Pending::from_kind(PendingKind::Deadline),
         );
@@ -126,7 +127,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 cause,
                 kind,
             },
-        )) = self.world.queue.pop()
+        )) = self.world.scheduler.pop()
         {
             debug_assert!(time >= self.world.now, "virtual time never goes back");
             self.world.now = time;
@@ -435,12 +436,12 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return self.handle_segment(process, connection, payload, cause);
         }
         let sender = peer_end.process;
+        let peer = peer_end.node;
         if end.state != EndState::Open {
             world.drop_message(sender, process, message, payload, DropCause::Disconnected);
             return Ok(());
         }
-        world.record_delivery(sender, process, cause);
-        let peer = world.get_node_id(sender);
+        world.record_delivery(sender, peer, process, cause);
         let buffer = world.payloads.take(payload);
         let bytes = (buffer.as_deref().or(payload.get_inline_bytes())).unwrap_or_default();
         world.enter_handler(
@@ -484,14 +485,13 @@ impl<'a, E: Engine> Simulation<'a, E> {
     pub(super) fn finish_handler<T>(&mut self, result: EngineResult<T>) -> Result<T, Abort> {
         self.world.exit_handler();
         match result {
-            Ok(value) if self.world.violation.is_none() => return Ok(value),
+            Ok(value) if !self.world.has_violation() => return Ok(value),
             Ok(_) => {}
             Err(error) => self.world.report_returned_error(&error),
         }
         Err(self
             .world
-            .violation
-            .take()
+            .take_violation()
             .expect("an error has been reported")
             .into())
     }

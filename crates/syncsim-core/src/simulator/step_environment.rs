@@ -66,7 +66,7 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn is_fault_survived(&self, fault: FaultKind) -> bool {
-        self.world.survived_faults.contains(&fault)
+        self.world.contract.survived_faults.contains(&fault)
     }
 
     fn schedule_end(&mut self, delay: VirtualDuration) {
@@ -109,7 +109,9 @@ impl Environment for StepEnvironment<'_> {
     fn begin_suspension(&mut self) {
         let process = self.get_process();
         if !self.world.processes[process].is_suspended() {
-            self.world.record_client_suspension();
+            self.world
+                .backend_pause
+                .record_client_suspension(self.world.now);
             self.world
                 .activity
                 .record_suspension_change(process, self.world.now);
@@ -165,15 +167,13 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn back_up_disk(&mut self) {
-        let mut backup = self.world.get_device(self.get_process()).disk.clone();
-        backup.crash(UnsyncedWrites::Lose, self.cause.key);
-        self.world.backups.insert(self.step_index, backup);
+        let device = self.world.get_device_mut(self.get_process());
+        device.back_up_disk(self.step.id, self.cause.key);
     }
 
     fn restore_disk(&mut self, downtime: VirtualDuration) {
         let process = self.get_process();
-        let backup = self.world.backups.remove(&self.step_index);
-        let backup = backup.expect("the step has made its backup");
+        let backup = self.world.get_device_mut(process).take_backup(self.step.id);
         self.world
             .replace_disk(process, backup, downtime, self.cause);
         self.world.record_trace(process, || TraceEvent::Restored);

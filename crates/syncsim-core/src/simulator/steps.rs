@@ -35,15 +35,14 @@ impl World {
         step.process.or_else(main_process)
     }
 
-    /// Steps precede other events of the same time, whichever steps came before.
     fn schedule_step(&mut self, plan: &Plan, index: u32) {
         let Some(step) = plan.steps.get(index as usize) else {
             return;
         };
         let cause = Cause::from_key(self.seed_key.derive_named("step").derive(step.id.0.into()));
         let process = self.find_step_process(step).unwrap_or_default();
-        self.queue.push_with_priority(
-            step.at + self.plan_delay,
+        self.scheduler.push_step(
+            step.at,
             Pending {
                 process,
                 cause,
@@ -110,22 +109,22 @@ impl World {
             .iter_mut()
             .for_each(|process| process.armed_crashes.clear());
         // Ending a `Restore` step queues a downtime, which the second pass ends.
-        for (time, pending) in self.queue.take_all(self.now) {
+        for (time, pending) in self.scheduler.take_all(self.now) {
             match pending.kind {
                 PendingKind::Internal(event @ Internal::EndFault(_)) => {
                     self.handle_internal_event(plan, pending.process, event, pending.cause)
                 }
-                _ => self.queue.push(time, pending),
+                _ => self.scheduler.push(time, pending),
             }
         }
         let mut last_arrival = self.now;
-        for (mut time, pending) in self.queue.take_all(self.now) {
+        for (mut time, pending) in self.scheduler.take_all(self.now) {
             match pending.kind {
                 PendingKind::Internal(Internal::EndDowntime) => time = self.now,
                 kind if kind.is_timeout() => {}
                 _ => last_arrival = last_arrival.max(time),
             }
-            self.queue.push(time, pending);
+            self.scheduler.push(time, pending);
         }
         last_arrival
     }

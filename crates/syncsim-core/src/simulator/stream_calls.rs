@@ -115,7 +115,7 @@ impl Context<'_> {
     ) -> StreamResult<()> {
         self.find_stream_end(stream)?.get_stream_mut().keepalive = Some(timeout.into());
         let world = &mut *self.world;
-        if world.connections[stream.0.0 as usize].is_broken {
+        if world.connections[stream.0].is_broken {
             let cause = world.derive_choice(Choice::Timer);
             let timed_out = Input::Closed(stream.0, CloseReason::TimedOut);
             world.schedule_timeout(timeout.into(), world.handler.process, cause, timed_out);
@@ -125,7 +125,7 @@ impl Context<'_> {
 
     fn create_stream(&mut self, connection: ConnectionId, port: u16) -> StreamId {
         // An invalid peer has been reported, and has no connection.
-        if (connection.0 as usize) < self.world.connections.len() {
+        if self.world.connections.find_mut(connection).is_some() {
             self.world.attach_stream(connection, port);
         }
         StreamId(connection)
@@ -142,7 +142,7 @@ impl Context<'_> {
     /// Returns the running process's end of `stream`, unless the process has closed it.
     fn find_stream_end(&mut self, stream: StreamId) -> StreamResult<&mut End> {
         let process = self.world.handler.process;
-        let connection = self.world.connections.get_mut(stream.0.0 as usize);
+        let connection = self.world.connections.find_mut(stream.0);
         let end = connection.map(|connection| connection.get_ends(process).0);
         end.filter(|end| {
             let has_failed = end

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use super::context::Context;
-use super::network::{EndState, PayloadId};
+use super::network::EndState;
+use super::payloads::PayloadId;
 use super::pending::{Cause, Input};
 use super::simulation::{Abort, Simulation};
 use crate::engine::stream::{StreamError, StreamEvent, StreamId};
@@ -23,7 +24,7 @@ impl<E: Engine> Simulation<'_, E> {
         peer: NodeId,
     ) -> Result<(), Abort> {
         let stream = StreamId(connection);
-        let accepting_end = &mut self.world.connections[connection.0 as usize].ends[1];
+        let accepting_end = &mut self.world.connections[connection].ends[1];
         let event = if accepting_end.process == process {
             let port = accepting_end.get_stream_mut().port;
             StreamEvent::Accepted { stream, peer, port }
@@ -95,7 +96,7 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         let world = &mut self.world;
         let message = MessageKey(cause.key.0);
-        let (end, peer_end) = world.connections[connection.0 as usize].get_ends(process);
+        let (end, peer_end) = world.connections[connection].get_ends(process);
         let sender = peer_end.process;
         let bytes = world.payloads.get(&payload);
         if end.state != EndState::Open {
@@ -115,7 +116,7 @@ impl<E: Engine> Simulation<'_, E> {
         if is_queued && !was_queued {
             world.schedule_input(world.now, process, cause, Input::Readable(connection));
         }
-        world.record_delivery(sender, process, cause);
+        world.record_delivery(sender, world.get_node_id(sender), process, cause);
         if !is_queued {
             world.enter_handler(process, Handler::Message, cause, message.0);
         }

@@ -1,21 +1,21 @@
 //! The simulated environment: time, queue, network, devices and trace. It holds no engine code.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use super::backend_pause::BackendPause;
 use super::counters::Counters;
 use super::device::Device;
 use super::idle::{HandlerOutput, TimerMeter};
-use super::network::{Conditions, Connection, Payloads};
+use super::network::{Conditions, Connections};
+use super::payloads::Payloads;
 use super::pending::{Cause, Input, Internal, Pending, PendingKind};
 use super::process::Process;
-use super::queue::EventQueue;
-use super::storage::Disk;
+use super::scheduler::Scheduler;
 use super::timers::Timers;
 use super::tracer::Tracer;
 use crate::activity::ActivityLog;
-use crate::contract::{Contract, FaultKind, TransportMode};
+use crate::contract::Contract;
 use crate::distribution::Sampler;
 use crate::id::NodeId;
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
@@ -61,35 +61,26 @@ pub(super) struct AmbientFaults {
 
 pub(super) struct World {
     pub(super) now: VirtualTime,
-    /// The total length of the idle probes, by which every later step is delayed.
-    pub(super) plan_delay: VirtualDuration,
     pub(super) seed_key: RandomKey,
     /// The number of handlers entered.
     pub(super) event_count: u64,
     pub(super) handler: RunningHandler,
-    pub(super) queue: EventQueue<Pending>,
+    pub(super) scheduler: Scheduler,
     pub(super) table: Rc<ProcessTable>,
     pub(super) processes: IndexedVec<ProcessIndex, Process>,
     pub(super) devices: IndexedVec<DeviceIndex, Device>,
     pub(super) timers: Timers,
-    /// While timers are stopped, the pending timers and transport timeouts.
-    pub(super) stopped_timers: Option<Vec<(VirtualTime, Pending)>>,
     pub(super) timer_meter: TimerMeter,
     pub(super) backend_pause: BackendPause,
-    pub(super) connections: Vec<Connection>,
+    pub(super) connections: Connections,
     pub(super) payloads: Payloads,
     pub(super) faults: AmbientFaults,
-    /// By the index of their `Restore` step.
-    pub(super) backups: BTreeMap<u32, Disk>,
-    pub(super) is_ordered: bool,
-    pub(super) transport_timeout: VirtualDuration,
-    pub(super) survived_faults: BTreeSet<FaultKind>,
-    pub(super) allows_rejections: bool,
+    pub(super) contract: Contract,
     pub(super) ledger: Ledger,
     pub(super) activity: ActivityLog,
     pub(super) counters: Counters,
     /// The first failed assertion or misuse of the context.
-    pub(super) violation: Option<Box<Violation>>,
+    violation: Option<Box<Violation>>,
     pub(super) tracer: Tracer,
     pub(super) scratch_buffer: Vec<u8>,
 }
@@ -99,28 +90,22 @@ impl World {
         let table = Rc::new(ProcessTable::from_plan(plan));
         Self {
             now: VirtualTime(0),
-            plan_delay: VirtualDuration::ZERO,
             seed_key: RandomKey::from_seed(plan.seed).derive_named("execution"),
             event_count: 0,
             handler: RunningHandler::default(),
-            queue: EventQueue::new(),
+            scheduler: Scheduler::new(),
             processes: table.rows.map(Process::new),
             devices: table.device_processes.map(|_| Device::new()),
             timers: Timers::default(),
-            stopped_timers: None,
             timer_meter: TimerMeter::new(plan, contract, &table),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
-            connections: Vec::new(),
+            connections: Connections::new(contract.transport_mode),
             payloads: Payloads::default(),
             faults: AmbientFaults {
                 conditions: Conditions::new(contract),
                 ..AmbientFaults::default()
             },
-            backups: BTreeMap::new(),
-            is_ordered: contract.transport_mode == TransportMode::Ordered,
-            transport_timeout: contract.transport_timeout,
-            survived_faults: contract.survived_faults.clone(),
-            allows_rejections: contract.rejects_edits,
+            contract: contract.clone(),
             ledger: Ledger::default(),
             activity: ActivityLog::new(table.clone()),
             counters: Counters::new(contract),
@@ -149,7 +134,7 @@ impl World {
 
     /// Returns the current time as the plan's steps count it.
     pub(super) fn get_plan_time(&self) -> VirtualTime {
-        VirtualTime(self.now.0 - self.plan_delay.0)
+        self.scheduler.to_plan_time(self.now)
     }
 
     #[inline(always)]
@@ -160,7 +145,7 @@ impl World {
         cause: Cause,
         input: Input,
     ) {
-        self.queue.push(
+        self.scheduler.push(
             time,
             Pending {
                 process,
@@ -184,10 +169,7 @@ impl World {
             cause,
             kind: PendingKind::Input(input),
         };
-        match &mut self.stopped_timers {
-            Some(stopped_timers) => stopped_timers.push((self.now + delay, pending)),
-            None => self.queue.push(self.now + delay, pending),
-        }
+        self.scheduler.push_timeout(self.now + delay, pending);
     }
 
     #[inline]
@@ -198,7 +180,7 @@ impl World {
         cause: Cause,
         event: Internal,
     ) {
-        self.queue.push(
+        self.scheduler.push(
             self.now + delay,
             Pending {
                 process,
@@ -218,6 +200,10 @@ impl World {
         input: u64,
     ) {
         let state = &mut self.processes[process];
+        debug_assert!(
+            state.is_running() || handler == Handler::Stop,
+            "only a running process handles an event"
+        );
         state.handled_event_count += 1;
         self.tracer.hasher.update(
             Tag::Handler,
@@ -323,6 +309,15 @@ impl World {
             let record = self.create_record(process.into(), create_event());
             self.tracer.observer.record_trace(&record);
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn has_violation(&self) -> bool {
+        self.violation.is_some()
+    }
+
+    pub(super) fn take_violation(&mut self) -> Option<Box<Violation>> {
+        self.violation.take()
     }
 
     /// Reports an error that the running handler returned.

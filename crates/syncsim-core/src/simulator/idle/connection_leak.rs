@@ -28,7 +28,7 @@ impl<E: Engine> Simulation<'_, E> {
                 let ends = process
                     .connections
                     .iter()
-                    .map(|id| &world.connections[id.0 as usize].ends);
+                    .map(|id| &world.connections[*id].ends);
                 ends.filter(|[connecting_end, _]| connecting_end.process == index)
                     .count()
             })

@@ -79,7 +79,7 @@ impl World {
                 CHECK_EVENT_COUNT + CHECK_EVENTS_PER_PROCESS * self.processes.len() as u64;
             self.timer_meter.next_check_event_count = self.event_count + interval;
             let check = Pending::from_kind(PendingKind::IdleCheck);
-            self.queue.push(self.now, check);
+            self.scheduler.push(self.now, check);
         }
     }
 }

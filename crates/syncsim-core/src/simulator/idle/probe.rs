@@ -17,14 +17,9 @@ impl<E: Engine> Simulation<'_, E> {
         self.idle.probe_count += 1;
         let world = &mut self.world;
         let start = world.now;
-        let mut postponed_events = Vec::new();
-        for (time, pending) in world.queue.take_all(start) {
-            if is_postponed(self.plan, pending.kind) {
-                postponed_events.push((time, pending));
-            } else {
-                world.queue.push(time, pending);
-            }
-        }
+        let postponed_events = world
+            .scheduler
+            .take_matching(start, |kind| is_postponed(self.plan, kind));
         let faults = take(&mut world.faults);
         let armed_crashes: Vec<_> = (world.processes.iter_mut())
             .map(|process| take(&mut process.armed_crashes))
@@ -51,16 +46,9 @@ impl<E: Engine> Simulation<'_, E> {
         for (process, crashes) in world.processes.iter_mut().zip(armed_crashes) {
             process.armed_crashes = crashes;
         }
-        let delay = world.now - start;
-        world.plan_delay = world.plan_delay + delay;
-        for (time, pending) in postponed_events {
-            match pending.kind {
-                PendingKind::Internal(Internal::Step(_)) => {
-                    world.queue.push_with_priority(time + delay, pending)
-                }
-                _ => world.queue.push(time + delay, pending),
-            }
-        }
+        world
+            .scheduler
+            .postpone_plan(postponed_events, world.now - start);
         Ok(())
     }
 }

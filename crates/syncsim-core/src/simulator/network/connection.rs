@@ -3,73 +3,18 @@
 use std::collections::BTreeMap;
 
 use super::PROMPT_LATENCY;
-use super::stream_end::StreamEnd;
+use super::table::{End, EndState};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
 use crate::simulator::pending::{Cause, Input, Internal};
 use crate::simulator::world::World;
-use crate::time::{VirtualDuration, VirtualTime};
+use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
 /// The time after which the transport gives up on a message that it sent on a broken connection.
 pub(super) const SEND_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(60);
-
-/// The state of a connection as one process's engine knows it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::simulator) enum EndState {
-    /// The accepting process has not heard of the connection.
-    Unknown,
-    Opening,
-    Open,
-    Closed,
-}
-
-pub(in crate::simulator) struct End {
-    pub(in crate::simulator) process: ProcessIndex,
-    pub(in crate::simulator) state: EndState,
-    pub(super) is_ordered: bool,
-    /// `None` on a connection of messages.
-    pub(in crate::simulator) stream: Option<Box<StreamEnd>>,
-    /// Nothing arrives at this end earlier. In ordered mode each message advances it.
-    pub(super) earliest_arrival: VirtualTime,
-    pub(super) last_send_time: VirtualTime,
-    /// The number of messages sent to this end at `last_send_time`.
-    pub(super) simultaneous_send_count: u32,
-}
-
-impl End {
-    /// Returns the time at which a message arrives that is due at `time`.
-    #[inline(always)]
-    pub(super) fn reserve_arrival(&mut self, time: VirtualTime) -> VirtualTime {
-        let arrival = self.earliest_arrival.max(time);
-        if self.is_ordered {
-            self.earliest_arrival = arrival;
-        }
-        arrival
-    }
-}
-
-pub(in crate::simulator) struct Connection {
-    /// The connecting end, then the accepting end.
-    pub(in crate::simulator) ends: [End; 2],
-    /// Messages sent from now on are lost. Those in flight still reach an open end.
-    pub(in crate::simulator) is_broken: bool,
-}
-
-impl Connection {
-    /// Returns the end of `process`, then that of its peer.
-    #[inline]
-    pub(in crate::simulator) fn get_ends(&mut self, process: ProcessIndex) -> (&mut End, &mut End) {
-        let [first, second] = &mut self.ends;
-        if first.process == process {
-            (first, second)
-        } else {
-            (second, first)
-        }
-    }
-}
 
 impl World {
     #[inline]
@@ -78,7 +23,7 @@ impl World {
         connection: ConnectionId,
         process: ProcessIndex,
     ) -> (&mut End, &mut End) {
-        self.connections[connection.0 as usize].get_ends(process)
+        self.connections[connection].get_ends(process)
     }
 
     pub(in crate::simulator) fn create_connection(
@@ -86,25 +31,7 @@ impl World {
         process: ProcessIndex,
         peer: ProcessIndex,
     ) -> ConnectionId {
-        assert!(process != peer, "a connection joins two processes");
-        let create_end = |process, state| End {
-            process,
-            state,
-            is_ordered: self.is_ordered,
-            stream: None,
-            earliest_arrival: VirtualTime(0),
-            last_send_time: VirtualTime(0),
-            simultaneous_send_count: 0,
-        };
-        let connection = ConnectionId(self.connections.len() as u32);
-        let ends = [
-            create_end(process, EndState::Opening),
-            create_end(peer, EndState::Unknown),
-        ];
-        self.connections.push(Connection {
-            ends,
-            is_broken: false,
-        });
+        let connection = self.connections.insert(process, peer, &self.table);
         self.processes[process].connections.insert(connection);
         connection
     }
@@ -146,7 +73,7 @@ impl World {
         cause: Cause,
     ) {
         let can_accept = self.is_reachable(process)
-            && !self.connections[connection.0 as usize].is_broken
+            && !self.connections[connection].is_broken
             && !self.refuse_stream(process, connection);
         let open_time = self.now + PROMPT_LATENCY;
         let (end, peer_end) = self.get_ends(connection, process);
@@ -194,7 +121,7 @@ impl World {
         reason: CloseReason,
         cause: Cause,
     ) {
-        if !std::mem::replace(&mut self.connections[connection.0 as usize].is_broken, true) {
+        if !std::mem::replace(&mut self.connections[connection].is_broken, true) {
             let peer = self.get_ends(connection, process).1.process;
             self.notify_closed_in_order(connection, peer, reason, cause);
         }
@@ -225,10 +152,7 @@ impl World {
     ) -> Vec<(ConnectionId, Cause)> {
         let mut next_causes = BTreeMap::new();
         let derive_cause = |&connection: &ConnectionId| {
-            let peer = self.connections[connection.0 as usize]
-                .get_ends(process)
-                .1
-                .process;
+            let peer = self.connections[connection].get_ends(process).1.process;
             let next_cause = next_causes.entry(peer).or_insert(cause);
             let cause = *next_cause;
             next_cause.key = cause.key.derive_named("next connection");
@@ -263,7 +187,7 @@ impl World {
     ) -> u64 {
         let mut broken_count = 0;
         for (connection, cause) in self.list_connection_causes(process, cause) {
-            let state = &mut self.connections[connection.0 as usize];
+            let state = &mut self.connections[connection];
             broken_count += u64::from(!std::mem::replace(&mut state.is_broken, true));
             let [first, second] = state.ends.each_ref().map(|end| end.process);
             for (end_process, peer) in [(first, second), (second, first)] {
@@ -289,7 +213,7 @@ impl World {
     ) -> Option<VirtualDuration> {
         match &self.get_ends(connection, process).0.stream {
             Some(stream) => stream.get_silence_timeout(SEND_TIMEOUT),
-            None => Some(self.transport_timeout),
+            None => Some(self.contract.transport_timeout),
         }
     }
 
@@ -302,7 +226,7 @@ impl World {
     ) {
         if self.is_stream(connection) {
             self.reject_segment(process, connection, cause);
-        } else if SEND_TIMEOUT < self.transport_timeout {
+        } else if SEND_TIMEOUT < self.contract.transport_timeout {
             let timed_out = Input::Closed(connection, CloseReason::TimedOut);
             self.schedule_timeout(SEND_TIMEOUT, process, cause, timed_out);
         }

@@ -2,13 +2,14 @@
 
 use std::borrow::Cow;
 
+use super::PROMPT_LATENCY;
 use super::conditions::{Delivery, Link};
-use super::{PROMPT_LATENCY, PayloadId};
 use crate::contract::FaultKind;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::MessageKey;
 use crate::index::ProcessIndex;
 use crate::plan::MessageFault;
+use crate::simulator::payloads::PayloadId;
 use crate::simulator::pending::{Cause, Input};
 use crate::simulator::world::World;
 use crate::trace::hasher::Tag;
@@ -26,7 +27,7 @@ impl World {
     ) {
         let content_hash = self.payloads.compute_hash(payload);
         (self.tracer.hasher).update(Tag::Send, connection.0.into(), content_hash);
-        let state = &mut self.connections[connection.0 as usize];
+        let state = &mut self.connections[connection];
         let is_plain = !state.is_broken && self.tracer.get_interest() == Interest::default();
         let peer_end = state.get_ends(process).1;
         let peer = peer_end.process;
@@ -59,7 +60,7 @@ impl World {
         payload: PayloadId,
         cause: Cause,
     ) {
-        let state = &mut self.connections[connection.0 as usize];
+        let state = &mut self.connections[connection];
         let is_broken = state.is_broken;
         let is_ordered = state.ends[0].is_ordered;
         let peer = state.get_ends(process).1.process;
@@ -102,7 +103,7 @@ impl World {
         if let Some(fault) = delivery.delay_fault {
             self.counters.count_fault(fault, 1);
         }
-        let peer_end = self.connections[connection.0 as usize].get_ends(process).1;
+        let peer_end = self.connections[connection].get_ends(process).1;
         let earliest_arrival = peer_end.earliest_arrival;
         let arrival = peer_end.reserve_arrival(self.now + delivery.delay.unwrap_or(PROMPT_LATENCY));
         self.schedule_input(

@@ -3,11 +3,10 @@
 mod conditions;
 mod connection;
 mod message;
-mod payloads;
 mod stream;
 mod stream_end;
+mod table;
 
 pub(super) use self::conditions::Conditions;
 pub use self::conditions::PROMPT_LATENCY;
-pub(super) use self::connection::{Connection, End, EndState};
-pub(super) use self::payloads::{PayloadId, Payloads};
+pub(super) use self::table::{Connections, End, EndState};

@@ -1,7 +1,8 @@
 //! Byte streams. A stream is an ordered connection whose messages are segments of its bytes, so it
 //! has the same faults, trace and evidence. An empty segment ends one direction.
 
-use super::connection::{End, SEND_TIMEOUT};
+use super::connection::SEND_TIMEOUT;
+use super::table::End;
 use super::stream_end::StreamEnd;
 use super::{EndState, PROMPT_LATENCY};
 use crate::engine::{CloseReason, ConnectionId};
@@ -18,16 +19,14 @@ impl End {
 impl World {
     /// Makes the new `connection` a stream to `port`.
     pub(in crate::simulator) fn attach_stream(&mut self, connection: ConnectionId, port: u16) {
-        for end in &mut self.connections[connection.0 as usize].ends {
+        for end in &mut self.connections[connection].ends {
             end.is_ordered = true;
             end.stream = Some(Box::new(StreamEnd::new(port)));
         }
     }
 
     pub(in crate::simulator) fn is_stream(&self, connection: ConnectionId) -> bool {
-        self.connections[connection.0 as usize].ends[0]
-            .stream
-            .is_some()
+        self.connections[connection].ends[0].stream.is_some()
     }
 
     /// Returns true, and marks the connecting end, if `connection` is a stream to a port on which
@@ -37,7 +36,7 @@ impl World {
         process: ProcessIndex,
         connection: ConnectionId,
     ) -> bool {
-        let connecting_end = &mut self.connections[connection.0 as usize].ends[0];
+        let connecting_end = &mut self.connections[connection].ends[0];
         connecting_end.stream.as_deref_mut().is_some_and(|stream| {
             stream.is_refused = !self.processes[process]
                 .listening_ports
@@ -74,7 +73,7 @@ impl World {
         connection: ConnectionId,
         byte_count: u32,
     ) {
-        if !self.connections[connection.0 as usize].is_broken {
+        if !self.connections[connection].is_broken {
             let peer = self.get_ends(connection, process).1.process;
             let cause = self.derive_message_cause(peer, false);
             let update = Input::WindowUpdate {

@@ -76,7 +76,7 @@ impl<E: Engine> Simulation<'_, E> {
             }
             Continuation::Observe => {
                 let deadline = Pending::from_kind(PendingKind::Deadline);
-                self.world.queue.push(self.world.now, deadline);
+                self.world.scheduler.push(self.world.now, deadline);
                 return Ok(());
             }
         }

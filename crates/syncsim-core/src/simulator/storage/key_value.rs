@@ -45,7 +45,8 @@ pub(super) fn encode_batch<'a>(
 impl KeyValueIndex {
     /// Indexes the intact batches of `log` and cuts off the rest.
     pub(super) fn recover(log: &mut Vec<u8>) -> Self {
-        let (mut index, mut offset) = (Self::default(), 0);
+        let mut index = Self::default();
+        let mut offset = 0;
         while let Some(length) = measure_intact_batch(&log[offset..]) {
             index.insert_batch(&log[..offset + length], offset);
             offset += length;
@@ -106,7 +107,8 @@ impl KeyValueIndex {
 fn list_entries(log: &[u8], offset: usize) -> impl Iterator<Item = (&[u8], Option<Range<usize>>)> {
     let mut position = offset + HEADER_BYTES;
     std::iter::from_fn(move || {
-        let (key_length, value_length) = (read_u32(log, position)?, read_u32(log, position + 4)?);
+        let key_length = read_u32(log, position)?;
+        let value_length = read_u32(log, position + 4)?;
         let key = &log[position + ENTRY_HEADER_BYTES..][..key_length as usize];
         position += ENTRY_HEADER_BYTES + key.len();
         let value_range =

@@ -33,7 +33,8 @@ fn change_directory(disk: &mut Disk) {
 
 fn apply_random_change(disk: &mut Disk, key: RandomKey) {
     let draw = |id, bound| key.derive(id).draw_below(bound) as usize;
-    let (name, other_name) = (["a", "b", "x/c"][draw(0, 3)], ["y/d", "a"][draw(1, 2)]);
+    let name = ["a", "b", "x/c"][draw(0, 3)];
+    let other_name = ["y/d", "a"][draw(1, 2)];
     let entry = disk.resolve_name(name);
     let other_entry = disk.resolve_name(other_name);
     let data = vec![draw(2, 255) as u8 + 1; 1 + draw(3, 900)];

@@ -13,7 +13,7 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 64;
 
 /// An inline payload with its length in the last byte, or a buffer's index in the first four bytes.
 #[derive(Clone, Copy)]
-pub(in crate::simulator) struct PayloadId([u8; 8]);
+pub(super) struct PayloadId([u8; 8]);
 
 impl PayloadId {
     #[inline(always)]
@@ -23,7 +23,7 @@ impl PayloadId {
 
     /// Returns `None` if the payload is in a buffer.
     #[inline(always)]
-    pub(in crate::simulator) fn get_inline_bytes(&self) -> Option<&[u8]> {
+    pub(super) fn get_inline_bytes(&self) -> Option<&[u8]> {
         self.0[..MAX_INLINE_BYTES].get(..self.0[MAX_INLINE_BYTES].into())
     }
 
@@ -34,7 +34,7 @@ impl PayloadId {
 }
 
 #[derive(Default)]
-pub(in crate::simulator) struct Payloads {
+pub(super) struct Payloads {
     buffers: Vec<Vec<u8>>,
     free_indexes: Vec<u32>,
     backlog_bytes: u64,
@@ -43,12 +43,12 @@ pub(in crate::simulator) struct Payloads {
 impl Payloads {
     /// Returns about the memory of all messages that have not been delivered or dropped.
     #[inline(always)]
-    pub(in crate::simulator) fn get_backlog_bytes(&self) -> u64 {
+    pub(super) fn get_backlog_bytes(&self) -> u64 {
         self.backlog_bytes
     }
 
     #[inline(always)]
-    pub(in crate::simulator) fn insert(&mut self, payload: &[u8]) -> PayloadId {
+    pub(super) fn insert(&mut self, payload: &[u8]) -> PayloadId {
         self.backlog_bytes += MESSAGE_OVERHEAD_BYTES;
         let get_shifted_byte = |index: usize| u64::from(payload[index]) << (8 * index);
         let content = match payload.len() {
@@ -90,20 +90,20 @@ impl Payloads {
     }
 
     #[inline(always)]
-    pub(in crate::simulator) fn get<'a>(&'a self, id: &'a PayloadId) -> &'a [u8] {
+    pub(super) fn get<'a>(&'a self, id: &'a PayloadId) -> &'a [u8] {
         id.get_inline_bytes()
             .unwrap_or_else(|| &self.buffers[id.get_buffer_index() as usize])
     }
 
     /// Lends out the payload's buffer, if it has one. Return it with `release`.
     #[inline(always)]
-    pub(in crate::simulator) fn take(&mut self, id: PayloadId) -> Option<Vec<u8>> {
+    pub(super) fn take(&mut self, id: PayloadId) -> Option<Vec<u8>> {
         (id.get_inline_bytes().is_none())
             .then(|| std::mem::take(&mut self.buffers[id.get_buffer_index() as usize]))
     }
 
     #[inline(always)]
-    pub(in crate::simulator) fn release(&mut self, id: PayloadId, buffer: Option<Vec<u8>>) {
+    pub(super) fn release(&mut self, id: PayloadId, buffer: Option<Vec<u8>>) {
         self.backlog_bytes -= MESSAGE_OVERHEAD_BYTES;
         let Some(mut buffer) = buffer else {
             return;
@@ -116,7 +116,7 @@ impl Payloads {
         self.free_indexes.push(id.get_buffer_index());
     }
 
-    pub(in crate::simulator) fn discard(&mut self, id: PayloadId) {
+    pub(super) fn discard(&mut self, id: PayloadId) {
         let buffer = self.take(id);
         self.release(id, buffer);
     }

@@ -1,13 +1,17 @@
 //! What an engine declares about itself. Plans and oracles stay within the contract.
 
+mod edit_kind_table;
+mod fault_kind;
+mod optional_edit_kind;
+
 use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
-pub use crate::fault_kind::FaultKind;
-pub use crate::optional_edit_kind::OptionalEditKind;
+pub use self::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
+pub use self::fault_kind::FaultKind;
+pub use self::optional_edit_kind::OptionalEditKind;
 use crate::time::VirtualDuration;
 
 /// The guarantees that an engine gives and the environment that it needs.

@@ -1,11 +1,6 @@
 //! The edit kinds of the built-in models that an engine gets only if its contract declares them.
 
-use std::collections::BTreeSet;
-
-use crate::contract::EditKind;
-use crate::model::Model;
-use crate::model::notebook::NotebookModel;
-use crate::model::rows::RowModel;
+use super::EditKind;
 
 /// An edit kind that uses a model's edit type beyond what the default contract promises.
 ///
@@ -88,23 +83,5 @@ impl OptionalEditKind {
 impl From<OptionalEditKind> for EditKind {
     fn from(kind: OptionalEditKind) -> Self {
         Self::Custom(kind.get_name().into())
-    }
-}
-
-impl EditKind {
-    /// Returns every edit kind, default or optional, of the model whose [`Model::NAME`] is
-    /// `model_name`. It is empty for a model that is not built in.
-    pub fn list_model_kinds(model_name: &str) -> BTreeSet<Self> {
-        let (default_kinds, optional_kinds): (&[Self], &[OptionalEditKind]) = match model_name {
-            NotebookModel::NAME => (&Self::NOTEBOOK_KINDS, &OptionalEditKind::NOTEBOOK_KINDS),
-            RowModel::NAME => (&Self::ROW_KINDS, &OptionalEditKind::ROW_KINDS),
-            _ => (&[], &[]),
-        };
-        let optional_kinds = optional_kinds.iter().map(|&kind| kind.into());
-        default_kinds
-            .iter()
-            .cloned()
-            .chain(optional_kinds)
-            .collect()
     }
 }

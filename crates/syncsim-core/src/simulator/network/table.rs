@@ -1,0 +1,135 @@
+//! The connections of an execution.
+
+use std::ops::{Index, IndexMut};
+
+use super::stream_end::StreamEnd;
+use crate::contract::TransportMode;
+use crate::engine::ConnectionId;
+use crate::id::NodeId;
+use crate::index::ProcessIndex;
+use crate::process_table::ProcessTable;
+use crate::time::VirtualTime;
+
+/// The state of a connection as one process's engine knows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::simulator) enum EndState {
+    /// The accepting process has not heard of the connection.
+    Unknown,
+    Opening,
+    Open,
+    Closed,
+}
+
+pub(in crate::simulator) struct End {
+    pub(in crate::simulator) process: ProcessIndex,
+    /// The node of `process`. Every delivery needs that of its sender.
+    pub(in crate::simulator) node: NodeId,
+    pub(in crate::simulator) state: EndState,
+    pub(super) is_ordered: bool,
+    /// `None` on a connection of messages.
+    pub(in crate::simulator) stream: Option<Box<StreamEnd>>,
+    /// Nothing arrives at this end earlier. In ordered mode each message advances it.
+    pub(super) earliest_arrival: VirtualTime,
+    pub(super) last_send_time: VirtualTime,
+    /// The number of messages sent to this end at `last_send_time`.
+    pub(super) simultaneous_send_count: u32,
+}
+
+impl End {
+    /// Returns the time at which a message arrives that is due at `time`.
+    #[inline(always)]
+    pub(super) fn reserve_arrival(&mut self, time: VirtualTime) -> VirtualTime {
+        let arrival = self.earliest_arrival.max(time);
+        if self.is_ordered {
+            self.earliest_arrival = arrival;
+        }
+        arrival
+    }
+}
+
+pub(in crate::simulator) struct Connection {
+    /// The connecting end, then the accepting end.
+    pub(in crate::simulator) ends: [End; 2],
+    /// Messages sent from now on are lost. Those in flight still reach an open end.
+    pub(in crate::simulator) is_broken: bool,
+}
+
+impl Connection {
+    /// Returns the end of `process`, then that of its peer.
+    #[inline]
+    pub(in crate::simulator) fn get_ends(&mut self, process: ProcessIndex) -> (&mut End, &mut End) {
+        let [first, second] = &mut self.ends;
+        if first.process == process {
+            (first, second)
+        } else {
+            (second, first)
+        }
+    }
+}
+
+/// Every connection that was ever requested. An ID is never reused.
+pub(in crate::simulator) struct Connections {
+    connections: Vec<Connection>,
+    is_ordered: bool,
+}
+
+impl Connections {
+    pub(in crate::simulator) fn new(transport_mode: TransportMode) -> Self {
+        Self {
+            connections: Vec::new(),
+            is_ordered: transport_mode == TransportMode::Ordered,
+        }
+    }
+
+    /// Adds a connection that `process` is opening, and that `peer` has not heard of.
+    pub(super) fn insert(
+        &mut self,
+        process: ProcessIndex,
+        peer: ProcessIndex,
+        table: &ProcessTable,
+    ) -> ConnectionId {
+        assert!(process != peer, "a connection joins two processes");
+        let create_end = |process, state| End {
+            process,
+            node: table.rows[process].node,
+            state,
+            is_ordered: self.is_ordered,
+            stream: None,
+            earliest_arrival: VirtualTime(0),
+            last_send_time: VirtualTime(0),
+            simultaneous_send_count: 0,
+        };
+        let connection = ConnectionId(self.connections.len() as u32);
+        let ends = [
+            create_end(process, EndState::Opening),
+            create_end(peer, EndState::Unknown),
+        ];
+        self.connections.push(Connection {
+            ends,
+            is_broken: false,
+        });
+        connection
+    }
+
+    /// For an ID from the engine, which may be invalid.
+    #[inline(always)]
+    pub(in crate::simulator) fn find_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        self.connections.get_mut(id.0 as usize)
+    }
+}
+
+impl Index<ConnectionId> for Connections {
+    type Output = Connection;
+
+    #[inline(always)]
+    fn index(&self, id: ConnectionId) -> &Connection {
+        &self.connections[id.0 as usize]
+    }
+}
+
+impl IndexMut<ConnectionId> for Connections {
+    #[inline(always)]
+    fn index_mut(&mut self, id: ConnectionId) -> &mut Connection {
+        &mut self.connections[id.0 as usize]
+    }
+}
