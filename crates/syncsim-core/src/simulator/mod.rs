@@ -1,7 +1,9 @@
 //! The simulator: executes one plan on one engine.
 //!
 //! `world` is the environment and knows no engine; `simulation` is the event loop that runs engine
-//! code against it; `settlement` and `evaluation` are what follows the barrier.
+//! code against it; `settlement` and `evaluation` are what follows the barrier. The world's state
+//! is in components that check their own invariants: `process`, `device`, `scheduler`, `network`,
+//! `timers` and `tracer`. A step changes it only through `step_environment`.
 
 #![warn(missing_docs)]
 

@@ -31,8 +31,11 @@ pub struct FileId(pub u32);
 /// What a sync makes durable, besides all earlier creations, renames and deletions of files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SyncScope {
+    /// Every file and the key-value store.
     All,
+    /// The content of one file.
     File(FileId),
+    /// The batches of the key-value store.
     KeyValueStore,
     /// Nothing else, like an `fsync` of the directory.
     Directory,
