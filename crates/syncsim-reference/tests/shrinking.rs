@@ -13,7 +13,7 @@ use syncsim_core::trace::{FiredFault, Interest, NullObserver, Observer};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, ReferenceEngine};
-use syncsim_runner::failure::{Failure, ShrinkStatus};
+use syncsim_runner::failure::{Failure, ShrinkStatus, ShrunkFailure};
 use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 const MAX_SEED_COUNT: u64 = 3_000;
@@ -160,7 +160,6 @@ fn shrinking_and_failure_files_keep_a_topology() {
         "../../syncsim-runner/tests/fixtures/failure_v1.json"
     ))
     .unwrap();
-    failure.shrunk_failure = Some(shrunk);
-    failure.shrunk_failure.as_mut().unwrap().plan = plan;
+    failure.shrunk_failure = Some(ShrunkFailure { plan, ..*shrunk });
     assert_eq!(Failure::from_json(&failure.to_json()).unwrap(), failure);
 }

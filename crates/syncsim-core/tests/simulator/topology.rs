@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use syncsim_core::engine::file_system::{Access, LockMode, OpenMode};
 use syncsim_core::engine::*;
-use syncsim_core::id::{ClientId, NodeId};
+use syncsim_core::id::{ClientId, NodeId, Seed};
 use syncsim_core::index::{DeviceIndex, ProcessIndex};
 use syncsim_core::plan::*;
 use syncsim_core::random::RandomKey;
@@ -350,7 +350,8 @@ fn correct_engine_with_tabs_and_services_passes_under_random_faults() {
             (time, process, action)
         });
         let last_edit = (BARRIER_MILLIS, SECOND_TAB, create_edit(AUTHOR));
-        let plan = create_topology_plan(steps.chain([last_edit]));
+        let mut plan = create_topology_plan(steps.chain([last_edit]));
+        plan.seed = Seed(seed);
         let execution = execute_script(&plan, run_distributed_engine);
         assert_eq!(
             execution.describe_outcome(),
