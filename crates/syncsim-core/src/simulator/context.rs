@@ -5,10 +5,11 @@ use std::fmt;
 use std::time::Duration;
 
 use super::device::Device;
+use super::handler::Choice;
 use super::network::EndState;
 use super::pending::{Effect, Input};
 use super::timers::Timer;
-use super::world::{Choice, World};
+use super::world::World;
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId, TimerId};
 use crate::id::{EditId, NodeId};

@@ -8,8 +8,6 @@ use super::simulation::{Abort, Simulation};
 use crate::engine::Engine;
 use crate::oracle::settlement;
 
-/// The backlog in bytes at which the messages in flight are first examined.
-pub(super) const FIRST_CHECK_BYTES: u64 = 8 << 20;
 /// Large messages are a flood only if there are this many more than one for each edit and member of
 /// its notebook.
 const MIN_LARGE_MESSAGE_COUNT: u64 = 1_000;

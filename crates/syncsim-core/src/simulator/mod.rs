@@ -19,6 +19,7 @@ mod evaluation;
 mod file_system;
 mod flood;
 mod fresh_start;
+mod handler;
 mod idle;
 mod instance;
 mod lifecycle;

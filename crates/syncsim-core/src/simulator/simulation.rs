@@ -29,6 +29,8 @@ use crate::trace::{DropCause, Handler, Observer, TraceEvent};
 /// The longest causal chain without a delayed timer, unless the plan has many edits.
 const MAX_CAUSAL_DEPTH: u32 = 5_000;
 const MAX_CAUSAL_DEPTH_PER_EDIT: u32 = 20;
+/// The backlog in bytes at which the messages in flight are first examined.
+const FIRST_BACKLOG_CHECK_BYTES: u64 = 8 << 20;
 
 /// Why an execution ends before it has passed.
 pub(super) enum Abort {
@@ -105,7 +107,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             has_visible_edit: false,
             event_limit: plan.event_limit,
             idle: IdleState::default(),
-            next_backlog_check_bytes: super::flood::FIRST_CHECK_BYTES,
+            next_backlog_check_bytes: FIRST_BACKLOG_CHECK_BYTES,
             max_causal_depth: MAX_CAUSAL_DEPTH.max(planned_edit_count * MAX_CAUSAL_DEPTH_PER_EDIT),
         }
     }

@@ -4,9 +4,9 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::Context;
+use super::handler::Choice;
 use super::pending::{Effect, StorageEffect, StorageOperation, SyncCompletion};
 use super::storage::{Disk, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope};
-use super::world::Choice;
 use crate::engine::SyncId;
 
 /// The largest simulated file.

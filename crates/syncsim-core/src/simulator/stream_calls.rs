@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::context::Context;
+use super::handler::Choice;
 use super::network::{End, EndState};
 use super::pending::Input;
-use super::world::Choice;
 use crate::engine::stream::{StreamError, StreamId, StreamResult};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;

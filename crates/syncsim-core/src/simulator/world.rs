@@ -6,7 +6,8 @@ use std::rc::Rc;
 use super::backend_pause::BackendPause;
 use super::counters::Counters;
 use super::device::Device;
-use super::idle::{HandlerOutput, TimerMeter};
+use super::handler::{Choice, RunningHandler};
+use super::idle::TimerMeter;
 use super::network::{Conditions, Connections};
 use super::payloads::Payloads;
 use super::pending::{Cause, Input, Internal, Pending, PendingKind};
@@ -27,29 +28,6 @@ use crate::result::Violation;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::hasher::Tag;
 use crate::trace::{Handler, HandlerFrame, Observer, TraceEvent, TraceRecord};
-
-/// The kinds of random choice that a handler makes. Each kind is numbered separately, so that one
-/// more timer does not change the key of the next sync.
-#[derive(Clone, Copy)]
-pub(super) enum Choice {
-    Random,
-    Timer,
-    Connect,
-    Sync,
-    FaultPoint,
-    Segment,
-}
-
-#[derive(Default)]
-pub(super) struct RunningHandler {
-    pub(super) process: ProcessIndex,
-    pub(super) cause: Cause,
-    /// No crash is triggered during a read, because its edit has already been recorded.
-    pub(super) is_read: bool,
-    pub(super) is_edit: bool,
-    pub(super) output: HandlerOutput,
-    choice_counts: [u32; 6],
-}
 
 /// The faults that apply to every process. The default value has none.
 #[derive(Default)]
@@ -211,14 +189,7 @@ impl World {
             self.now.0,
         );
         self.tracer.hasher.update(Tag::Input, 0, input);
-        self.handler = RunningHandler {
-            process,
-            cause,
-            is_read: handler == Handler::Read,
-            is_edit: handler == Handler::Edit,
-            output: HandlerOutput::default(),
-            choice_counts: [0; 6],
-        };
+        self.handler = RunningHandler::new(process, handler, cause);
         match self.tracer.find_frame_target(self.now) {
             Some(progress) => progress.set_frame(&self.create_frame(handler)),
             None => self.report_frame(handler),
@@ -255,11 +226,7 @@ impl World {
     /// Returns the cause of the running handler's next choice of this kind.
     #[inline]
     pub(super) fn derive_choice(&mut self, choice: Choice) -> Cause {
-        let count = &mut self.handler.choice_counts[choice as usize];
-        *count = count.wrapping_add(1);
-        self.handler
-            .cause
-            .derive(1 << 63 | (choice as u64) << 32 | u64::from(*count))
+        self.handler.derive_choice(choice)
     }
 
     /// Returns the cause of the running handler's next message to `peer`. Messages to other processes

@@ -54,7 +54,12 @@ impl<E: Engine> Simulation<'_, E> {
         while !overloads.is_empty() && self.world.now <= timeout {
             self.evaluate_meter();
             self.run_until(self.world.now + MIN_WINDOW)?;
-            overloads.retain(|overload| !self.world.has_similar_activity(overload));
+            overloads.retain(|overload| {
+                !self
+                    .world
+                    .timer_meter
+                    .has_similar_activity(overload, self.world.now)
+            });
         }
         self.restore_disks(disks)
     }

@@ -7,12 +7,13 @@ use std::cmp::Reverse;
 
 use crate::contract::Contract;
 use crate::id::NodeId;
-use crate::index::{IndexedVec, ProcessIndex};
+use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::oracle::settlement::TimerActivity;
 use crate::plan::Plan;
 use crate::process_table::ProcessTable;
+use crate::simulator::device::Device;
+use crate::simulator::handler::RunningHandler;
 use crate::simulator::timers::Timer;
-use crate::simulator::world::{RunningHandler, World};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// Only a window of this length can show that the activity is within the budget.
@@ -33,22 +34,6 @@ const EARLY_POLL_COUNT: u64 = 8;
 /// The firings in one window that are admitted beyond the budget.
 const SLACK_COUNT: u64 = 5;
 const FIRINGS_PER_EDIT: u64 = 4;
-
-/// What the running handler has done that counts as activity.
-#[derive(Clone, Copy, Default)]
-pub(in crate::simulator) struct HandlerOutput {
-    /// The peers that it has sent to, or connected to, over a working link.
-    pub(in crate::simulator) peer_count: u32,
-    /// Whether it has written, or synced unsynced writes.
-    pub(in crate::simulator) has_used_disk: bool,
-}
-
-impl HandlerOutput {
-    #[inline]
-    pub(super) fn is_active(self) -> bool {
-        self.peer_count > 0 || self.has_used_disk
-    }
-}
 
 /// The timers of the backend, or of all clients, with one name and similar delays.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -272,26 +257,45 @@ impl TimerLoad {
     }
 }
 
-impl World {
-    pub(super) fn is_meter_window_complete(&self) -> bool {
-        self.now - self.timer_meter.window_start >= MIN_WINDOW
+/// What the meter reads of the world at the ends of a window.
+#[derive(Clone, Copy)]
+pub(super) struct Reading<'a> {
+    pub(super) now: VirtualTime,
+    pub(super) edit_count: usize,
+    pub(super) table: &'a ProcessTable,
+    pub(super) devices: &'a IndexedVec<DeviceIndex, Device>,
+}
+
+impl Reading<'_> {
+    fn count_disk_changes(&self, process: ProcessIndex) -> u64 {
+        self.devices[self.table.get_device(process)]
+            .disk
+            .change_count
+    }
+}
+
+impl TimerMeter {
+    pub(super) fn is_window_complete(&self, now: VirtualTime) -> bool {
+        now - self.window_start >= MIN_WINDOW
     }
 
-    pub(super) fn restart_meter_window(&mut self) {
-        let meter = &mut self.timer_meter;
-        meter.window_start = self.now;
-        meter.initial_edit_count = self.ledger.get_records().len();
-        for (load, process) in meter.processes.iter_mut().zip(self.processes.iter()) {
+    pub(super) fn restart_window(&mut self, reading: Reading<'_>) {
+        self.window_start = reading.now;
+        self.initial_edit_count = reading.edit_count;
+        for (load, process) in self
+            .processes
+            .iter_mut()
+            .zip(reading.table.rows.list_indexes())
+        {
             load.timers.clear();
-            load.initial_change_count = self.devices[process.get_device()].disk.change_count;
+            load.initial_change_count = reading.count_disk_changes(process);
         }
     }
 
     /// Returns true if the timer of `overload` has at least half of that rate in the current window.
-    pub(super) fn has_similar_activity(&self, overload: &Overload) -> bool {
-        let meter = &self.timer_meter;
-        let window = self.now - meter.window_start;
-        let load = &meter.processes[overload.process];
+    pub(super) fn has_similar_activity(&self, overload: &Overload, now: VirtualTime) -> bool {
+        let window = now - self.window_start;
+        let load = &self.processes[overload.process];
         let expected = u128::from(overload.activity.firing_count) * u128::from(window.0);
         load.timers.iter().any(|timer| {
             timer.get_class(load.is_backend) == overload.class
@@ -301,20 +305,19 @@ impl World {
     }
 
     /// Returns the worst overload of each class of timers in the current window, the worst first.
-    pub(super) fn list_overloads(&self) -> Vec<Overload> {
-        let meter = &self.timer_meter;
-        let window = self.now - meter.window_start;
-        let budget = u128::from(meter.firings_per_minute) * u128::from(window.0);
+    pub(super) fn list_overloads(&self, reading: Reading<'_>) -> Vec<Overload> {
+        let window = reading.now - self.window_start;
+        let budget = u128::from(self.firings_per_minute) * u128::from(window.0);
         let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);
-        let edit_count = (self.ledger.get_records().len() - meter.initial_edit_count) as u64;
+        let edit_count = (reading.edit_count - self.initial_edit_count) as u64;
         let count_changes = |process: ProcessIndex| {
-            let change_count = self.get_device(process).disk.change_count;
-            change_count.saturating_sub(meter.processes[process].initial_change_count)
+            let change_count = reading.count_disk_changes(process);
+            change_count.saturating_sub(self.processes[process].initial_change_count)
         };
-        let services = self.table.list_node_processes(NodeId::Backend).iter();
+        let services = reading.table.list_node_processes(NodeId::Backend).iter();
         let backend_change_count: u64 = services.map(|&service| count_changes(service)).sum();
         let mut overloads = Vec::new();
-        for (process, load) in meter.processes.iter_indexed() {
+        for (process, load) in self.processes.iter_indexed() {
             let is_backend = load.is_backend;
             let edit_multiple = if is_backend {
                 self.processes.len() as u64
@@ -347,13 +350,13 @@ impl World {
                     excess,
                     is_loop: excess != Excess::Unexplained && timer.loop_firing_count > 0,
                     activity: TimerActivity {
-                        node: self.get_node_id(process),
+                        node: reading.table.rows[process].node,
                         timer_name: timer.name,
                         firing_count,
                         admitted_count,
                         window,
                     },
-                    window_end: self.now,
+                    window_end: reading.now,
                     process,
                 });
             }

@@ -10,10 +10,12 @@ mod control;
 mod meter;
 mod probe;
 mod reconnect_loop;
+mod state;
 
-use self::meter::{Excess, MIN_SLOW_MAGNITUDE, MIN_WINDOW, Overload};
-pub(super) use self::meter::{HandlerOutput, TimerMeter};
+pub(super) use self::meter::TimerMeter;
+use self::meter::{Excess, MIN_SLOW_MAGNITUDE, MIN_WINDOW, Overload, Reading};
 pub(super) use self::reconnect_loop::ReconnectMeter;
+pub(super) use self::state::IdleState;
 use super::pending::{Pending, PendingKind};
 use super::simulation::{Abort, Simulation};
 use super::timers::Timer;
@@ -39,22 +41,6 @@ const DELAY_EVENT_FACTOR: u64 = 8;
 /// Fewer may be a compaction that proceeds in steps.
 const CONFIRMING_WINDOW_COUNT: u32 = 4;
 
-/// What the simulation knows about activity above the idle budget.
-#[derive(Default)]
-pub(super) struct IdleState {
-    /// Those of the latest complete window, or of the current one, the worst first.
-    overloads: Vec<Overload>,
-    /// Those that outlasted settlement, and that a control run has yet to judge.
-    persistent_overloads: Vec<Overload>,
-    /// The events since there is an urgent overload, or since `fault_end` if that is later.
-    overload_event_count: u64,
-    /// The time and the event count of the latest evaluation.
-    last_check: (VirtualTime, u64),
-    probe_count: u32,
-    /// When the last delayed message or sync arrives. `None` while the plan runs.
-    fault_end: Option<VirtualTime>,
-}
-
 impl World {
     /// Call it after the handler of `timer`.
     #[inline(always)]
@@ -67,6 +53,26 @@ impl World {
         if !is_exempt && self.handler.output.is_active() {
             self.record_active_timer(timer);
         }
+    }
+
+    fn get_meter_reading(&mut self) -> (&mut TimerMeter, Reading<'_>) {
+        let reading = Reading {
+            now: self.now,
+            edit_count: self.ledger.get_records().len(),
+            table: &self.table,
+            devices: &self.devices,
+        };
+        (&mut self.timer_meter, reading)
+    }
+
+    fn restart_meter_window(&mut self) {
+        let (meter, reading) = self.get_meter_reading();
+        meter.restart_window(reading);
+    }
+
+    fn list_overloads(&mut self) -> Vec<Overload> {
+        let (meter, reading) = self.get_meter_reading();
+        meter.list_overloads(reading)
     }
 
     #[inline(never)]
@@ -193,7 +199,7 @@ impl<E: Engine> Simulation<'_, E> {
             true => self.world.list_overloads(),
             false => Vec::new(),
         };
-        let is_complete = self.world.is_meter_window_complete();
+        let is_complete = self.world.timer_meter.is_window_complete(self.world.now);
         let get_worst_excess = |overloads: &[Overload]| Some(overloads.first()?.excess);
         if is_complete || get_worst_excess(&overloads) >= get_worst_excess(&self.idle.overloads) {
             self.idle.overloads = overloads;

@@ -2,8 +2,8 @@
 //! has the same faults, trace and evidence. An empty segment ends one direction.
 
 use super::connection::SEND_TIMEOUT;
-use super::table::End;
 use super::stream_end::StreamEnd;
+use super::table::End;
 use super::{EndState, PROMPT_LATENCY};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::index::ProcessIndex;

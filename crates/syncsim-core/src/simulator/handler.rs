@@ -1,0 +1,66 @@
+//! The state of the handler that is running.
+
+use super::pending::Cause;
+use crate::index::ProcessIndex;
+use crate::trace::Handler;
+
+/// What the running handler has done that counts as activity.
+#[derive(Clone, Copy, Default)]
+pub(super) struct HandlerOutput {
+    /// The peers that it has sent to, or connected to, over a working link.
+    pub(super) peer_count: u32,
+    /// Whether it has written, or synced unsynced writes.
+    pub(super) has_used_disk: bool,
+}
+
+impl HandlerOutput {
+    #[inline]
+    pub(super) fn is_active(self) -> bool {
+        self.peer_count > 0 || self.has_used_disk
+    }
+}
+
+/// The kinds of random choice that a handler makes. Each kind is numbered separately, so that one
+/// more timer does not change the key of the next sync.
+#[derive(Clone, Copy)]
+pub(super) enum Choice {
+    Random,
+    Timer,
+    Connect,
+    Sync,
+    FaultPoint,
+    Segment,
+}
+
+#[derive(Default)]
+pub(super) struct RunningHandler {
+    pub(super) process: ProcessIndex,
+    pub(super) cause: Cause,
+    /// No crash is triggered during a read, because its edit has already been recorded.
+    pub(super) is_read: bool,
+    pub(super) is_edit: bool,
+    pub(super) output: HandlerOutput,
+    choice_counts: [u32; 6],
+}
+
+impl RunningHandler {
+    #[inline(always)]
+    pub(super) fn new(process: ProcessIndex, handler: Handler, cause: Cause) -> Self {
+        Self {
+            process,
+            cause,
+            is_read: handler == Handler::Read,
+            is_edit: handler == Handler::Edit,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the cause of the handler's next choice of this kind.
+    #[inline]
+    pub(super) fn derive_choice(&mut self, choice: Choice) -> Cause {
+        let count = &mut self.choice_counts[choice as usize];
+        *count = count.wrapping_add(1);
+        self.cause
+            .derive(1 << 63 | (choice as u64) << 32 | u64::from(*count))
+    }
+}
