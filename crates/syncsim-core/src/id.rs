@@ -20,6 +20,7 @@ macro_rules! define_id {
         }
     };
 }
+pub(crate) use define_id;
 
 define_id!(
     /// A step of a plan. IDs are unique in a plan, but neither dense nor ordered by time.

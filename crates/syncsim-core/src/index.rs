@@ -6,6 +6,8 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::id::define_id;
+
 /// The index type of an [`IndexedVec`].
 pub(crate) trait TableIndex: Copy {
     fn from_usize(index: usize) -> Self;
@@ -15,12 +17,7 @@ pub(crate) trait TableIndex: Copy {
 
 macro_rules! define_index {
     ($(#[$documentation:meta])* $name:ident, $label:literal) => {
-        $(#[$documentation])*
-        #[derive(
-            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-        )]
-        #[serde(transparent)]
-        pub struct $name(pub u32);
+        define_id!($(#[$documentation])* $name, $label);
 
         impl TableIndex for $name {
             #[inline(always)]
@@ -31,12 +28,6 @@ macro_rules! define_index {
             #[inline(always)]
             fn to_usize(self) -> usize {
                 self.0 as usize
-            }
-        }
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, concat!($label, " {}"), self.0)
             }
         }
     };

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use syncsim_farm::client::{TransportError};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use syncsim_farm::client::TransportError;
 use syncsim_farm::document::Document;
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
@@ -41,7 +41,9 @@ impl PeerTransport for Endpoint {
         let Self(farm, sender) = self;
         Box::pin(async move {
             sleep(Duration::from_millis(1)).await;
-            let node = farm.find_node(*sender, target).ok_or_else(|| TransportError("unreachable".into()))?;
+            let node = farm
+                .find_node(*sender, target)
+                .ok_or_else(|| TransportError("unreachable".into()))?;
             farm.record_message(target, Origin::Request(*sender), &request);
             let response = node.handle_peer_request(*sender, &request).await;
             farm.record_message(*sender, Origin::Response(target, channel), &response);

@@ -10,6 +10,7 @@ use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites, actio
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
+use super::fault_keys::FaultKeys;
 use super::moments::EditMoment;
 use super::{Generator, choose_value};
 
@@ -33,15 +34,6 @@ const DELIVERY_DELAY: Distribution<VirtualDuration> = Distribution::LogUniform(
 );
 /// A client that restarts during an outage stays offline at least this long.
 const MIN_OFFLINE_TIME: VirtualDuration = VirtualDuration::from_secs(30);
-
-/// One key for each counted fault that has no step yet.
-pub(super) struct FaultKeys {
-    pub backend_crashes: Vec<RandomKey>,
-    pub client_crashes: Vec<RandomKey>,
-    pub outages: Vec<RandomKey>,
-    pub wipes: Vec<RandomKey>,
-    pub restores: Vec<RandomKey>,
-}
 
 /// How the author of an edit loses its own copy.
 #[derive(Clone, Copy)]

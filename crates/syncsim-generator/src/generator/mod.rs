@@ -7,6 +7,7 @@
 mod absences;
 mod bulk_import;
 mod edit_kinds;
+mod fault_keys;
 mod fault_pairs;
 mod faults;
 mod features;

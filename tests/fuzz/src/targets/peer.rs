@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use syncsim_farm::client::{TransportError};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use syncsim_farm::client::TransportError;
 use syncsim_store::{PeerChannel, PeerTransport};
 use tokio::time::{sleep, timeout};
 

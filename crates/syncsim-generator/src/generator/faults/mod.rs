@@ -16,7 +16,7 @@ mod wipe;
 use syncsim_core::contract::FaultKind;
 
 use super::Generator;
-use super::fault_pairs::FaultKeys;
+use super::fault_keys::FaultKeys;
 use crate::scenario::Scenario;
 
 /// What the generator knows about one [`FaultKind`]. Its functions check the contract and the swarm

@@ -9,7 +9,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::fault_pairs::FaultKeys;
+use crate::generator::fault_keys::FaultKeys;
 
 pub(super) const OFFLINE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| {

@@ -6,7 +6,7 @@ use syncsim_core::time::VirtualDuration;
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::fault_pairs::FaultKeys;
+use crate::generator::fault_keys::FaultKeys;
 
 pub(super) const RESTORE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.devices.restore_count.is_zero(),

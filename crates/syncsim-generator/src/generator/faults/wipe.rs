@@ -4,7 +4,7 @@ use syncsim_core::plan::{Action, action};
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::fault_pairs::FaultKeys;
+use crate::generator::fault_keys::FaultKeys;
 
 pub(super) const WIPE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.devices.wipe_count.is_zero(),
