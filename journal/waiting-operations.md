@@ -48,6 +48,9 @@ With a lock that reads wait for, and with edits that wait, 1,500 seeds each pass
 The delay caused a false alarm of its own: an engine that shows an edit 50 ms after acknowledging it failed
 `own_edit_missing`, because its timer was held. The delay now counts as a stall, like a running sync.
 
+`release` found another: in 2 of 16 seeds, a client with slow edits was still working through a burst at the
+settlement timeout, and failed `state_changed`. The timeout now starts when the held edits are done.
+
 A wrong guess: we expected an edit that waits without declaring it to fail `own_edit_missing` at once. The oracle grants
 10 s, so such an engine passes unless its edits overlap or get stale offsets.
 

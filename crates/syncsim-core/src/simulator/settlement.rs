@@ -73,10 +73,15 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Ends every fault. Returns the time by which the clients must have converged.
     pub(super) fn end_faults(&mut self) -> Result<VirtualTime, Abort> {
-        let last_fault_time = self.world.stop_faults(self.plan);
+        let mut last_fault_time = self.world.stop_faults(self.plan);
         self.begin_idle_period(last_fault_time);
         for process in self.world.processes.list_indexes() {
             self.advance_device(process)?;
+        }
+        if self.world.has_had_operation {
+            self.wait_for_operations()?;
+            last_fault_time = last_fault_time.max(self.world.now);
+            self.begin_idle_period(last_fault_time);
         }
         Ok(last_fault_time + self.get_settlement_timeout())
     }

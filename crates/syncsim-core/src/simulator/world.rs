@@ -42,6 +42,8 @@ pub(super) struct World {
     pub(super) seed_key: RandomKey,
     /// The number of handlers entered.
     pub(super) event_count: u64,
+    /// Whether any read or edit has been deferred.
+    pub(super) has_had_operation: bool,
     pub(super) handler: RunningHandler,
     pub(super) scheduler: Scheduler,
     pub(super) table: Rc<ProcessTable>,
@@ -70,6 +72,7 @@ impl World {
             now: VirtualTime(0),
             seed_key: RandomKey::from_seed(plan.seed).derive_named("execution"),
             event_count: 0,
+            has_had_operation: false,
             handler: RunningHandler::default(),
             scheduler: Scheduler::new(),
             processes: table.rows.map(Process::new),

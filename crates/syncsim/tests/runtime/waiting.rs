@@ -136,12 +136,9 @@ fn execute_burst<const EDITS_MAY_WAIT: bool>(design: Design, edit_count: u32) ->
             [edit, read].map(|action| (20_000 + 100 * u64::from(index), action))
         });
     let engine = AsyncAdapter::new(LocalEngine::<EDITS_MAY_WAIT>(design));
-    execute_plan(
-        &engine,
-        &create_plan(steps.collect()),
-        Box::new(NullObserver),
-    )
-    .outcome
+    let mut plan = create_plan(steps.collect());
+    plan.event_limit = 1_000_000;
+    execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
 }
 
 #[test]
@@ -149,6 +146,15 @@ fn reads_and_declared_edits_may_wait() {
     assert_eq!(execute_burst::<true>(Design::Correct, 20), Outcome::Pass);
     assert_eq!(
         execute_burst::<true>(Design::PartialCache, 20),
+        Outcome::Pass
+    );
+}
+
+#[test]
+fn backlog_of_edits_does_not_count_as_time_to_converge() {
+    // The edits arrive within 80 s, and take longer than the settlement timeout of 10 minutes.
+    assert_eq!(
+        execute_burst::<true>(Design::DelayedRefresh, 790),
         Outcome::Pass
     );
 }

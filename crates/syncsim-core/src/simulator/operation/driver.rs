@@ -4,7 +4,8 @@ use super::{Continuation, MAX_OPERATION_TIME, Progress};
 use crate::engine::Engine;
 use crate::index::ProcessIndex;
 use crate::result::HarnessErrorReason;
-use crate::simulator::pending::{OperationEvent, Pending, PendingKind};
+use crate::simulator::pending::{Input, OperationEvent, Pending, PendingKind};
+use crate::simulator::process::Process;
 use crate::simulator::simulation::{Abort, Simulation};
 use crate::time::VirtualDuration;
 
@@ -35,6 +36,23 @@ impl<E: Engine> Simulation<'_, E> {
                 Ok(())
             }
             OperationEvent::IsolationEnd(_) => Ok(()),
+        }
+    }
+
+    /// Runs until the plan's edits and reads have completed. A burst of them may queue for any time,
+    /// which is not the engine's time to converge.
+    pub(in crate::simulator) fn wait_for_operations(&mut self) -> Result<(), Abort> {
+        let is_busy = |process: &Process| {
+            let mut inputs = process.inbox.iter();
+            let has_edit = inputs.any(|(input, _)| matches!(input, Input::Edit(_)));
+            process.operation.is_some() || process.is_running() && has_edit
+        };
+        loop {
+            // The first round also starts the processes whose downtime has just ended.
+            self.run_until(self.world.now + POLL_INTERVAL)?;
+            if !self.world.processes.iter().any(is_busy) {
+                return Ok(());
+            }
         }
     }
 

@@ -226,6 +226,7 @@ impl World {
     }
 
     fn begin_operation(&mut self, process: ProcessIndex) {
+        self.has_had_operation = true;
         let id = self.event_count as u32;
         self.processes[process].operation = Some(Box::new(Operation {
             id,
