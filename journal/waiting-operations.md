@@ -51,6 +51,9 @@ The delay caused a false alarm of its own: an engine that shows an edit 50 ms af
 `release` found another: in 2 of 16 seeds, a client with slow edits was still working through a burst at the
 settlement timeout, and failed `state_changed`. The timeout now starts when the held edits are done.
 
+In 18 of 120 `release` seeds the execution reached a limit of 8 million events. A first attempt had lasted through a suspension
+of months, the end of the delay was queued twice as far ahead, and settlement waited for it. The delay is now at most 10 s.
+
 A wrong guess: we expected an edit that waits without declaring it to fail `own_edit_missing` at once. The oracle grants
 10 s, so such an engine passes unless its edits overlap or get stale offsets.
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use syncsim::model::rows::{Row, RowEdit, RowModel};
 use syncsim::runtime::{self, AsyncAdapter, AsyncClient, AsyncEngine};
 use syncsim::*;
-use syncsim_core::plan::action::Read;
-use syncsim_core::plan::{Action, EditIntent};
+use syncsim_core::plan::action::{Read, Suspend};
+use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
@@ -88,6 +88,10 @@ impl<const EDITS_MAY_WAIT: bool> AsyncClient<RowModel> for LocalClient<EDITS_MAY
         if self.design == Design::ReadWaitsForNetwork {
             runtime::connect(NodeId::Backend).await.ok();
         }
+        runtime::with_context(|context| {
+            let is_in_time = context.get_monotonic_time() < Duration::from_secs(30 * 3_600);
+            context.assert_always("every read is within 30 hours", is_in_time);
+        });
         let items = self.rows.lock().await.keys().copied().collect();
         let milliseconds = if self.design == Design::DelayedRefresh {
             300
@@ -108,6 +112,15 @@ impl<const EDITS_MAY_WAIT: bool> AsyncClient<RowModel> for LocalClient<EDITS_MAY
 
 /// Executes a burst of edits, each followed by a read.
 fn execute_burst<const EDITS_MAY_WAIT: bool>(design: Design, edit_count: u32) -> Outcome {
+    execute_waiting_engine::<EDITS_MAY_WAIT>(design, &create_burst_plan(edit_count))
+}
+
+fn execute_waiting_engine<const EDITS_MAY_WAIT: bool>(design: Design, plan: &Plan) -> Outcome {
+    let engine = AsyncAdapter::new(LocalEngine::<EDITS_MAY_WAIT>(design));
+    execute_plan(&engine, plan, Box::new(NullObserver)).outcome
+}
+
+fn create_burst_plan(edit_count: u32) -> Plan {
     let kinds = [
         EditKind::InsertRow,
         EditKind::UpdateRow,
@@ -135,10 +148,9 @@ fn execute_burst<const EDITS_MAY_WAIT: bool>(design: Design, edit_count: u32) ->
             });
             [edit, read].map(|action| (20_000 + 100 * u64::from(index), action))
         });
-    let engine = AsyncAdapter::new(LocalEngine::<EDITS_MAY_WAIT>(design));
     let mut plan = create_plan(steps.collect());
     plan.event_limit = 1_000_000;
-    execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
+    plan
 }
 
 #[test]
@@ -187,5 +199,24 @@ fn read_that_waits_for_the_network_is_unsupported() {
         error.message.contains("of client 0 began at"),
         "{}",
         error.message
+    );
+}
+
+#[test]
+fn suspension_during_a_read_does_not_delay_settlement() {
+    let mut plan = create_burst_plan(1);
+    plan.barrier = VirtualDuration::from_secs(24 * 3_600).into();
+    plan.steps.push(Step {
+        id: syncsim_core::id::StepId(2),
+        at: VirtualDuration::from_millis(20_100).into(),
+        action: Action::Suspend(Suspend {
+            client: ClientId(0),
+            duration: VirtualDuration::from_secs(20 * 3_600),
+        }),
+        process: None,
+    });
+    assert_eq!(
+        execute_waiting_engine::<false>(Design::DelayedRefresh, &plan),
+        Outcome::Pass
     );
 }

@@ -23,6 +23,8 @@ use crate::time::{VirtualDuration, VirtualTime};
 
 /// The longest running time of one edit, or of all attempts to read one notebook.
 const MAX_OPERATION_TIME: VirtualDuration = VirtualDuration::from_secs(60);
+/// The attempt that determines how long timers are delayed may have lasted through a suspension.
+const MAX_ISOLATION_TIME: VirtualDuration = VirtualDuration::from_secs(10);
 
 /// What the simulator continues with when an operation has completed.
 pub(super) enum Continuation {
@@ -248,7 +250,8 @@ impl World {
 
     /// Delays other timers and syncs, but only for a limited time: the read may be waiting for them.
     fn isolate_attempt(&mut self, process: ProcessIndex, previous_duration: VirtualDuration) {
-        let end_time = self.now + VirtualDuration(2 * previous_duration.0 + 1);
+        let duration = VirtualDuration(2 * previous_duration.0 + 1).min(MAX_ISOLATION_TIME);
+        let end_time = self.now + duration;
         self.activity
             .record_timer_delay(process, self.now, end_time);
         let operation = self.get_operation(process);
