@@ -53,6 +53,7 @@ settlement timeout, and failed `state_changed`. The timeout now starts when the 
 
 In 18 of 120 `release` seeds the execution reached a limit of 8 million events. A first attempt had lasted through a suspension
 of months, the end of the delay was queued twice as far ahead, and settlement waited for it. The delay is now at most 10 s.
+With both fixes, each of the three designs passes those 120 seeds.
 
 A wrong guess: we expected an edit that waits without declaring it to fail `own_edit_missing` at once. The oracle grants
 10 s, so such an engine passes unless its edits overlap or get stale offsets.
