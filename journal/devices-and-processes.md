@@ -34,14 +34,16 @@ build. A saved plan then stays valid when a service moves to another host. No bu
 
 ## Cost
 
-Instructions by cachegrind, in millions, each change against its own parent. Every row has equal results and traces in 3,000
+Instructions by cachegrind, in millions, each change against its own parent. Every change has equal results and traces in 3,000
 executions of the reference engine.
 
 | Change | Relay workload | Full-scale execution |
 | --- | --- | --- |
 | Devices, processes and typed indexes | 837.6 to 862.4 (+3.0%) | 2,019.8 to 2,050.9 (+1.5%) |
+| The topology in the plan | 862.3 to 862.4 | 2,059.2 to 2,059.5 |
 | [One module for each fault](fault-modules.md) | 888.6 to 890.4 (+0.2%) | 2,064.2 to 2,066.7 (+0.1%) |
 | The world's components, and the sender's node kept in the connection | 901.6 to 897.6 (-0.4%) | 2,073.1 to 2,071.1 (-0.1%) |
+| Sum of the differences | +22.8 (+2.7%) | +31.9 (+1.6%) |
 
 The first row is lookups that had been arithmetic: a process's node, and its device's clock for each handler's frame. It used up
-the whole budget of 3%, which is why the last row keeps the node where a delivery already reads.
+the whole budget of 3%, which is why the fourth row keeps the node where a delivery already reads.
