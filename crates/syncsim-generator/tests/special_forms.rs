@@ -1,23 +1,25 @@
 //! The `release` preset has long sessions and imports among its first seeds, and few of them.
 
-use syncsim_core::contract::Contract;
+use std::collections::BTreeSet;
+
+use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, NetworkCondition, Plan, action};
 use syncsim_core::time::VirtualDuration;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 
-fn count_release_plans(predicate: impl Fn(&Plan) -> bool) -> usize {
+fn count_release_plans(contract: &Contract, predicate: impl Fn(&Plan) -> bool) -> usize {
     let scenario = Scenario::get_preset("release").unwrap();
     (0..300)
-        .map(|seed| generate_plan(&scenario, &Contract::default(), Seed(seed)).unwrap())
+        .map(|seed| generate_plan(&scenario, contract, Seed(seed)).unwrap())
         .filter(predicate)
         .count()
 }
 
 #[test]
 fn a_few_plans_close_no_connection_for_five_days() {
-    let plan_count = count_release_plans(|plan| {
+    let plan_count = count_release_plans(&Contract::default(), |plan| {
         plan.barrier >= VirtualDuration::from_secs(5 * 86_400).into()
             && plan.steps.iter().all(|step| {
                 matches!(
@@ -39,7 +41,40 @@ fn a_few_plans_close_no_connection_for_five_days() {
 
 #[test]
 fn a_few_plans_insert_more_than_a_mebibyte_during_their_last_outage() {
-    let plan_count = count_release_plans(|plan| {
+    assert_few_plans_have_imports(&Contract::default());
+}
+
+#[test]
+fn large_edits_of_the_row_model_have_the_kind_that_uses_its_size() {
+    let contract = Contract {
+        edit_kinds: EditKind::list_model_kinds("rows"),
+        ..Contract::default()
+    };
+    let scenario = "[workload]\nlarge_insert_count = 1\nlarge_insert_bytes = 70000";
+    let scenario = Scenario::parse(scenario).unwrap();
+    let large_kinds: BTreeSet<_> = (0..20)
+        .flat_map(|seed| {
+            generate_plan(&scenario, &contract, Seed(seed))
+                .unwrap()
+                .steps
+        })
+        .filter_map(|step| step.action.get_edit().cloned())
+        .filter(|edit| edit.size_bytes == 70_000)
+        .map(|edit| edit.kind)
+        .collect();
+    assert_eq!(large_kinds, [OptionalEditKind::WriteEdgeCase.into()].into());
+}
+
+#[test]
+fn a_few_plans_of_the_row_model_have_an_import() {
+    assert_few_plans_have_imports(&Contract {
+        edit_kinds: EditKind::list_model_kinds("rows"),
+        ..Contract::default()
+    });
+}
+
+fn assert_few_plans_have_imports(contract: &Contract) {
+    let plan_count = count_release_plans(contract, |plan| {
         plan.steps.iter().enumerate().any(|(index, step)| {
             let Action::Offline(action::Offline {
                 client, duration, ..

@@ -27,6 +27,8 @@ enum Record {
     Local(Operation),
     /// The operation is the next in the backend's log.
     Committed(Operation),
+    /// The edit has left the outbox without a commit.
+    Rejected(EditId),
 }
 
 #[derive(Default)]
@@ -121,6 +123,11 @@ impl NotesClient {
                 replica.cursor += 1;
                 replica.outbox.retain(|pending| pending.id != operation.id);
             }
+            Record::Rejected(id) => {
+                for replica in self.replicas.values_mut() {
+                    replica.outbox.retain(|operation| operation.id != id);
+                }
+            }
         }
     }
 
@@ -168,8 +175,10 @@ impl NotesClient {
                 connection,
                 &Request::Subscribe { notebook, cursor },
             )?;
-            if self.defect == Defect::OutboxExceedsRequestLimit
-                && serde_json::to_vec(&replica.outbox)?.len() > MAX_REQUEST_BYTES
+            if matches!(
+                self.defect,
+                Defect::OutboxExceedsRequestLimit | Defect::TitlesExceedRequestLimit
+            ) && serde_json::to_vec(&replica.outbox)?.len() > MAX_REQUEST_BYTES
             {
                 continue;
             }
@@ -183,10 +192,28 @@ impl NotesClient {
                 .filter(|operation| !is_postponed(operation)))
             .chain(postponed_operations)
             {
-                send_message(context, connection, &Request::Push(operation.clone()))?;
+                self.push_operation(context, connection, operation.clone())?;
             }
         }
         Ok(())
+    }
+
+    /// A rejection precedes the commit of any later operation, as the backend's answer would.
+    fn push_operation(
+        &self,
+        context: &mut Context<'_>,
+        connection: ConnectionId,
+        operation: Operation,
+    ) -> EngineResult<()> {
+        let rejects_titles = matches!(
+            self.defect,
+            Defect::RejectionNotStored | Defect::StoredRejections
+        );
+        if rejects_titles && is_title_write(&operation) && operation.id.0.is_multiple_of(4) {
+            context.set_timer("reject", operation.id.0.into(), Duration::ZERO);
+            return Ok(());
+        }
+        send_message(context, connection, &Request::Push(operation))
     }
 
     fn receive_operation(
@@ -251,10 +278,12 @@ impl Node for NotesClient {
                 ..
             } => {
                 let id = EditId(u32::try_from(token)?);
-                for replica in self.replicas.values_mut() {
-                    replica.outbox.retain(|operation| operation.id != id);
-                }
+                // In the other order, a crash could drop the edit without a rejection.
                 context.reject_edit(id);
+                match self.defect {
+                    Defect::StoredRejections => self.save_record(context, Record::Rejected(id))?,
+                    _ => self.apply_record(Record::Rejected(id)),
+                }
             }
             Event::Timer { .. } | Event::ConnectivityChanged { .. } => {
                 self.connect_to_backend(context)
@@ -326,7 +355,7 @@ impl Client<NotebookModel> for NotesClient {
             _ => context.acknowledge_edit(id, AcknowledgementLevel::Local),
         }
         if let ConnectionState::Connected(connection) = self.connection {
-            send_message(context, connection, &Request::Push(operation))?;
+            self.push_operation(context, connection, operation)?;
         }
         Ok(())
     }

@@ -51,6 +51,10 @@ pub enum Defect {
     AcknowledgedAfterBurst,
     /// Each edit is shown at first, and rejected a second later.
     EveryEditRejected,
+    /// A rejection removes its edit from the outbox only in memory.
+    RejectionNotStored,
+    /// No defect: the same edits are rejected, and the rejections are written.
+    StoredRejections,
     /// An edit is acknowledged `backend` as soon as it is in the outbox.
     BackendAcknowledgedEarly,
     /// The clients keep their journals in a static, and never write.
@@ -95,6 +99,12 @@ pub enum Defect {
     EmptyTitleSkipped,
     /// A title is cut after 255 characters.
     TitleTruncated,
+    /// A title is cut after 65,535 characters.
+    LargeTitleTruncated,
+    /// A title that differs from the current one only in case counts as no change.
+    TitleComparisonIgnoresCase,
+    /// The same for trailing spaces.
+    TitleComparisonIgnoresPadding,
     /// A title is stored without its outer whitespace.
     TitleTrimmed,
     /// Recovery skips a record whose edit has a line end.
@@ -117,6 +127,8 @@ pub enum Defect {
     SubscriptionExpires,
     /// A client pushes its outbox as one request, which fails above 1 MiB.
     OutboxExceedsRequestLimit,
+    /// The same under a contract without text edits.
+    TitlesExceedRequestLimit,
     //
     // Hangs.
 }

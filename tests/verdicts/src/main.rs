@@ -72,7 +72,10 @@ impl Engine for NotesEngine {
                 (self.defect == Defect::OutboxExceedsRequestLimit).then_some(EditKind::InsertText),
             )
             .collect(),
-            rejects_edits: self.defect == Defect::EveryEditRejected,
+            rejects_edits: matches!(
+                self.defect,
+                Defect::EveryEditRejected | Defect::RejectionNotStored | Defect::StoredRejections
+            ),
             conflict_policy: ConflictPolicy {
                 deletion: match self.defect {
                     Defect::DeclaredLastWriterWins => DeletionPolicy::LastWriterWins,

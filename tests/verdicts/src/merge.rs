@@ -126,6 +126,16 @@ impl Notes {
                 note.title = title.chars().take(255).collect();
                 return true;
             }
+            (Defect::LargeTitleTruncated, NoteEdit::SetTitle { title, .. }) => {
+                note.title = title.chars().take(u16::MAX.into()).collect();
+                return true;
+            }
+            (Defect::TitleComparisonIgnoresCase, NoteEdit::SetTitle { title, .. }) => {
+                return title.eq_ignore_ascii_case(&note.title);
+            }
+            (Defect::TitleComparisonIgnoresPadding, NoteEdit::SetTitle { title, .. }) => {
+                return title.trim_end() == note.title.trim_end();
+            }
             (Defect::TitleTrimmed, NoteEdit::SetTitle { title, .. }) => {
                 note.title = title.trim().into();
                 return true;

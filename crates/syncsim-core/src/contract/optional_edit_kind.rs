@@ -19,8 +19,8 @@ pub enum OptionalEditKind {
     RewriteValue,
     /// Deletes a deleted note or row again, or removes a tag that the note lacks.
     DeleteAbsent,
-    /// Writes a title or column value that is empty, long or looks like another type, or any value
-    /// with line ends, quotes and separators.
+    /// Writes a title or column value that is empty, long, looks like another type or resembles the
+    /// current one, or any value with line ends, quotes and separators.
     WriteEdgeCase,
     /// Increments a counter by the same amount as its latest increment.
     RepeatIncrement,

@@ -1,4 +1,4 @@
-//! Imports: one client adds many large notes while it is offline.
+//! Imports: one client adds many large notes or rows while it is offline.
 //!
 //! Its outbox, and then what its peers download, exceeds the usual limit of 1 MiB for a request. An
 //! import ends its plan and has few readers, so that its size costs little.
@@ -13,6 +13,7 @@ use super::Generator;
 use super::faults::is_fault_stated;
 use super::features::FeatureSelection;
 use super::notebooks::Notebooks;
+use super::workload::find_content_kind;
 use crate::scenario::Workload;
 
 /// One swarm seed in this many has an import, if it has a notebook for it.
@@ -39,14 +40,18 @@ pub(super) fn insert_bulk_import(
     let note_count = (edits.len() / EDITS_PER_NOTE).min(MAX_NOTE_COUNT);
     if !features.is_swarm()
         || workload.large_insert_count.is_zero()
-        || !features.contract.edit_kinds.contains(&EditKind::CreateNote)
         || key.derive_named("bulk_import").draw_below(SEEDS_PER_IMPORT) != 0
     {
         return None;
     }
+    let contract = features.contract;
+    let creation = [EditKind::CreateNote, EditKind::InsertRow]
+        .into_iter()
+        .find(|kind| contract.edit_kinds.contains(kind))?;
+    let content_kind = find_content_kind(contract)?;
     let insertion = (edits.iter().filter_map(|step| step.action.get_edit()))
         .rfind(|edit| {
-            edit.kind == EditKind::InsertText
+            edit.kind == content_kind
                 && notebooks.get_members(edit.notebook).len() <= MAX_MEMBER_COUNT
         })?
         .clone();
@@ -55,7 +60,7 @@ pub(super) fn insert_bulk_import(
     let start = edits.get(first_index)?.at;
     for steps in edits[first_index..].chunks_exact_mut(2) {
         steps[0].action = Action::Edit(EditIntent {
-            kind: EditKind::CreateNote,
+            kind: creation.clone(),
             target: None,
             ..insertion.clone()
         });

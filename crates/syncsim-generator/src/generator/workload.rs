@@ -1,6 +1,6 @@
 //! The edits of a plan: bursts by one author, some of which conflict with the previous burst.
 
-use syncsim_core::contract::EditKind;
+use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
 use syncsim_core::contract::{ItemEffect, SizeMeaning, get_item_effect};
 use syncsim_core::distribution::{Distribution, Sampler, WeightedIndex};
 use syncsim_core::id::{ClientId, ItemId, NotebookId, StepId};
@@ -71,20 +71,29 @@ pub(super) fn generate_edits(
     };
     let mut steps: Vec<_> = (1..).zip(&schedule).map(create_step).collect();
     if features.is_selected("large_inserts") {
-        enlarge_insertions(workload, &mut steps, key.derive_named("large_inserts"));
+        let key = key.derive_named("large_inserts");
+        enlarge_insertions(workload, features.contract, &mut steps, key);
     }
     Ok(steps)
 }
 
 /// Gives a few edits a size at which engines split messages, pages and storage blocks.
-fn enlarge_insertions(workload: &Workload, steps: &mut [Step], key: RandomKey) {
+fn enlarge_insertions(
+    workload: &Workload,
+    contract: &Contract,
+    steps: &mut [Step],
+    key: RandomKey,
+) {
+    let content_kind = find_content_kind(contract);
     for index in 0..workload.large_insert_count.sample(key).min(MAX_ENTRY_COUNT) {
         let key = key.derive(index.into());
         let start = key.draw_below(steps.len() as u64) as usize;
         let insertion = steps[start..]
             .iter_mut()
             .find_map(|step| match &mut step.action {
-                Action::Edit(edit) if is_sized_insertion(&edit.kind) => Some(edit),
+                Action::Edit(edit) if is_sized_insertion(content_kind.as_ref(), &edit.kind) => {
+                    Some(edit)
+                }
                 _ => None,
             });
         if let Some(edit) = insertion {
@@ -96,8 +105,21 @@ fn enlarge_insertions(workload: &Workload, steps: &mut [Step], key: RandomKey) {
     }
 }
 
-fn is_sized_insertion(kind: &EditKind) -> bool {
-    kind.get_properties().size == SizeMeaning::InsertedBytes
+/// Returns the kind of `contract` whose size a built-in model uses. Without text edits, a title or a
+/// column gets the large content.
+pub(super) fn find_content_kind(contract: &Contract) -> Option<EditKind> {
+    [EditKind::InsertText, OptionalEditKind::WriteEdgeCase.into()]
+        .into_iter()
+        .find(|kind| contract.edit_kinds.contains(kind))
+}
+
+fn is_sized_insertion(content_kind: Option<&EditKind>, kind: &EditKind) -> bool {
+    match content_kind {
+        None | Some(EditKind::InsertText) => {
+            kind.get_properties().size == SizeMeaning::InsertedBytes
+        }
+        Some(content_kind) => kind == content_kind,
+    }
 }
 
 fn schedule_edits(

@@ -4,6 +4,14 @@ use syncsim_core::result::Oracle;
 
 use crate::harness::{QUICK, Seeds, WITHOUT_FAULTS, assert_defect_is_reported, assert_seeds_pass};
 
+/// The engine does not merge concurrent text edits, so there is one client.
+const IMPORTS: Seeds = Seeds {
+    scenario: "swarm = true\nclient_count = 1\nedit_count = 4800\n\
+               [workload]\nlarge_insert_count = 1\n\
+               [connectivity]\noutage_count = 1\noutage_duration = '1s'",
+    ..QUICK
+};
+
 #[test]
 fn reconnecting_without_a_backoff_fails() {
     assert_defect_is_reported(
@@ -53,14 +61,19 @@ fn subscription_that_expires_on_an_open_connection_fails() {
 
 #[test]
 fn outbox_that_exceeds_the_request_limit_fails() {
-    // The engine does not merge concurrent text edits, so there is one client.
-    let scenario = "swarm = true\nclient_count = 1\nedit_count = 4800\n\
-                    [workload]\nlarge_insert_count = 1\n\
-                    [connectivity]\noutage_count = 1\noutage_duration = '1s'";
-    let seeds = Seeds { scenario, ..QUICK };
     assert_defect_is_reported(
         "outbox_exceeds_request_limit",
-        seeds,
+        IMPORTS,
+        Oracle::Acknowledgement,
+        "unacknowledged_edit",
+    );
+}
+
+#[test]
+fn outbox_of_titles_that_exceeds_the_request_limit_fails() {
+    assert_defect_is_reported(
+        "titles_exceed_request_limit",
+        IMPORTS,
         Oracle::Acknowledgement,
         "unacknowledged_edit",
     );

@@ -53,3 +53,23 @@ fn skipping_a_stored_record_with_a_line_end_fails() {
         "own_edit_missing",
     );
 }
+
+#[test]
+fn truncating_a_title_at_64_kibibytes_fails() {
+    assert_defect_is_reported(
+        "large_title_truncated",
+        QUICK,
+        Oracle::Model,
+        "unknown_value",
+    );
+}
+
+#[test]
+fn skipping_a_title_that_resembles_the_current_one_fails() {
+    for defect in [
+        "title_comparison_ignores_case",
+        "title_comparison_ignores_padding",
+    ] {
+        assert_defect_is_reported(defect, QUICK, Oracle::Durability, "missing_edit");
+    }
+}

@@ -2,7 +2,7 @@
 
 use syncsim_core::result::Oracle;
 
-use crate::harness::{QUICK, WITHOUT_FAULTS, assert_defect_is_reported};
+use crate::harness::{QUICK, WITHOUT_FAULTS, assert_defect_is_reported, assert_seeds_pass};
 
 #[test]
 fn losing_synced_notes_in_an_offline_restart_fails() {
@@ -77,4 +77,14 @@ fn backend_that_reads_its_storage_but_serves_a_static_fails() {
     for seeds in [QUICK, WITHOUT_FAULTS] {
         assert_defect_is_reported("backend_serves_static", seeds, Oracle::View, "leaked_state");
     }
+}
+
+#[test]
+fn rejected_edit_that_returns_after_a_restart_fails() {
+    assert_defect_is_reported("rejection_not_stored", QUICK, Oracle::View, "rejected_edit");
+}
+
+#[test]
+fn rejection_that_is_written_without_a_sync_passes() {
+    assert_seeds_pass("stored_rejections", QUICK.limit_seeds(300));
 }

@@ -6,7 +6,7 @@ use super::atom::Alphabet;
 use super::prepare::Request;
 use super::{NoteEdit, NotebookModel};
 use crate::contract::EditKind;
-use crate::model::history::{format_special_value, select_edge_case};
+use crate::model::history::{format_special_value, is_large_size, select_edge_case};
 
 /// The kinds whose operations carry text. Titles have the most edge cases, so they appear twice.
 const TEXT_KINDS: [EditKind; 4] = [
@@ -20,8 +20,14 @@ impl NotebookModel {
     /// Sets the title, inserts text or adds a tag, as the selector chooses.
     pub(super) fn prepare_edge_case(&mut self, request: &Request<'_>) -> Option<NoteEdit> {
         let selector = request.intent.selector;
+        // A large value is a title, if the contract has titles: tags are short.
+        let first_index = if is_large_size(request.intent.size_bytes) {
+            0
+        } else {
+            selector as usize % TEXT_KINDS.len()
+        };
         let kind = (TEXT_KINDS.into_iter().cycle())
-            .skip(selector as usize % TEXT_KINDS.len())
+            .skip(first_index)
             .take(TEXT_KINDS.len())
             .find(|kind| self.edit_kinds.contains(kind))?;
         let Request {
@@ -38,6 +44,7 @@ impl NotebookModel {
                     edit,
                     &seen.title,
                     selector / TEXT_KINDS.len() as u32,
+                    request.intent.size_bytes,
                 );
                 fields.title.record_write(edit, &seen.title, title.clone());
                 NoteEdit::SetTitle { note, title }

@@ -43,7 +43,7 @@ impl ColumnHistory {
                 seen_value.clone()
             }
             Some(OptionalEditKind::WriteEdgeCase) => {
-                select_edge_case(column, edit, seen_value, selector)
+                select_edge_case(column, edit, seen_value, selector, intent.size_bytes)
             }
             _ => select_repeated_value(id, seen_value, selector)
                 .unwrap_or_else(|| format_value(column, edit, intent.non_ascii)),

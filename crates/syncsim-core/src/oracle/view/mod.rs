@@ -249,13 +249,27 @@ impl<'a> ReadContext<'a> {
                 .is_some_and(|write| write.origin.index >= self.reader.reachable_edit_count)
     }
 
-    /// Returns true if the reading process itself rejected `write` long enough ago.
+    /// Returns true if the reading process rejected `write` long enough ago, or an earlier process
+    /// had to store its rejection.
     fn has_rejected(&self, write: &Write) -> bool {
         let rejections = &self.evidence.activity.author_rejections;
-        write.origin.client == self.reader.client
-            && rejections.get(&write.origin.edit) == Some(&self.reader.start_count)
-            && (self.get_record(write).rejected_at)
-                .is_some_and(|time| self.has_run_since(time, DISPLAY_TIMEOUT))
+        if write.origin.client != self.reader.client {
+            return false;
+        }
+        let Some(&start_count) = rejections.get(&write.origin.edit) else {
+            return false;
+        };
+        let record = self.get_record(write);
+        record.rejected_at.is_some_and(|time| {
+            if start_count == self.reader.start_count {
+                self.has_run_since(time, DISPLAY_TIMEOUT)
+            } else {
+                start_count < self.reader.start_count
+                    && record.process == self.reader.process
+                    && self.is_loaded
+                    && self.is_state_persisted(start_count, time)
+            }
+        })
     }
 
     /// Returns true if the reading process made `write`.
