@@ -96,3 +96,86 @@ old version lacks the two edit kinds, the two plan forms and the count of backof
 | `release`, not pinned | 400 | 132, 168, 150 | 118, 165, 156 |
 
 That is about 2% more for `quick` where the noise is shared, and no measurable change for `release`. Every seed passed.
+
+## Round 2: defective engines of the row model
+
+### Problem
+
+Round 1 had no engine of the row model, on files, on the unordered transport or with timestamps. So 37 variants of such an engine
+were written from the user docs alone. It has a checksummed write-ahead log, a snapshot that a rename replaces, paging, and
+every edit kind. Its modes are a hybrid logical clock, wall clocks with `DeleteWins` or `LastWriterWins`, server order, and
+rejections. Without a defect, each mode passed 500 `quick` seeds. Each defect ran on 100 `quick`, 1,000 `quick` and 300 `release`
+seeds, until a step had a failure. A `release` count below 300 is a run that was stopped after its first failures.
+
+### Results
+
+30 defects were found, 6 got a wrong verdict, and one variant was no defect.
+
+| Defect | Mistake | Result | Verdict |
+| --- | --- | --- | --- |
+| `client_length_u16` | Recovery reads a record's length as 16 bits | Passed | Wrong |
+| `value_limit_64k` | Values are cut at 65,535 bytes | Passed | Wrong |
+| `push_limit_1m` | The whole outbox is one request, which the backend ignores above 1 MiB | Passed | Wrong |
+| `case_insensitive_dirty_check` | An update that changes only the case is dropped | Passed | Wrong |
+| `nul_truncates` | A value ends at its first NUL | Passed | Wrong |
+| `rejection_not_persisted` | A rejected edit is visible again after a restart, until the backend repeats its answer | Passed | Wrong |
+| `tie_by_arrival` | Equal timestamps are ordered by arrival | Passed | No defect: all clients receive the backend's order |
+| `client_torn_tail_kept` | Recovery appends behind a torn record | `durability`, 1 of 100 `quick` | Right |
+| `backend_torn_tail_kept` | The same on the backend | `convergence` and `recovery`, 3 of 100 `quick` | Right |
+| `client_skip_corrupt_record` | Recovery continues after a corrupt record | `convergence`, 4 of 182 `release` | Right |
+| `client_rename_before_sync` | A snapshot is synced after its rename | `durability` and `view`, 5 of 167 `release` | Right |
+| `backend_rename_before_sync` | The same on the backend | `durability`, 1 of 138 `release` | Right |
+| `backend_delete_before_rename` | The old snapshot is deleted before the rename | `durability`, 1 of 140 `release` | Right |
+| `client_temporary_not_truncated` | A snapshot overwrites a longer temporary file | `durability`, 1 of 1,000 `quick` | Right |
+| `backend_promote_temporary` | Recovery renames an unfinished snapshot | `convergence`, 3 of 1,000 `quick` | Right |
+| `backend_no_recovery_sync` | Recovered records are served without a sync | `recovery` and others, 21 of 1,000 `quick` | Right |
+| `group_commit_early_ack` | A sync acknowledges edits that were written after its start | `durability` and others, 4 of 100 `quick` | Right |
+| `snapshot_omits_clock` | A snapshot lacks the logical clock | `durability`, 1 of 1,000 `quick` | Right |
+| `snapshot_omits_column_timestamps` | A snapshot keeps one timestamp for each row | `convergence` and `recovery`, 5 of 100 `quick` | Right |
+| `hlc_max_drift_1d` | The clock ignores timestamps more than a day ahead | `durability`, 3 of 100 `quick` | Right |
+| `clamp_future_timestamp` | The backend lowers future timestamps | `durability` and `view`, 7 of 100 `quick` | Right |
+| `outbox_capacity_1000` | A full outbox drops its oldest edit | `durability` and others, 6 of 67 `release` | Right |
+| `list_limit_1000` | The list ends after 1,000 rows | `durability`, 3 of 64 `release` | Right |
+| `drop_after_25_retries` | An edit is dropped after 25 unanswered retries | `durability`, 1 of 100 `quick` | Right |
+| `reconnect_limit_20` | Stops after 20 failed connection attempts | `convergence`, 33 of 1,000 `quick` | Right |
+| `uncapped_backoff` | The reconnect delay doubles without a limit | `convergence`, 2 of 1,000 `quick` | Right |
+| `wall_clock_poll_deadline` | The next poll is due at a wall-clock time | `convergence` and `acknowledgement`, 7 of 1,000 `quick` | Right |
+| `non_bmp_replaced` | Characters of 4 bytes become `?` | `model` and `view`, 55 of 100 `quick` | Right |
+| `numeric_affinity` | `007` is stored as a number | `model` and `view`, 28 of 100 `quick` | Right |
+| `wall_seconds` | Timestamps have whole seconds | `durability`, 1 of 100 `quick` | Right |
+| `stamp_at_upload` | An offline edit gets the time of its upload | `durability` and `view`, 19 of 100 `quick` | Right |
+| `delete_always_wins` | A deletion wins over a later update under `LastWriterWins` | `durability`, 8 of 100 `quick` | Right |
+| `first_tombstone_kept` | A second deletion keeps the first one's timestamp | `model`, 6 of 100 `quick` | Right |
+| `stale_page_applied` | A duplicated page sets the cursor back | `view`, 5 of 100 `quick` | Right |
+| `deduplication_ttl_30d` | Operation IDs expire after 30 days | `durability` and `view`, 2 of 100 `quick` | Right |
+| `rejected_retry_acknowledged` | The retry of a rejected edit counts as a duplicate of a commit | `durability` and others, 24 of 100 `quick` | Right |
+| `rejection_not_recorded` | The backend decides a retry anew | `model` and `engine_error`, 5 of 100 `quick` | Right |
+
+`value_limit_64k`, `case_insensitive_dirty_check` and `nul_truncates` shared one `release` run. `list_limit_1000` ran together
+with them in another.
+
+Again no defect that needed a fault escaped, although four in recovery and snapshots passed 1,000 `quick` seeds. Three escapes had
+one cause: the generator gave its large sizes to `insert_row` and `update_row`, and the row model ignores their size. So
+`large_insert_count` had no effect on any row engine.
+
+### Changes
+
+| Defect | Change | Failing seeds afterwards |
+| --- | --- | --- |
+| `value_limit_64k` | Without text edits, large insertions are values of `write_edge_case` | 6 of 1,000 `quick` |
+| `client_length_u16` | The same | 1 of 1,000 `quick` |
+| `push_limit_1m` | The same for imports | 4 of 300 `release` |
+| `case_insensitive_dirty_check` | Values that differ from the current one only in case, a trailing space or an accent | 147 of 1,000 `quick` |
+| `rejection_not_persisted` | `view: rejected_edit` applies after a restart | 4 of 1,000 `quick` |
+| `nul_truncates` | None | Not run again |
+
+The options below were weighed by argument; only the chosen ones were built.
+
+- **Large values need `write_edge_case`.** To pad `update_row` would break the released promise of values such as `name-12`. A
+  contract with `insert_text` keeps its plans, so its titles still have at most 4,097 bytes.
+- **A rejection is stored like anything that a client shows.** It has the `persistence_delay`, and a crash that discards writes
+  excuses it. To require it at once would fail every engine that reports a rejection before its sync.
+- **NUL is still never written.** In `write_edge_case` it would fail an engine on PostgreSQL. It needs an edit kind of its own.
+
+Two engines that were meant to be correct stored a rejection before they reported it. A crash between the two drops an edit that
+was acknowledged `local`, and `durability` reported that in both.
