@@ -6,6 +6,7 @@
 
 mod atom;
 mod body;
+pub(super) mod cells;
 mod counter;
 mod difference;
 mod edge_cases;
@@ -27,7 +28,6 @@ use self::fields::NoteFields;
 pub use self::note::{Note, NoteEdit, TextOffset, collect_tags, resolve_parent};
 pub use self::shared_tag::SHARED_TAG;
 pub(crate) use self::tree::describe_cycle;
-pub(super) use self::view::NoteCells;
 use super::history::History;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::{Contract, EditKind, OptionalEditKind};

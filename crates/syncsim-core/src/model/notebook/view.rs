@@ -1,12 +1,11 @@
 //! The cells of a note.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::atom::{Alphabet, Atom, find_previous_boundary, split_tokens};
-use super::inserted_text::InsertedText;
+use super::atom::{Alphabet, find_previous_boundary};
+use super::cells::Run;
 use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
 use super::{Note, NoteEdit, NotebookModel};
-use crate::id::EditId;
 use crate::model::history::quote_text;
 use crate::model::view::{
     CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Reader, Value, ViewSchema,
@@ -30,58 +29,6 @@ pub(super) const SCHEMA: ViewSchema<NotebookModel> = ViewSchema {
     },
     header_cell_count: PARENT_CELL + 1,
 };
-
-/// The atoms of one insertion.
-#[derive(Clone, Copy)]
-struct Run {
-    cell: usize,
-    insertion_index: usize,
-    first_atom: usize,
-    atom_count: usize,
-    alphabet: Alphabet,
-}
-
-/// Where the tags, increments and atoms of one note have their cells.
-#[derive(Default)]
-pub(in crate::model) struct NoteCells {
-    tag_cells: BTreeMap<String, usize>,
-    /// The amount and the cell of each increment. Each amount is a power of 4, and equal ones are adjacent.
-    increments: Vec<(u64, usize)>,
-    runs: BTreeMap<EditId, Run>,
-    insertions: Vec<Insertion>,
-    inserted_text: InsertedText,
-    /// For each atom, whether any edit deleted it.
-    is_atom_deleted: Vec<bool>,
-    /// The cell and the atoms of each text deletion.
-    text_deletions: Vec<(usize, Vec<usize>)>,
-}
-
-impl NoteCells {
-    /// Returns each token of `text`, with its run and its atom's index if an edit inserted it.
-    fn resolve_tokens<'a>(
-        &self,
-        text: &'a str,
-    ) -> impl Iterator<Item = (&'a str, Option<(Run, usize)>)> {
-        // Consecutive atoms mostly belong to one run.
-        let mut last_run: Option<(EditId, Run)> = None;
-        split_tokens(text).map(move |token| {
-            let entry = Atom::parse(token).and_then(|atom| {
-                let run = match last_run {
-                    Some((edit, run)) if edit == atom.edit => run,
-                    _ => last_run.insert((atom.edit, *self.runs.get(&atom.edit)?)).1,
-                };
-                let offset = atom.offset as usize;
-                (offset < run.atom_count && atom.alphabet == run.alphabet)
-                    .then_some((run, run.first_atom + offset))
-            });
-            (token, entry)
-        })
-    }
-
-    fn list_atoms(&self, text: &str) -> impl Iterator<Item = (Run, usize)> {
-        self.resolve_tokens(text).filter_map(|(_, entry)| entry)
-    }
-}
 
 fn record_edit(item: &mut ItemCells, edit: &NoteEdit, seen: Option<&Note>) {
     let empty_note = Note::default();

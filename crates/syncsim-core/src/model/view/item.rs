@@ -6,7 +6,7 @@ use super::cell::{Cell, CellKind, Origin, Value};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::EditRecord;
 use crate::model::history::quote_text;
-use crate::model::notebook::NoteCells;
+use crate::model::notebook::cells::NoteCells;
 
 /// The index of the cell that tells whether the item exists.
 pub(crate) const PRESENCE_CELL: usize = 0;
