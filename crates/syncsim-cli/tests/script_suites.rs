@@ -35,6 +35,7 @@ define_suites! {
     demo: "demo.sh",
     farm_load: "farm-load.sh",
     installation: "installation.sh",
+    mutation: "mutation.sh",
     report_browser: "report-browser.sh",
     sqlite_rows: "sqlite-rows.sh",
     upgrade: "upgrade.sh",

@@ -270,6 +270,7 @@ fn describe_token(token: &str) -> String {
 mod tests {
     use super::*;
     use crate::contract::ConflictPolicy;
+    use crate::id::EditId;
     use crate::id::{ClientId, ItemId, NotebookId};
     use crate::ledger::{EditRecord, Requirement};
     use crate::model::view::ViewLog;
