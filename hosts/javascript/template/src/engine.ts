@@ -58,8 +58,15 @@ function startClient(node: ClientNode<"bug">): RowClient {
   const { storage } = node;
   const loadLog = (notebook: number) => loadEdits(storage, `log/${notebook}`);
   const loadOutbox = (notebook: number) => loadEdits(storage, `outbox/${notebook}`);
-  const getRows = (notebook: number) =>
-    computeRows([...loadLog(notebook), ...loadOutbox(notebook)]);
+  // Without it, reading all rows would parse the log once for each.
+  const rowCache = new Map<number, Map<number, Row>>();
+
+  function getRows(notebook: number): Map<number, Row> {
+    let rows = rowCache.get(notebook);
+    rows ??= computeRows([...loadLog(notebook), ...loadOutbox(notebook)]);
+    rowCache.set(notebook, rows);
+    return rows;
+  }
 
   async function syncNotebook(notebook: number): Promise<void> {
     if (!navigator.onLine) return;
@@ -79,6 +86,7 @@ function startClient(node: ClientNode<"bug">): RowClient {
       [`log/${notebook}`, JSON.stringify(log)],
       [`outbox/${notebook}`, JSON.stringify(unconfirmed)],
     ]);
+    rowCache.delete(notebook);
     for (const edit of excludeEdits(outbox, unconfirmed)) node.acknowledgeEdit(edit.id, "backend");
   }
 
@@ -92,6 +100,7 @@ function startClient(node: ClientNode<"bug">): RowClient {
   return {
     async applyEdit(notebook, edit) {
       storage.put(`outbox/${notebook}`, JSON.stringify([...loadOutbox(notebook), edit]));
+      rowCache.delete(notebook);
       if (node.options.bug !== "ack_before_sync") await storage.sync();
       node.acknowledgeEdit(edit.id, "local");
       await syncNotebook(notebook);

@@ -1,0 +1,60 @@
+# Testing the oracles by mutation
+
+## Problem
+
+Every defective engine in the tests was written by someone who knew the oracles. Mutants are defects that nobody chose. Each
+one that passes is either harmless or a missing check, and each harmless one that fails is a false alarm.
+
+## Generating mutants
+
+| Option | Result |
+| --- | --- |
+| `cargo mutants` and `stryker run` as they are | They run a project's tests, and cannot stop at a first seed or compare with the unmodified engine. Only their lists are used. |
+| Only their operators | They never delete one statement, so no mutant lacked a sync, a timer or an acknowledgement. Statement deletions and constant conditions were added with `syn` and Babel. The weak aim below is such a mutant. |
+| cargo-mutants' return values as they are | It does not know the alias `EngineResult` and guesses constructors, none of which compiles. Mapping one to `Ok` cut the reference engine from 879 mutants to 689. |
+| Keys of file, line and column | Any edit above a survivor would invalidate it. A key is the function and the text of the line. |
+| A committed list as CI's sample | Each edit of an engine would need a new list. The lowest hashes of the keys need none. |
+
+Each thread builds in its own copy of the project, incrementally. At first a thread also ran all `quick` seeds of its mutant; a
+surviving TypeScript mutant then took over 11 minutes while seven cores idled. Now all threads share the seeds after the 20th.
+
+## What it found
+
+**The engine's assertions hid the oracles.** In the first run, the reference engine's three `assert_always` calls caught 39
+mutants, among them two deleted syncs. A user's engine has no such assertions, so they are now disabled. The oracles then caught the
+deleted syncs, and the mutants that began to survive only send requests that are dropped or repeated.
+
+**A false alarm.** Seven mutants that merely compact on every write failed `late_acknowledgement`; one that was measured did so in 4
+of 60 `release` seeds. It syncs twice for each edit, so a burst on a disk with slow syncs waits longer than any fixed number of
+syncs. A larger factor would only move the limit. The timeouts now leave out the time in which the device has a sync running
+(`stall_log.rs`).
+
+**A weak aim.** A rename without a sync before it, the best-known storage bug, was caught only by luck: of ten ranges of 1,000
+`quick` seeds, three missed it, and one of those needed 272 `release` seeds. A tearing power loss kept the rename only if a
+random prefix of all unsynced changes reached it. Failures of 6,000 `quick` seeds:
+
+| Change | Failures |
+| --- | --- |
+| None | 13 |
+| Half of the tearing power losses keep every directory change | 28 |
+| A crash after a deletion or rename tears, if the seed has torn writes | 19 |
+| Both (chosen) | 43 |
+
+Neither produces a disk state that was impossible before. Five other late catches were run on the same ten ranges, and all were
+caught in each. The rarest is the deletion of an unknown note, which `quick` missed in three.
+
+**The TypeScript template timed out.** Unmodified, it ended `release` seed 2 with `handler_timeout`, because it parsed its log
+once for each row of a read. It now caches the rows. It still rewrites its log for each edit: of 32 `release` seeds, at least three
+ran for over 5 minutes. So its mutants run only the seeds with at most 8 clients.
+
+## Wrong guesses
+
+- The deleted sync after the rename looked like lost data. It is not: any later sync commits the rename, and until then the old
+  file is intact. A file system that orders nothing would make it a defect, but the simulated one follows ext4.
+- The missing heartbeat timeout looked like a client that hangs on a dead connection. The transport reports it after a send.
+
+## Gaps
+
+The gaps are resource leaks that never show in a read: a connection that is not closed, a timer that is not canceled, and closed
+connections that a backend keeps. They grow with the number of faults and stop in quiescence. A check would need repeated faults on
+an idle system and a measure of memory, and would have to pass engines that collect such things lazily.
