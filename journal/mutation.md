@@ -45,7 +45,8 @@ caught in each. The rarest is the deletion of an unknown note, which `quick` mis
 
 **The TypeScript template timed out.** Unmodified, it ended `release` seed 2 with `handler_timeout`, because it parsed its log
 once for each row of a read. It now caches the rows. It still rewrites its log for each edit: of 32 `release` seeds, at least three
-ran for over 5 minutes. So its mutants run only the seeds with at most 8 clients.
+ran for over 5 minutes. Running only the seeds with at most 8 clients was tried: that took about 10 minutes on 8 cores for each
+survivor, and the unmodified template exceeded 3 GiB on seeds 17, 97 and 98. So its mutants run only `quick`.
 
 ## Wrong guesses
 

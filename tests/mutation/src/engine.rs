@@ -19,10 +19,10 @@ pub enum Engine {
 impl Engine {
     pub const ALL: [Self; 3] = [Self::Reference, Self::Rust, Self::Typescript];
 
-    /// Seeds with more clients are not executed. The TypeScript template rewrites its whole log for
-    /// each edit, so a larger `release` seed takes minutes.
-    pub fn get_max_client_count(self) -> Option<usize> {
-        (self == Self::Typescript).then_some(8)
+    /// The TypeScript template rewrites its whole log for each edit, so even without a mutation it
+    /// exceeds the time or memory limit on some `release` seeds.
+    pub fn supports_release_preset(self) -> bool {
+        self != Self::Typescript
     }
 }
 

@@ -7,7 +7,6 @@ use syncsim_executor::{Build, Executor, ExecutorError, PlanSource};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
-use crate::engine::Engine;
 use crate::record::Detection;
 
 pub struct Preset {
@@ -49,28 +48,16 @@ impl Preset {
 pub struct Subject<'a> {
     executor: Executor,
     original: &'a Build,
-    engine: Engine,
 }
 
 impl<'a> Subject<'a> {
-    pub fn start(engine: Engine, mutant: &Build, original: &'a Build) -> Result<Self> {
+    pub fn start(mutant: &Build, original: &'a Build) -> Result<Self> {
         let executor = start_executor(mutant)?;
-        Ok(Self {
-            executor,
-            original,
-            engine,
-        })
+        Ok(Self { executor, original })
     }
 
-    /// Returns `None` if the mutant passes `seed` or the plan has too many clients, and an error if
-    /// the original does not pass either.
+    /// Returns `None` if the mutant passes `seed`, and an error if the original does not either.
     pub fn test_seed(&mut self, preset: &Preset, seed: u64) -> Result<Option<Detection>> {
-        if let Some(max_count) = self.engine.get_max_client_count() {
-            let plan = self.executor.generate_plan(&preset.scenario, Seed(seed))?;
-            if plan.clients.len() > max_count {
-                return Ok(None);
-            }
-        }
         let detection = preset.execute_seed(&mut self.executor, seed)?;
         if detection.is_some()
             && let Some(failure) = preset.execute_seed(&mut start_executor(self.original)?, seed)?

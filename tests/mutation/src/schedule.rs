@@ -56,7 +56,12 @@ pub fn test_mutants(
     let candidates =
         create_stage(&quick, 0, initial_count).build_mutants(project, mutants, report)?;
     create_stage(&quick, initial_count, settings.quick_seed_count).share_seeds(&candidates)?;
-    create_stage(&release, 0, settings.release_seed_count).share_seeds(&candidates)?;
+    if mutants
+        .iter()
+        .all(|mutant| mutant.engine.supports_release_preset())
+    {
+        create_stage(&release, 0, settings.release_seed_count).share_seeds(&candidates)?;
+    }
     for candidate in candidates {
         let detection = candidate.detection.into_inner()?;
         let status = detection.map_or(Status::Survived, Status::Caught);
@@ -124,15 +129,14 @@ impl Stage<'_> {
 
     /// Seeds start in ascending order, so the lowest failing one is always executed.
     fn test_candidate(&self, candidate: &Candidate<'_>, next_seed: &AtomicU64) -> Result<()> {
-        let Mutant { engine, key, .. } = candidate.mutant;
         let lock_detection = || candidate.detection.lock().expect("no holder panics");
-        let mut subject = Subject::start(*engine, &candidate.build, self.original)?;
+        let mut subject = Subject::start(&candidate.build, self.original)?;
         while lock_detection().is_none()
             && let seed = next_seed.fetch_add(1, Relaxed)
             && seed < self.seeds.end
         {
             let result = subject.test_seed(self.preset, seed);
-            let found = result.with_context(|| key.clone())?;
+            let found = result.with_context(|| candidate.mutant.key.clone())?;
             let mut detection = lock_detection();
             let detections = detection.take().into_iter().chain(found);
             *detection = detections.min_by_key(|detection| detection.seed);
