@@ -11,7 +11,7 @@ one that passes is either harmless or a missing check, and each harmless one tha
 | --- | --- |
 | `cargo mutants` and `stryker run` as they are | They run a project's tests, and cannot stop at a first seed or compare with the unmodified engine. Only their lists are used. |
 | Only their operators | They never delete one statement, so no mutant lacked a sync, a timer or an acknowledgement. Statement deletions and constant conditions were added with `syn` and Babel. The weak aim below is such a mutant. |
-| cargo-mutants' return values as they are | It does not know the alias `EngineResult` and guesses constructors, none of which compiles. Mapping one to `Ok` cut the reference engine from 879 mutants to 689. |
+| cargo-mutants' return values as they are | It does not know the alias `EngineResult` and guesses constructors, none of which compiles. Mapping one to `Ok` cut the reference engine from 879 mutants to 686. |
 | Keys of file, line and column | Any edit above a survivor would invalidate it. A key is the function and the text of the line. |
 | A committed list as CI's sample | Each edit of an engine would need a new list. The lowest hashes of the keys need none. |
 
@@ -59,3 +59,6 @@ survivor, and the unmodified template exceeded 3 GiB on seeds 17, 97 and 98. So 
 The gaps are resource leaks that never show in a read: a connection that is not closed, a timer that is not canceled, and closed
 connections that a backend keeps. They grow with the number of faults and stop in quiescence. A check would need repeated faults on
 an idle system and a measure of memory, and would have to pass engines that collect such things lazily.
+
+One more is a TypeScript client that appends the whole log to its copy at each poll. Before the template cached its rows, that ended
+as a `handler_timeout`. A check could fail storage that grows in quiescence, but must pass a log of heartbeats that is compacted later.
