@@ -69,6 +69,7 @@ assert_equal "yrs 0.28.1" "$(list_yrs_failures)" "two_authors: an update is neve
 
 build_project loro syncsim-loro
 assert_seeds_pass 10
+assert_plans pass loro/regressions/relay
 assert_plans pass loro/regressions/1.13.7
 
 build_project loro/1.13.7 syncsim-loro-1-13-7

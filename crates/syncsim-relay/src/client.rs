@@ -1,6 +1,7 @@
 //! The relay's client. It retries its pushes; the backend retries everything else.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use syncsim::model::Model;
 use syncsim::{
@@ -14,11 +15,15 @@ use crate::message::{BackendMessage, ClientMessage, send_message};
 use crate::{Replica, ReplicaId, Uplink};
 
 const PUSH_TIMER: &str = "push_retry";
+const STORE_TIMER: &str = "store_entries";
+/// How long received entries stay unstored if the status that follows them is lost.
+const STORE_DELAY: Duration = Duration::from_secs(60);
 
 pub struct RelayClient<R> {
     documents: BTreeMap<NotebookId, Document<R>>,
     uplink: Uplink,
     push_timer: Backoff,
+    is_store_timer_set: bool,
 }
 
 impl<R: Replica> RelayClient<R> {
@@ -31,6 +36,7 @@ impl<R: Replica> RelayClient<R> {
             documents,
             uplink: Uplink::start(context),
             push_timer: Backoff::new(PUSH_TIMER, 0),
+            is_store_timer_set: false,
         })
     }
 
@@ -69,11 +75,14 @@ impl<R: Replica> RelayClient<R> {
         let document = self.get_document(notebook)?;
         match message {
             BackendMessage::Entry(sequence, update) => {
-                document.receive_entry(context, sequence, update)
+                document.receive_entry(context, sequence, update)?;
+                if !std::mem::replace(&mut self.is_store_timer_set, true) {
+                    context.set_timer(STORE_TIMER, 0, STORE_DELAY);
+                }
+                Ok(())
             }
             BackendMessage::Snapshot(snapshot) => document.receive_snapshot(context, &snapshot),
             BackendMessage::Status { entry_count } => {
-                // A status follows every entry, so none stays unstored.
                 document.store_entries(context)?;
                 let fetch = ClientMessage::Fetch(document.create_fetch(entry_count));
                 send_message(context, connection, notebook, &fetch)
@@ -90,6 +99,11 @@ impl<R: Replica> Node for RelayClient<R> {
             Event::Timer { name, .. } if name == PUSH_TIMER => {
                 self.push_timer.record_expiry();
                 self.push_outboxes(context)
+            }
+            Event::Timer { name, .. } if name == STORE_TIMER => {
+                self.is_store_timer_set = false;
+                (self.documents.values_mut())
+                    .try_for_each(|document| document.store_entries(context))
             }
             Event::Message {
                 connection,
