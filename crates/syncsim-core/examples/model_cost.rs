@@ -58,6 +58,7 @@ fn create_record(step: &Step, intent: &EditIntent) -> EditRecord {
         disk_replacement_count: 0,
         acknowledged_local_at: None,
         acknowledged_backend_at: None,
+        is_queued: false,
         rejected_at: None,
         requirement: Requirement::Required,
     }

@@ -5,7 +5,7 @@
 //! before it. The harness does not interpret the bytes, so each count is an upper bound.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crate::contract::AcknowledgementLevel;
@@ -43,6 +43,8 @@ pub(crate) struct ProcessStart {
     pub process: ProcessIndex,
     pub started_at: VirtualTime,
     pub stopped_at: Option<VirtualTime>,
+    /// `started_at`, unless the engine reports that it is loading. `None` while it does.
+    pub loaded_at: Option<VirtualTime>,
     /// Whether writes were discarded before the next start on the device.
     pub has_lost_writes: bool,
     stored_edit_count: u32,
@@ -95,8 +97,6 @@ pub(crate) struct ActivityLog {
     pub suspect_acknowledgements: Vec<SuspectAcknowledgement>,
     /// For each edit that its own client rejected, the `start_count` of that process.
     pub author_rejections: BTreeMap<EditId, u32>,
-    /// The edits that wait for their client's start to finish.
-    pub queued_edits: BTreeSet<EditId>,
     pub offline_edit_count: u32,
 }
 
@@ -113,7 +113,6 @@ impl ActivityLog {
             latest_writes: Default::default(),
             suspect_acknowledgements: Vec::new(),
             author_rejections: BTreeMap::new(),
-            queued_edits: BTreeSet::new(),
             offline_edit_count: 0,
         }
     }
@@ -130,10 +129,18 @@ impl ActivityLog {
             process,
             started_at: now,
             stopped_at: None,
+            loaded_at: Some(now),
             has_lost_writes: false,
             stored_edit_count: device.writes.stored,
             has_read_storage: Cell::new(false),
         });
+    }
+
+    pub fn record_loading(&mut self, process: ProcessIndex, is_loading: bool, now: VirtualTime) {
+        let starts = &mut self.devices[self.table.get_device(process)].starts;
+        if let Some(start) = starts.iter_mut().rfind(|start| start.process == process) {
+            start.loaded_at = (!is_loading).then(|| start.loaded_at.unwrap_or(now));
+        }
     }
 
     pub fn record_stop(&mut self, process: ProcessIndex, now: VirtualTime) {

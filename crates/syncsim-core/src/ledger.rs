@@ -27,6 +27,9 @@ pub struct EditRecord {
     pub time: VirtualTime,
     /// The author's wall clock, in microseconds since the Unix epoch.
     pub wall_clock_micros: u64,
+    /// Whether the edit waited for its client's start to finish. The engine may then have read the
+    /// wall clock at any later time.
+    pub is_queued: bool,
     /// How often any process of `client` had started, up to the start that made the edit. So the two
     /// identify that start.
     pub start_count: u32,
@@ -54,6 +57,14 @@ impl EditRecord {
         } else {
             Requirement::Optional
         };
+    }
+
+    /// Returns true if the engine's timestamp of this edit must be later than that of `other`, in
+    /// milliseconds, the precision of most engines.
+    pub(crate) fn has_later_wall_clock(&self, other: &Self) -> bool {
+        !self.is_queued
+            && !other.is_queued
+            && self.wall_clock_micros / 1_000 > other.wall_clock_micros / 1_000
     }
 
     /// Returns the time of the edit's first acknowledgement at `level`.

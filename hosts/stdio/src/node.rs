@@ -123,6 +123,7 @@ impl ChildNode {
             Effect::SyncBlocking { scope } => context.sync_blocking(resolve_scope(context, scope)),
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
+            Effect::ReportLoading { is_loading } => context.report_loading(is_loading),
             Effect::ReportQueuedEdit { edit } => context.report_queued_edit(edit),
             Effect::DeferOperation { description } => {
                 self.is_request_deferred = true;

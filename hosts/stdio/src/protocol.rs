@@ -263,6 +263,9 @@ pub enum Effect {
     RejectEdit {
         edit: EditId,
     },
+    ReportLoading {
+        is_loading: bool,
+    },
     ReportQueuedEdit {
         edit: EditId,
     },

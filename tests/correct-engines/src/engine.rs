@@ -8,12 +8,14 @@ use syncsim::{
     EngineOptions, EngineResult, Event, ItemId, Node, NotebookId, SyncScope,
 };
 
+use crate::background_client::BackgroundClient;
 use crate::designs::{DESIGNS, Design, Protocol};
 use crate::gossip::GossipNode;
-use crate::log_sync::{LogBackend, LogClient};
+use crate::log_sync::{LogBackend, LogClient, LogOptions};
 use crate::models::RecordModel;
 use crate::record::{Change, Record};
 use crate::record_sync::{CachingClient, RecordBackend, StoringClient};
+use crate::slow_client::SlowClient;
 
 /// A client that is independent of the model.
 pub trait RecordClient: Node {
@@ -84,6 +86,12 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 Box::new(LogClient::start(context, config, options, policy.deletion))
             }
             Protocol::StoredRecords => Box::new(StoringClient::start(context, config, policy)),
+            Protocol::SlowStart(delay) => {
+                Box::new(SlowClient::start(context, config, policy, delay))
+            }
+            Protocol::Background(traffic) => {
+                Box::new(BackgroundClient::start(context, config, traffic))
+            }
             Protocol::CachedRecords => Box::new(CachingClient::start(context, config)),
             Protocol::Gossip(role) => Box::new(GossipNode::start_client(
                 context,
@@ -106,9 +114,15 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
             Protocol::Log(options) => {
                 Box::new(LogBackend::start(context, config, options, deletion))
             }
-            Protocol::StoredRecords | Protocol::CachedRecords => {
+            Protocol::SlowStart(_) | Protocol::StoredRecords | Protocol::CachedRecords => {
                 Box::new(RecordBackend { deletion })
             }
+            Protocol::Background(_) => Box::new(LogBackend::start(
+                context,
+                config,
+                LogOptions::default(),
+                deletion,
+            )),
             Protocol::Gossip(role) => {
                 Box::new(GossipNode::start_backend(context, config, role, deletion))
             }

@@ -5,6 +5,7 @@
 //! `record_sync` or `gossip`. All replicate the same `record::Record`, which `models` converts to
 //! notes and rows.
 
+mod background_client;
 mod designs;
 mod encoding;
 mod engine;
@@ -14,6 +15,7 @@ mod log_sync;
 mod models;
 mod record;
 mod record_sync;
+mod slow_client;
 mod text;
 
 pub use designs::DESIGNS;

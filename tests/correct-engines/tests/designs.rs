@@ -8,9 +8,15 @@ use syncsim_correct_engines::DESIGNS;
 
 const NOTEBOOK_RUNNER_PATH: &str = env!("CARGO_BIN_EXE_correct-notebook-engine");
 const DEFAULT_SEED_COUNT: u64 = 200;
+/// An execution of a design that polls fast has many more events.
+const FAST_POLLING_SEED_COUNT: u64 = 5;
 
 fn assert_design_passes(name: &str) {
-    let seed_count = std::env::var("CORRECT_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |text| {
+    let default_count = match name {
+        "adaptive_polling" | "item_polling" => FAST_POLLING_SEED_COUNT,
+        _ => DEFAULT_SEED_COUNT,
+    };
+    let seed_count = std::env::var("CORRECT_SEED_COUNT").map_or(default_count, |text| {
         text.parse().expect("CORRECT_SEED_COUNT is an integer")
     });
     let entry = DESIGNS.iter().find(|entry| entry.name == name).unwrap();
@@ -57,11 +63,14 @@ macro_rules! test_designs {
 }
 
 test_designs! {
+    adaptive_polling,
     coalescing,
     compaction,
+    connection_pool,
     debounced,
     gossip,
     hybrid_clock,
+    item_polling,
     last_writer_wins_columns,
     last_writer_wins_rows,
     lazy_loading,
@@ -75,6 +84,7 @@ test_designs! {
     rebase,
     server_wins,
     silent_server_wins,
+    slow_start,
     truncation,
     update_wins,
     validating,

@@ -95,8 +95,7 @@ pub(crate) fn check_local_delays(
             .stopped_at;
         let answer_time = find_answer_time(record, AcknowledgementLevel::Local);
         let end = answer_time.unwrap_or(now).min(stopped_at.unwrap_or(now));
-        activity.has_run_for(record.client, record.time, end, delay)
-            && !activity.queued_edits.contains(&record.id)
+        activity.has_run_for(record.client, record.time, end, delay) && !record.is_queued
     };
     match records.iter().find(is_late) {
         Some(record) if contract.is_check_enabled(Check::LateAcknowledgement) => {

@@ -210,10 +210,21 @@ impl Context<'_> {
             .emit_effect(Effect::Acknowledge(edit, level), self.world.handler.cause);
     }
 
+    /// Tells the oracles that the client begins or ends a slow start, as behind a loading screen. Its
+    /// reads need not show its stored state meanwhile, for at most the contract's `persistence_delay`.
+    pub fn report_loading(&mut self, is_loading: bool) {
+        let process = self.world.handler.process;
+        let now = self.world.now;
+        (self.world.activity).record_loading(process, is_loading, now);
+    }
+
     /// Tells the oracles that the edit waits until the client has finished starting, as behind a
-    /// loading screen. No timeout then applies to it before its first acknowledgement.
+    /// loading screen. No timeout then applies to it before its first acknowledgement, and its
+    /// wall-clock time is unknown.
     pub fn report_queued_edit(&mut self, edit: EditId) {
-        self.world.activity.queued_edits.insert(edit);
+        if let Some(record) = self.world.ledger.get_record_mut(edit) {
+            record.is_queued = true;
+        }
     }
 
     /// Promises that the edit will be absent. The contract must set `rejects_edits`.

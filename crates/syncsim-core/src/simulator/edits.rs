@@ -126,6 +126,9 @@ impl<E: Engine> Simulation<'_, E> {
 
         let instance = self.instances[process].get_client_mut();
         let result = instance.apply_edit(&mut Context { world }, notebook, id, &edit);
+        if world.ledger.get_records()[index as usize].is_queued {
+            self.view_log.record_queued_edit(index as usize);
+        }
         self.finish_handler(result)?;
         if self.world.is_operation_deferred(process) {
             (self.world).set_continuation(process, Continuation::FinishEdit(notebook));
@@ -200,6 +203,7 @@ impl World {
             disk_replacement_count: device.get_disk_replacement_count(),
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
+            is_queued: false,
             rejected_at: None,
             requirement: Requirement::Optional,
         });

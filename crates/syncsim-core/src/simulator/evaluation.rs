@@ -133,9 +133,11 @@ impl<E: Engine> Simulation<'_, E> {
         let rejected_count = count_edits(Requirement::Rejected);
         // An engine may reject whatever is done offline.
         let min_count = MIN_CONCLUSIVE_EDIT_COUNT + self.world.activity.offline_edit_count as usize;
-        // Without optimistic reads, a crash can take any number of edits before one is visible.
+        // Without optimistic reads, or during a start, a crash can take any number of edits before one
+        // is visible.
+        let applied_count = records.iter().filter(|record| !record.is_queued).count();
         let must_show_optional_edits =
-            records.len() >= min_count && self.get_evidence().promises_optimistic_reads();
+            applied_count >= min_count && self.get_evidence().promises_optimistic_reads();
         let message = if executed_count != planned_count {
             format!("only {executed_count} of the plan's {planned_count} edits were executed")
         } else if !has_required_edit && rejected_count >= min_count {

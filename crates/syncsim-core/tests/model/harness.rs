@@ -124,6 +124,7 @@ impl<M: LocalEdits> Harness<M> {
             disk_replacement_count: *self.wipe_counts.get(&intent.client).unwrap_or(&0),
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
+            is_queued: false,
             rejected_at: None,
             requirement: Requirement::Required,
         });

@@ -117,8 +117,10 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
         let config = config.clone();
         let task_slot = Rc::clone(&slot);
         let node = AsyncNode::new();
+        context.report_loading(true);
         node.run_task(context, async move {
             let client = Rc::new(engine.start_client(config).await?);
+            super::with_context(|context| context.report_loading(false));
             task_slot.client.get_or_init(|| client);
             task_slot.spawn_waiting_edits();
             Ok(())

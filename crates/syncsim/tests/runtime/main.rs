@@ -1,6 +1,7 @@
 //! The async API, on the real simulator.
 
 mod script;
+mod slow_start;
 mod waiting;
 
 use std::time::Duration;

@@ -86,6 +86,7 @@ export type Effect =
   | { type: "sync_blocking"; scope: SyncScope }
   | { type: "acknowledge_edit"; edit: EditId; level: AcknowledgementLevel }
   | { type: "reject_edit" | "report_queued_edit"; edit: EditId }
+  | { type: "report_loading"; is_loading: boolean }
   | { type: "defer_operation"; description: string }
   | { type: "complete_operation" }
   | { type: "record_edit"; edit: EditId; data: unknown }

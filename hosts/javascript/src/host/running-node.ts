@@ -91,7 +91,9 @@ export class RunningNode {
       await engine.startBackend(this.#createBackendNode(request.members));
     } else {
       const node = this.#createClientNode(Number(request.node), request.notebooks);
+      this.#runtime.emitEffect({ type: "report_loading", is_loading: true });
       this.#driver.attachClient(engine.model, await engine.startClient(node));
+      this.#runtime.emitEffect({ type: "report_loading", is_loading: false });
     }
   }
 

@@ -1,10 +1,13 @@
 //! The designs: each is a contract and a configured protocol.
 
+mod adaptive_polling;
 mod coalescing;
 mod compaction;
+mod connection_pool;
 mod debounced;
 mod gossip;
 mod hybrid_clock;
+mod item_polling;
 mod last_writer_wins_columns;
 mod last_writer_wins_rows;
 mod lazy_loading;
@@ -18,17 +21,20 @@ mod polling;
 mod rebase;
 mod server_wins;
 mod silent_server_wins;
+mod slow_start;
 mod truncation;
 mod update_wins;
 mod validating;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use syncsim::model::Model;
 use syncsim::model::notebook::NotebookModel;
 use syncsim::model::rows::RowModel;
 use syncsim::{Contract, FaultKind};
 
+use crate::background_client::BackgroundTraffic;
 use crate::gossip::BackendRole;
 use crate::log_sync::LogOptions;
 
@@ -38,6 +44,10 @@ const ROW_MODEL: &[&str] = &[RowModel::NAME];
 #[derive(Clone, Copy)]
 pub enum Protocol {
     Log(LogOptions),
+    /// `StoredRecords`, with a client that needs this time to start.
+    SlowStart(Duration),
+    /// The default `Log`, with a client that also makes requests of another service.
+    Background(BackgroundTraffic),
     StoredRecords,
     CachedRecords,
     Gossip(BackendRole),
@@ -64,11 +74,14 @@ macro_rules! list_designs {
 }
 
 pub const DESIGNS: &[DesignEntry] = list_designs! {
+    adaptive_polling: ALL_MODELS,
     coalescing: ALL_MODELS,
     compaction: ALL_MODELS,
+    connection_pool: ALL_MODELS,
     debounced: ALL_MODELS,
     gossip: ALL_MODELS,
     hybrid_clock: ALL_MODELS,
+    item_polling: ALL_MODELS,
     last_writer_wins_columns: ROW_MODEL,
     last_writer_wins_rows: ROW_MODEL,
     lazy_loading: ALL_MODELS,
@@ -82,6 +95,7 @@ pub const DESIGNS: &[DesignEntry] = list_designs! {
     rebase: ALL_MODELS,
     server_wins: ALL_MODELS,
     silent_server_wins: ALL_MODELS,
+    slow_start: ROW_MODEL,
     truncation: ALL_MODELS,
     update_wins: ALL_MODELS,
     validating: ALL_MODELS,

@@ -94,10 +94,11 @@ impl<'a> Report<'a> {
         self.policy.registers == RegisterPolicy::WallClock
     }
 
-    /// Compares the authors' wall clocks in milliseconds, the precision of most engines.
+    /// Returns true if the engine's timestamp of `edit` must be later than that of `other`.
     pub fn has_later_wall_clock(&self, edit: EditId, other: EditId) -> bool {
-        let get_millis = |edit| Some(self.ledger.get_record(edit)?.wall_clock_micros / 1_000);
-        get_millis(edit) > get_millis(other)
+        self.ledger.get_record(edit).is_some_and(|record| {
+            (self.ledger.get_record(other)).is_none_or(|other| record.has_later_wall_clock(other))
+        })
     }
 
     /// Says why a write wins under the register policy.

@@ -306,6 +306,7 @@ mod tests {
                 disk_replacement_count: 0,
                 acknowledged_local_at: None,
                 acknowledged_backend_at: None,
+                is_queued: false,
                 rejected_at: None,
                 requirement: Requirement::Optional,
             };

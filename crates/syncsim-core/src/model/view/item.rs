@@ -123,6 +123,13 @@ impl ItemCells {
         self.record_conflict();
     }
 
+    /// Records that the engine may give the current edit any timestamp, so that the next may lose.
+    pub(super) fn forget_wall_clock(&mut self) {
+        if let Some(origin) = self.edits.last_mut() {
+            origin.wall_clock_millis = u64::MAX;
+        }
+    }
+
     /// Records that the current edit turned the version `seen` into `version`.
     pub(super) fn record_version(&mut self, seen: u128, version: u128, uses_wall_clock: bool) {
         let may_lose_by_clock = uses_wall_clock

@@ -149,6 +149,14 @@ impl ViewLog {
         }
     }
 
+    /// Records that the edit with the ledger index `index` waits for its client's start.
+    pub(crate) fn record_queued_edit(&mut self, index: usize) {
+        let id = self.edited_items.get(index);
+        if let Some(item) = id.and_then(|id| self.items.get_mut(id)) {
+            item.forget_wall_clock();
+        }
+    }
+
     /// Records the read of one item that precedes an edit.
     pub fn record_item<M: Model>(&mut self, reader: Reader, id: ItemId, item: Option<&M::Item>) {
         let is_large = M::VIEW_SCHEMA

@@ -129,11 +129,12 @@ impl ReadContext<'_> {
         }
         let uses_wall_clock =
             self.evidence.contract.conflict_policy.registers == RegisterPolicy::WallClock;
-        let expected_millis = writes[write_index].origin.wall_clock_millis;
+        let expected_record = self.get_record(&writes[write_index]);
         let is_ancestor = cell.list_ancestors(write_index);
         writes.iter().enumerate().any(|(index, write)| {
             let may_win = is_ancestor.get(index) != Some(&true)
-                || (uses_wall_clock && write.origin.wall_clock_millis >= expected_millis);
+                || (uses_wall_clock
+                    && !expected_record.has_later_wall_clock(self.get_record(write)));
             let explains_value = write.value == value || (value == Value::ABSENT && !is_flag);
             index != write_index && may_win && explains_value
         })

@@ -24,8 +24,12 @@ impl Evidence<'_> {
 
     /// Returns true if, at `time`, a process has had the time to load what earlier ones stored.
     pub(super) fn is_loaded(&self, client: ClientId, start_count: u32, time: VirtualTime) -> bool {
-        let started_at = self.activity.get_start(client, start_count).started_at;
-        (self.activity).has_run_for(client, started_at, time, DISPLAY_TIMEOUT)
+        let start = self.activity.get_start(client, start_count);
+        let has_run_for = |since, timeout| self.activity.has_run_for(client, since, time, timeout);
+        // Without this limit, a client that cannot start offline would pass.
+        let loading_timeout = self.contract.persistence_delay.max(DISPLAY_TIMEOUT);
+        (start.loaded_at).is_some_and(|loaded_at| has_run_for(loaded_at, DISPLAY_TIMEOUT))
+            || has_run_for(start.started_at, loading_timeout)
     }
 
     /// Returns true if the author of `record` acknowledged it at `level` long enough before `time`.
@@ -53,7 +57,7 @@ impl Evidence<'_> {
             || self.is_refreshed(record, AcknowledgementLevel::Backend, time)
             || (is_optimistic
                 && (self.activity).has_run_for(record.client, record.time, time, DISPLAY_TIMEOUT)
-                && !self.activity.queued_edits.contains(&record.id))
+                && !record.is_queued)
     }
 
     /// Returns, for each edit of the ledger, the length of a prefix of the ledger: the read before

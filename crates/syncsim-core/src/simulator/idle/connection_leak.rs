@@ -11,8 +11,11 @@ use crate::time::VirtualDuration;
 
 /// A process that has opened fewer of its current connections is not examined.
 const MIN_SUSPECT_CONNECTION_COUNT: usize = 16;
-/// A leak must grow in each of this many windows. A pool or an idle timeout ends the growth earlier.
-const WINDOW_COUNT: u32 = 8;
+/// A leak must grow in each of at least this many windows. A pool or an idle timeout ends the growth.
+const MIN_WINDOW_COUNT: u32 = 8;
+/// Up to this count the growth may be a pool that fills slowly, so more windows follow.
+const MAX_POOL_SIZE: usize = 256;
+const MAX_WINDOW_COUNT: u32 = 96;
 const WINDOW: VirtualDuration = VirtualDuration::from_secs(900);
 
 impl<E: Engine> Simulation<'_, E> {
@@ -53,19 +56,25 @@ impl<E: Engine> Simulation<'_, E> {
             })
             .collect();
         let mut counts = start_counts.clone();
-        for _ in 0..WINDOW_COUNT {
+        for window_count in 1..=MAX_WINDOW_COUNT {
             if suspects.is_empty() {
                 break;
             }
             self.run_until(self.world.now + WINDOW)?;
             let previous_counts = std::mem::replace(&mut counts, self.count_outgoing_connections());
             suspects.retain(|&process| counts[process] > previous_counts[process]);
+            if window_count < MIN_WINDOW_COUNT {
+                continue;
+            }
+            // A count that only fluctuates may rise several times, but not by much.
+            suspects.retain(|&process| {
+                counts[process] >= start_counts[process] + MIN_SUSPECT_CONNECTION_COUNT
+            });
+            if (suspects.iter()).any(|&process| counts[process] > MAX_POOL_SIZE) {
+                break;
+            }
         }
-        // A count that only fluctuates may rise several times, but not by much.
-        let is_leaking = |&process: &ProcessIndex| {
-            counts[process] >= start_counts[process] + MIN_SUSPECT_CONNECTION_COUNT
-        };
-        let Some(process) = suspects.into_iter().find(is_leaking) else {
+        let Some(process) = suspects.into_iter().max_by_key(|&process| counts[process]) else {
             return Ok(());
         };
         Err(settlement::report_connection_leak(

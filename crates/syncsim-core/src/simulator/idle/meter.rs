@@ -26,6 +26,8 @@ const MAX_YIELD_MAGNITUDE: u8 = 13;
 const YIELDS_PER_POLL: u64 = 4;
 /// A loop through a timer with a delay below about 66 ms is no poll.
 const MAX_LOOP_MAGNITUDE: u8 = 16;
+/// An engine may poll for each item with a timer whose delay is about 0.5 s or more.
+const MIN_ITEM_POLL_MAGNITUDE: u8 = 20;
 /// A timer with a delay of about 17 s or more is slow. An engine may refresh or expire each item
 /// that way, and most events of a large plan are such heartbeats.
 pub(super) const MIN_SLOW_MAGNITUDE: u8 = 25;
@@ -220,7 +222,12 @@ impl TimerLoad {
 
     /// Returns the limits, the strongest first: a count of firings, and the multiple of the budget
     /// that it may reach.
-    fn list_limits(&self, process: &ProcessLoad, is_writing: bool) -> [(Excess, u64, u64); 6] {
+    fn list_limits(
+        &self,
+        process: &ProcessLoad,
+        is_writing: bool,
+        item_poll_count: u64,
+    ) -> [(Excess, u64, u64); 6] {
         let strict_multiple = process.notebook_count.max(1);
         let polling_multiple = POLLING_FACTOR * strict_multiple;
         let is_yield = self.delay_magnitude <= MAX_YIELD_MAGNITUDE;
@@ -239,14 +246,28 @@ impl TimerLoad {
             true => process.peer_count.clamp(base_multiple, polling_multiple),
             false => polling_multiple,
         };
+        // A control run decides whether timers that may be one poll for each item are that.
+        let unexplained_count = match self.firing_count <= item_poll_count {
+            true => 0,
+            false => self.firing_count,
+        };
         [
-            (Excess::AbovePollingBudget, self.firing_count, max_multiple),
+            (Excess::AbovePollingBudget, unexplained_count, max_multiple),
             (Excess::AbovePollingBudget, short_loop_count, POLLING_FACTOR),
             (Excess::AboveBudget, loop_count, 1),
             (Excess::AboveBudget, self.edit_firing_count, base_multiple),
             (Excess::AboveBudget, self.firing_count, gossip_multiple),
             (Excess::Unexplained, self.firing_count, base_multiple),
         ]
+    }
+
+    /// Returns how often `item_count` periodic timers of this delay can fire in `window`, or 0 if the
+    /// delay is too short for a poll of each item.
+    fn count_item_polls(&self, item_count: u64, window: VirtualDuration) -> u64 {
+        if self.delay_magnitude < MIN_ITEM_POLL_MAGNITUDE {
+            return 0;
+        }
+        item_count.saturating_mul((window.0 >> (self.delay_magnitude - 1)) + 1)
     }
 
     /// Returns true if the timer descends from an edit and was active throughout `window`.
@@ -310,6 +331,8 @@ impl TimerMeter {
         let budget = u128::from(self.firings_per_minute) * u128::from(window.0);
         let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);
         let edit_count = (reading.edit_count - self.initial_edit_count) as u64;
+        // Each item takes an edit, in any model.
+        let max_item_count = reading.edit_count as u64;
         let count_changes = |process: ProcessIndex| {
             let change_count = reading.count_disk_changes(process);
             change_count.saturating_sub(self.processes[process].initial_change_count)
@@ -329,8 +352,9 @@ impl TimerMeter {
                 let change_count =
                     backend_change_count + u64::from(!is_backend) * count_changes(process);
                 let is_writing = 2 * change_count >= timer.firing_count;
-                let limits = timer.list_limits(load, is_writing).into_iter();
-                let exceeded_limit = limits
+                let item_poll_count = timer.count_item_polls(max_item_count, window);
+                let limits = timer.list_limits(load, is_writing, item_poll_count);
+                let exceeded_limit = (limits.into_iter())
                     .map(|(excess, count, multiple)| {
                         let admitted_count = budget.saturating_mul(multiple).saturating_add(slack);
                         (excess, count, admitted_count)

@@ -40,6 +40,9 @@ const DELAY_EVENT_FACTOR: u64 = 8;
 /// After the settlement timeout, this many consecutive windows above the budget are a failure.
 /// Fewer may be a compaction that proceeds in steps.
 const CONFIRMING_WINDOW_COUNT: u32 = 4;
+/// A timer that is slow enough for a poll gets this many instead, because an engine may poll faster
+/// until its user has been inactive for half an hour.
+const INACTIVITY_WINDOW_COUNT: u32 = 60;
 
 impl World {
     /// Call it after the handler of `timer`.
@@ -150,6 +153,12 @@ impl<E: Engine> Simulation<'_, E> {
             };
             let selected = overloads.iter().filter(|overload| is_selected(overload));
             persistent_overloads = selected.filter(has_persisted).copied().collect();
+            let polling_timers = &self.world.timer_meter.polling_timers;
+            let is_poll = |overload: &Overload| polling_timers.contains(&overload.class);
+            let max_window_count = match persistent_overloads.iter().all(is_poll) {
+                true => CONFIRMING_WINDOW_COUNT,
+                false => INACTIVITY_WINDOW_COUNT,
+            };
             match excessive {
                 Some(overload) if excessive_window_count == CONFIRMING_WINDOW_COUNT => {
                     let end = ActivityEnd::Timeout(self.get_settlement_timeout());
@@ -157,7 +166,7 @@ impl<E: Engine> Simulation<'_, E> {
                 }
                 Some(_) => excessive_window_count += u32::from(self.world.now >= timeout),
                 None if persistent_overloads.is_empty()
-                    || late_window_count >= CONFIRMING_WINDOW_COUNT =>
+                    || late_window_count >= max_window_count =>
                 {
                     return Ok(persistent_overloads);
                 }

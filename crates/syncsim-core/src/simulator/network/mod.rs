@@ -1,5 +1,6 @@
 //! The network: connections between processes and the messages or bytes on them.
 
+mod archive;
 mod conditions;
 mod connection;
 mod message;

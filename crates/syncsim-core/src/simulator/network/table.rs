@@ -2,6 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use super::archive::ConnectionArchive;
 use super::stream_end::StreamEnd;
 use crate::contract::TransportMode;
 use crate::engine::ConnectionId;
@@ -9,6 +10,9 @@ use crate::id::NodeId;
 use crate::index::ProcessIndex;
 use crate::process_table::ProcessTable;
 use crate::time::VirtualTime;
+
+/// When there are this many recent connections, the older half is archived.
+const MAX_RECENT_COUNT: usize = 1 << 20;
 
 /// The state of a connection as one process's engine knows it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,14 +73,17 @@ impl Connection {
 
 /// Every connection that was ever requested. An ID is never reused.
 pub(in crate::simulator) struct Connections {
-    connections: Vec<Connection>,
+    archive: ConnectionArchive,
+    /// Those after the archived ones.
+    recent: Vec<Connection>,
     is_ordered: bool,
 }
 
 impl Connections {
     pub(in crate::simulator) fn new(transport_mode: TransportMode) -> Self {
         Self {
-            connections: Vec::new(),
+            archive: ConnectionArchive::default(),
+            recent: Vec::new(),
             is_ordered: transport_mode == TransportMode::Ordered,
         }
     }
@@ -89,6 +96,10 @@ impl Connections {
         table: &ProcessTable,
     ) -> ConnectionId {
         assert!(process != peer, "a connection joins two processes");
+        if self.recent.len() == MAX_RECENT_COUNT {
+            self.archive
+                .extend(self.recent.drain(..MAX_RECENT_COUNT / 2));
+        }
         let create_end = |process, state| End {
             process,
             node: table.rows[process].node,
@@ -99,12 +110,12 @@ impl Connections {
             last_send_time: VirtualTime(0),
             simultaneous_send_count: 0,
         };
-        let connection = ConnectionId(self.connections.len() as u32);
+        let connection = ConnectionId((self.archive.get_count() + self.recent.len()) as u32);
         let ends = [
             create_end(process, EndState::Opening),
             create_end(peer, EndState::Unknown),
         ];
-        self.connections.push(Connection {
+        self.recent.push(Connection {
             ends,
             is_broken: false,
         });
@@ -114,7 +125,10 @@ impl Connections {
     /// For an ID from the engine, which may be invalid.
     #[inline(always)]
     pub(in crate::simulator) fn find_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
-        self.connections.get_mut(id.0 as usize)
+        match (id.0 as usize).checked_sub(self.archive.get_count()) {
+            Some(offset) => self.recent.get_mut(offset),
+            None => Some(self.archive.get_connection_mut(id.0 as usize)),
+        }
     }
 }
 
@@ -123,13 +137,16 @@ impl Index<ConnectionId> for Connections {
 
     #[inline(always)]
     fn index(&self, id: ConnectionId) -> &Connection {
-        &self.connections[id.0 as usize]
+        match (id.0 as usize).checked_sub(self.archive.get_count()) {
+            Some(offset) => &self.recent[offset],
+            None => self.archive.get_connection(id.0 as usize),
+        }
     }
 }
 
 impl IndexMut<ConnectionId> for Connections {
     #[inline(always)]
     fn index_mut(&mut self, id: ConnectionId) -> &mut Connection {
-        &mut self.connections[id.0 as usize]
+        self.find_mut(id).expect("the connection exists")
     }
 }
