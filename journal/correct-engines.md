@@ -73,3 +73,60 @@ Seeds of 1,000 `quick` that report a defect of `tests/verdicts` through happens-
 
 One author wrote all designs, on one record type and three protocols. All use the key-value store and the Rust state machine API;
 files, the async API and the other hosts were not covered.
+
+# Second round: I/O patterns
+
+## Method
+
+Fifteen configurations were written from the user docs alone: thirteen of one Rust engine with a server-ordered log, a state-based
+one in Python, and last-writer-wins rows in TypeScript. None disables a check. Each was to run 1,000 `quick` and 20 `release` seeds; a
+smaller denominator is a campaign that its timeout ended on a loaded machine.
+
+| Design | Failed `quick` | Failed `release` | Cause |
+| --- | --- | --- | --- |
+| Rebase with long polling; a connection for each poll, every second; lazy loading; an autosave every second through a rename; batches under a rate limit; a backend that evicts its cache; a 5 s poll that writes, for 30 or 60 minutes after an edit | 0 of 1,000 | 0 of 20 | |
+| A pool of 64 that reconnects every 250 ms with jitter | 0 of 368 | 0 of 15 | |
+| A pool of 32 that reconnects every 500 ms with jitter | 0 of 1,000 | 1 of 20 | False alarm 12 |
+| A pool of 64, opened in turn by a poll every 3 minutes | 30 of 1,000 | 1 of 20 | False alarm 9 |
+| A 500 ms poll for 15 minutes after an edit | 753 of 1,000 | 19 of 20 | False alarm 10 |
+| A 1.5 s timer for each of 30 items | 99 of 877 | 8 of 20 | False alarm 11 |
+| Python: state-based, files, a start of 20 s | 33 of 876 | 1 of 10 | False alarms 6 and 13 |
+| TypeScript: wall clocks, `fetch`, a start of up to 20 s | 4 of 111 | 1 of 5 | False alarms 6, 7 and 13 |
+
+The main suspect, `reconnect_loop` on a large pool with jitter, was wrong.
+
+## False alarms
+
+**6. A start that takes more than 10 s** failed `view`, although the docs let `startClient` wait for anything. The hosts now report the
+start with `report_loading`, and the 10 s count from its end. Excusing any length was rejected: a client that cannot start offline
+would pass. So the limit is the `persistence_delay`, and that defect now needs an outage of 2 minutes instead of 10 s.
+
+**7. The timestamp of a queued edit.** `WallClock` used the time of the plan's step, but the engine reads its clock when it applies the
+edit. A queued edit is now ordered with no other by the clock. A range of times was rejected, because the clock may jump in between.
+Such an edit follows an empty read, so it is a creation, and only the items created during a start are checked less.
+
+**8. Crashes that take every queued edit** were `vacuous_execution`. The test design for 6 found that in its 18th seed.
+
+**9. A pool that needs more than 2 hours to fill** was a `connection_leak`. The growth must now continue beyond 256 connections or
+for a day. Only a suspect pays for that time.
+
+**10. Faster polling while the user is active** was `endless_activity` 2 minutes after the timeout. A control run cannot excuse it, as it
+makes no edit. A timer that is not yet known as a poll now has 30 minutes. The cost is that a resend which gives up within that time passes.
+
+**11. One timer for each item** counted as one timer that is too fast for any poll. Timers of 0.53 s or more now go to the control runs
+if one for each edit explains their count. A client that only downloads polls as often; one that resends each edit does not.
+
+**12. `memory_limit` after 33 million events.** Every connection attempt stayed in one vector. Beyond a million connections, the older
+closed ones now keep only their two processes, 8 bytes. The seed passes within the same limit. Byte streams are not archived.
+
+## Not fixed
+
+**13. More than 256 MiB of effects in one handler** of a child process is an `engine_error`. Both engines rewrite a whole table for
+each edit, and apparently applied thousands of queued edits at once in one `release` seed. That is wasteful but correct. The fix is to stream a
+response's effects. In TypeScript the message is only `RangeError: Invalid string length`.
+
+By the same rules, a pool above 256 connections and faster polling for more than 40 minutes after an edit still fail, and so do
+timers for each item if the contract excludes the second control run. Those three were not run.
+
+After the fixes, the engines of 9, 10 and 11 and the Python one, with `report_loading`, passed 300 `quick` seeds each, and the four
+TypeScript failures pass. An engine that leaks one resend timer for each edit fails 96 of 100. With the fix of 7, 9, 10 or 11 reverted, its test in `tests/correct-engines` fails.

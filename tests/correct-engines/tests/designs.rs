@@ -43,6 +43,12 @@ fn pessimistic_engine_may_lose_every_unacknowledged_edit() {
         .assert_seeds_pass("tests/unreachable_backend.toml", 0..20);
 }
 
+#[test]
+fn each_item_may_have_its_own_polling_timer() {
+    TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", "item_polling")])
+        .assert_seeds_pass("tests/many_items.toml", 0..2);
+}
+
 macro_rules! test_designs {
     ($($name:ident,)*) => {
         mod quick_seeds_pass {
