@@ -333,8 +333,7 @@ impl ActivityLog {
             .0
             .saturating_add(TIMEOUT_SYNC_COUNT * self.longest_sync.0);
         let stalls = &self.get_device(client).stalls;
-        end.0.saturating_sub(start.0) >= required
-            && stalls.measure_running_time(start, end).0 >= required
+        stalls.has_run_for(start, end, VirtualDuration(required))
     }
 
     fn get_device(&self, client: ClientId) -> &DeviceLog {

@@ -13,6 +13,13 @@ struct Period {
     previous_length: u64,
 }
 
+impl Period {
+    /// Returns the total length of this period and all earlier ones.
+    fn measure_cumulative_length(&self) -> u64 {
+        self.previous_length + (self.end - self.start)
+    }
+}
+
 /// The times of its calls must not decrease.
 #[derive(Default)]
 pub(crate) struct StallLog {
@@ -36,8 +43,27 @@ impl StallLog {
         self.update_period(now);
     }
 
+    /// Returns true if at least `required` of the time between `start` and `end` is outside every stall.
+    #[inline]
+    pub fn has_run_for(
+        &self,
+        start: VirtualTime,
+        end: VirtualTime,
+        required: VirtualDuration,
+    ) -> bool {
+        let Some(margin) = end.0.saturating_sub(start.0).checked_sub(required.0) else {
+            return false;
+        };
+        // If all stalls together fit in `margin`, no search is necessary.
+        let total_length = self
+            .periods
+            .last()
+            .map_or(0, Period::measure_cumulative_length);
+        total_length <= margin || self.measure_running_time(start, end) >= required
+    }
+
     /// Returns the time between `start` and `end` that is outside every stall.
-    pub fn measure_running_time(&self, start: VirtualTime, end: VirtualTime) -> VirtualDuration {
+    fn measure_running_time(&self, start: VirtualTime, end: VirtualTime) -> VirtualDuration {
         let measure_until = |time: VirtualTime| time.0 - self.measure_stalls_until(time.0);
         VirtualDuration(measure_until(end).saturating_sub(measure_until(start)))
     }
@@ -57,9 +83,7 @@ impl StallLog {
         match self.periods.last_mut() {
             Some(period) if period.end >= now.0 => period.end = end,
             last => {
-                let previous_length = last.map_or(0, |period| {
-                    period.previous_length + (period.end - period.start)
-                });
+                let previous_length = last.map_or(0, |period| period.measure_cumulative_length());
                 self.periods.push(Period {
                     start: now.0,
                     end,
@@ -103,6 +127,17 @@ mod tests {
             let expected = (start..end).filter(is_running).count() as u64;
             let actual = log.measure_running_time(VirtualTime(start), VirtualTime(end));
             assert_eq!(actual.0, expected, "seed {seed}");
+            for required in 0..60 {
+                assert_eq!(
+                    log.has_run_for(
+                        VirtualTime(start),
+                        VirtualTime(end),
+                        VirtualDuration(required)
+                    ),
+                    expected >= required,
+                    "seed {seed}, required {required}"
+                );
+            }
         }
     }
 }

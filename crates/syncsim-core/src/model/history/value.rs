@@ -43,7 +43,11 @@ pub fn quote_text(text: &str) -> String {
     }
 }
 
+/// The initial capacity of the buffer of [`hash_value`]. Most items then need no reallocation.
+const HASH_BUFFER_BYTES: usize = 512;
+
 pub fn hash_value(value: &impl serde::Serialize) -> u128 {
-    let bytes = postcard::to_allocvec(value).expect("strings, numbers and collections serialize");
+    let output = Vec::with_capacity(HASH_BUFFER_BYTES);
+    let bytes = postcard::to_io(value, output).expect("strings, numbers and collections serialize");
     xxhash_rust::xxh3::xxh3_128(&bytes)
 }

@@ -85,7 +85,7 @@ pub(crate) struct Write {
     /// Its author already saw `value`, so an engine may skip it.
     pub is_redundant: bool,
     /// The indexes of the write that its author saw, and of the previous one of the same process.
-    predecessors: [Option<usize>; 2],
+    predecessors: [Option<u32>; 2],
 }
 
 pub(crate) struct Cell {
@@ -109,19 +109,23 @@ impl Cell {
             origin,
             value,
             is_redundant: seen == value,
-            predecessors: [seen_write, previous_write],
+            predecessors: [seen_write, previous_write].map(|write| Some(write? as u32)),
         });
     }
 
     /// Returns the writes of the first `edit_count` edits.
     pub fn list_writes(&self, edit_count: u32) -> &[Write] {
+        if (self.writes.last()).is_some_and(|write| write.origin.index < edit_count) {
+            return &self.writes;
+        }
         &self.writes[..self
             .writes
             .partition_point(|write| write.origin.index < edit_count)]
     }
 
     pub fn has_write(&self, value: Value) -> bool {
-        self.writes.iter().any(|write| write.value == value)
+        // Most reads show a recent write.
+        self.writes.iter().rev().any(|write| write.value == value)
     }
 
     /// Returns the index of the write of `value` among the first `edit_count` edits, if there is
@@ -141,7 +145,7 @@ impl Cell {
         for current in (1..=index).rev() {
             if is_ancestor[current] {
                 for predecessor in self.writes[current].predecessors.into_iter().flatten() {
-                    is_ancestor[predecessor] = true;
+                    is_ancestor[predecessor as usize] = true;
                 }
             }
         }

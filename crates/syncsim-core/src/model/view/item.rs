@@ -26,6 +26,8 @@ pub(crate) enum InvalidValue {
 }
 
 pub(crate) struct ItemCells {
+    /// The number of items of `notebook` whose first edit was earlier.
+    pub index: u32,
     pub notebook: NotebookId,
     pub cells: Vec<Cell>,
     /// Every edit of the item, in execution order.
@@ -43,8 +45,9 @@ pub(crate) struct ItemCells {
 }
 
 impl ItemCells {
-    pub(super) fn new(notebook: NotebookId) -> Self {
+    pub(super) fn new(index: u32, notebook: NotebookId) -> Self {
         Self {
+            index,
             notebook,
             cells: Vec::new(),
             edits: Vec::new(),

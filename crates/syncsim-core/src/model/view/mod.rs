@@ -64,7 +64,8 @@ pub(crate) struct Reader {
 pub(crate) struct ItemRead {
     /// The index in `ViewLog::readers`. The items of one notebook read share it.
     pub reader_index: u32,
-    pub item: ItemId,
+    /// The `ItemCells::index` of the item, which is in the reader's notebook.
+    pub item_index: u32,
     /// The values of the item's leading cells in `ViewLog::values`. An absent item has only one.
     values: Range<u32>,
 }
@@ -109,13 +110,21 @@ impl ViewLog {
         &self.readers[read.reader_index as usize]
     }
 
-    fn push_read(&mut self, reader: Reader, item: ItemId, values: Range<u32>) {
+    /// Returns the items of each notebook, in the order of `ItemCells::index`.
+    pub fn group_items_by_notebook(&self) -> BTreeMap<NotebookId, Vec<(ItemId, &ItemCells)>> {
+        let list_items = |ids: &[ItemId]| ids.iter().map(|&id| (id, &self.items[&id])).collect();
+        (self.notebook_items.iter())
+            .map(|(&notebook, ids)| (notebook, list_items(ids)))
+            .collect()
+    }
+
+    fn push_read(&mut self, reader: Reader, item_index: u32, values: Range<u32>) {
         if self.readers.last() != Some(&reader) {
             self.readers.push(reader);
         }
         self.reads.push(ItemRead {
             reader_index: self.readers.len() as u32 - 1,
-            item,
+            item_index,
             values,
         });
     }
@@ -137,7 +146,7 @@ impl ViewLog {
         let item = self.items.entry(id).or_insert_with(|| {
             let ids = self.notebook_items.entry(record.notebook).or_default();
             ids.push(id);
-            ItemCells::new(record.notebook)
+            ItemCells::new(ids.len() as u32 - 1, record.notebook)
         });
         self.edited_items.push(id);
         item.begin_edit(record, index);
@@ -198,7 +207,7 @@ impl ViewLog {
             if earlier.notebook == reader.notebook
                 && (is_same_start || !self.get_values(read).contains(&Value::UNDETERMINED))
             {
-                return self.push_read(reader, id, read.values.clone());
+                return self.push_read(reader, read.item_index, read.values.clone());
             }
         }
         let index = self.reads.len();
@@ -243,9 +252,9 @@ impl ViewLog {
         let result = match (cells, item) {
             (None, None) => return,
             (None, Some(_)) => Err(InvalidValue::UnknownItem),
-            (Some(_), None) => {
+            (Some(cells), None) => {
                 self.values.push(Value::ABSENT);
-                Ok(())
+                Ok(cells.index)
             }
             (Some(cells), Some(item)) => {
                 let cell_count = if reads_header_only {
@@ -256,10 +265,13 @@ impl ViewLog {
                 self.values.resize(start + cell_count, Value::ABSENT);
                 self.values[start + PRESENCE_CELL] = Value::PRESENT;
                 (schema.read_cells)(cells, &reader, item, &mut self.values[start..])
+                    .map(|()| cells.index)
             }
         };
         match result {
-            Ok(()) => self.push_read(reader, id, start as u32..self.values.len() as u32),
+            Ok(item_index) => {
+                self.push_read(reader, item_index, start as u32..self.values.len() as u32)
+            }
             Err(invalid_value) => {
                 self.values.truncate(start);
                 self.invalid_read.get_or_insert((reader, id, invalid_value));

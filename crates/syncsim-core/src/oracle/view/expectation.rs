@@ -109,10 +109,13 @@ impl ReadContext<'_> {
 
     /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.
     pub(super) fn is_expected(&self, id: ItemId, index: usize) -> bool {
-        let shown_cells = self.shown_writes.get(&(self.reader.process, id));
-        let item = self.evidence.view_log.items.get(&id);
-        item.is_some_and(|item| self.find_own_write(&item.cells[index]).is_some())
-            || shown_cells.is_some_and(|shown| self.find_shown_write(&shown.cells, index).is_some())
+        let Some(item) = self.evidence.view_log.items.get(&id) else {
+            return false;
+        };
+        let shown_item = (self.shown_items.get(item.index as usize))
+            .filter(|_| item.notebook == self.reader.notebook);
+        self.find_own_write(&item.cells[index]).is_some()
+            || shown_item.is_some_and(|shown| self.find_shown_write(&shown.cells, index).is_some())
     }
 
     /// Returns the new entry of the cell `index`, if only one write explains `value`.

@@ -15,7 +15,7 @@ use self::expectation::{Expectation, ShownWrite};
 pub(crate) use self::report::report_surviving_state;
 use crate::activity::ActivityLog;
 use crate::contract::{Check, Contract};
-use crate::id::ItemId;
+use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger};
 use crate::model::view::{Cell, CellKind, ItemCells, PRESENCE_CELL, Reader, Value, ViewLog, Write};
@@ -33,8 +33,8 @@ const CHECKS: [Check; 4] = [
     Check::LeakedState,
 ];
 
-/// What each process has shown of each item.
-type ShownWrites = BTreeMap<(ProcessIndex, ItemId), ShownItem>;
+/// What each process has shown of the items of each notebook, by `ItemCells::index`.
+type ShownWrites = BTreeMap<(ProcessIndex, NotebookId), Vec<ShownItem>>;
 
 #[derive(Default)]
 struct ShownItem {
@@ -56,11 +56,12 @@ pub(crate) struct Evidence<'a> {
 /// One read of one item, and what its client showed before.
 struct ReadContext<'a> {
     evidence: Evidence<'a>,
-    shown_writes: &'a ShownWrites,
+    /// What the process has shown of the notebook, by `ItemCells::index`.
+    shown_items: &'a [ShownItem],
     reader: Reader,
     id: ItemId,
     item: &'a ItemCells,
-    /// The entry of `shown_writes` for this client and item.
+    /// The entry of `shown_items` for this item.
     shown_cells: &'a [Option<ShownWrite>],
     /// Whether the process has had the time to load what earlier processes stored.
     is_loaded: bool,
@@ -90,60 +91,65 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
     {
         return Err(report::report_invalid_value(evidence, reader, *id, value));
     }
+    let notebook_items = log.group_items_by_notebook();
     let mut shown_writes = ShownWrites::new();
     let mut updates = Vec::new();
     let mut is_optimistic = evidence.promises_optimistic_reads();
-    // The reads of one notebook are consecutive.
-    let mut latest_reader = None;
-    let mut is_loaded = false;
-    for read in &log.reads {
-        let reader = *log.get_reader(read);
-        if latest_reader.replace(read.reader_index) != Some(read.reader_index) {
-            is_loaded = evidence.is_loaded(reader.client, reader.start_count, reader.time);
-        }
-        let key = (reader.process, read.item);
-        let shown_item = shown_writes.get(&key);
-        let read_key = Some((read.get_values_key(), reader.start_count));
-        if shown_item.is_some_and(|item| item.valid_read == read_key) {
-            counts[Check::ReadRegressed as usize] += 1;
-            continue;
-        }
-        let context = ReadContext {
-            evidence,
-            shown_writes: &shown_writes,
-            reader,
-            id: read.item,
-            item: &log.items[&read.item],
-            shown_cells: shown_item.map_or(&[], |item| &item.cells),
-            is_loaded,
-            is_optimistic,
-        };
-        let values = log.get_values(read);
-        if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
-            continue;
-        }
-        // A value of the latest write stays valid, unless a rejection must hide it.
-        let mut stays_valid = evidence.activity.author_rejections.is_empty();
-        for (index, &value) in values.iter().enumerate() {
-            if value != Value::UNDETERMINED && !context.is_trivially_valid(index, value, counts) {
-                context.check_cell(index, value, counts)?;
-                let latest_write = context.list_writes(&context.item.cells[index]).last();
-                stays_valid &= latest_write.is_some_and(|write| write.value == value);
-                is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
-                updates.extend(
-                    context
-                        .find_new_shown_write(index, value)
-                        .map(|shown| (index, shown)),
-                );
+    for reads in (log.reads).chunk_by(|first, second| first.reader_index == second.reader_index) {
+        let reader = *log.get_reader(&reads[0]);
+        let is_loaded = evidence.is_loaded(reader.client, reader.start_count, reader.time);
+        let items = &notebook_items[&reader.notebook];
+        let shown_items = shown_writes
+            .entry((reader.process, reader.notebook))
+            .or_default();
+        for read in reads {
+            let item_index = read.item_index as usize;
+            let shown_item = shown_items.get(item_index);
+            let read_key = Some((read.get_values_key(), reader.start_count));
+            if shown_item.is_some_and(|item| item.valid_read == read_key) {
+                counts[Check::ReadRegressed as usize] += 1;
+                continue;
             }
-        }
-        stays_valid &= values[PRESENCE_CELL] == Value::PRESENT;
-        if stays_valid || !updates.is_empty() {
-            let ShownItem { cells, valid_read } = shown_writes.entry(key).or_default();
-            *valid_read = read_key.filter(|_| stays_valid);
-            cells.resize(cells.len().max(values.len()), None);
-            for (index, shown) in updates.drain(..) {
-                cells[index] = Some(shown);
+            let (id, item) = items[item_index];
+            let context = ReadContext {
+                evidence,
+                shown_items,
+                reader,
+                id,
+                item,
+                shown_cells: shown_item.map_or(&[], |item| &item.cells),
+                is_loaded,
+                is_optimistic,
+            };
+            let values = log.get_values(read);
+            if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
+                continue;
+            }
+            // A value of the latest write stays valid, unless a rejection must hide it.
+            let mut stays_valid = evidence.activity.author_rejections.is_empty();
+            for (index, &value) in values.iter().enumerate() {
+                if value != Value::UNDETERMINED && !context.is_trivially_valid(index, value, counts)
+                {
+                    context.check_cell(index, value, counts)?;
+                    let latest_write = context.list_writes(&context.item.cells[index]).last();
+                    stays_valid &= latest_write.is_some_and(|write| write.value == value);
+                    is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
+                    updates.extend(
+                        context
+                            .find_new_shown_write(index, value)
+                            .map(|shown| (index, shown)),
+                    );
+                }
+            }
+            stays_valid &= values[PRESENCE_CELL] == Value::PRESENT;
+            if stays_valid || !updates.is_empty() {
+                shown_items.resize_with(shown_items.len().max(item_index + 1), ShownItem::default);
+                let ShownItem { cells, valid_read } = &mut shown_items[item_index];
+                *valid_read = read_key.filter(|_| stays_valid);
+                cells.resize(cells.len().max(values.len()), None);
+                for (index, shown) in updates.drain(..) {
+                    cells[index] = Some(shown);
+                }
             }
         }
     }
