@@ -47,3 +47,44 @@ the read steps, allocation and the event loop. No function has more than 6% of t
 
 Ending a recovery stage as soon as its clients agree would remove most of the added events. It was rejected, because a later timer
 can still destroy data.
+
+## Second profile
+
+Samples of 3,000 `quick` and 160 `release` seeds, both versions at once on a loaded machine. Each figure is the growth of a group of
+functions, in percent of all samples of the released commit. These are single runs, and the totals are below those of the idle VM.
+
+| Functions | `quick` | `release` |
+| --- | --- | --- |
+| The simulator: event loop, network, storage and edits | 6.2 | 5.1 |
+| Judging the reads (`oracle::view`) | 6.2 | 5.2 |
+| Recording the reads and writes (`model::view`, `notebook::view`, `record_reads`) | 5.9 | 5.3 |
+| Allocation and reallocation | 2.2 | 2.1 |
+| The reference engine | 1.6 | 0.7 |
+| `StallLog` and `has_run_for` | 1.1 | 1.4 |
+| `Atom::parse` | 1.0 | 0.6 |
+| Zeroing pages | 0.5 | 2.3 |
+| All others, among them libc, collections and the rest of the kernel | 18.0 | 8.7 |
+| Total | 42.7 | 31.4 |
+
+The guess that a few seeds with imports or long sessions dominate `release` was wrong. The median rose from 50 to 81 ms and the mean
+from 91 to 119 ms, but the maximum only from 785 to 827 ms.
+
+The changes below were built together, and the machine had no instruction counter. So each is measured by the share of the functions
+that it affects, in one simultaneous profile of both versions on 8,000 `quick` and 200 `release` seeds.
+
+| Change | Functions | `quick` | `release` |
+| --- | --- | --- | --- |
+| The oracle indexes vectors instead of searching two trees for each read; `list_writes` tests the last write first; a `Write` is 16 bytes smaller | `oracle::view` | 4.5% to 3.9% | 5.0% to 4.0% |
+| No search of the stalls if all of them together fit in the margin | `StallLog` | 1.0% to 0.8% | 1.4% to 1.0% |
+| `hash_value` starts with a buffer of 512 bytes | Reallocation | 3.1% to 2.9% | 1.8% to 1.7% |
+| `has_write` searches from the end | `read_register` | 0.14% to 0.10% | 0.35% to 0.25% |
+
+That is about 1% of `quick` and 1.6% of `release`, and the goal is still missed. The mean CPU time cannot confirm it. In three
+simultaneous runs it went from 2.4 ms (1.8-2.5) to 2.3 ms (2.0-2.5) on `quick`, and from 134 ms (134-137) to 134 ms (119-135) on
+`release`. In the profiled runs it was 3% to 5% higher afterwards, as were the samples of the unchanged engine. The verdicts and
+trace hashes of 1,000 `quick` seeds, 100 `release` seeds and 300 seeds each of two bugs are the same, as is the coverage of the first two.
+
+The first version of the oracle's table had an entry for each process and each item of any notebook. It was dropped, because 10,000
+clients and 100,000 items would need up to 4 GB. One codegen unit for `syncsim-core` was not measured.
+
+Removing the `view` oracle's own functions entirely would still leave `quick` about 30% above the released commit.
