@@ -167,7 +167,7 @@ one cause: the generator gave its large sizes to `insert_row` and `update_row`, 
 | `push_limit_1m` | The same for imports | 4 of 300 `release` |
 | `case_insensitive_dirty_check` | Values that differ from the current one only in case, a trailing space or an accent | 147 of 1,000 `quick` |
 | `rejection_not_persisted` | `view: rejected_edit` applies after a restart | 4 of 1,000 `quick` |
-| `nul_truncates` | None | Not run again |
+| `nul_truncates` | Edit kind `write_nul` | 587 of 1,000 `quick` |
 
 The options below were weighed by argument; only the chosen ones were built.
 
@@ -175,7 +175,8 @@ The options below were weighed by argument; only the chosen ones were built.
   contract with `insert_text` keeps its plans, so its titles still have at most 4,097 bytes.
 - **A rejection is stored like anything that a client shows.** It has the `persistence_delay`, and a crash that discards writes
   excuses it. To require it at once would fail every engine that reports a rejection before its sync.
-- **NUL is still never written.** In `write_edge_case` it would fail an engine on PostgreSQL. It needs an edit kind of its own.
+- **NUL is an edit kind of its own.** In `write_edge_case` it would cost an engine on PostgreSQL all other edge cases. An engine
+  that does not declare it sees it listed as untested.
 
 Two engines that were meant to be correct stored a rejection before they reported it. A crash between the two drops an edit that
 was acknowledged `local`, and `durability` reported that in both.

@@ -35,7 +35,7 @@ export interface Contract<EditKind extends string = string> {
   transportTimeout?: Duration;
   /**
    * The edit kinds that the engine implements. The default is all of a built-in model's but
-   * `readd_tag`, `rewrite_value`, `delete_absent`, `write_edge_case` and `repeat_increment`.
+   * `readd_tag`, `rewrite_value`, `delete_absent`, `write_edge_case`, `write_nul` and `repeat_increment`.
    */
   editKinds?: readonly EditKind[];
   /** The levels at which the engine acknowledges every edit. The default is both. */

@@ -108,7 +108,8 @@ export type NoteEditKind =
   | "readd_tag"
   | "repeat_increment"
   | "rewrite_value"
-  | "write_edge_case";
+  | "write_edge_case"
+  | "write_nul";
 
 /** A `NoteEdit` without its ID. */
 export type NoteEditContent =
@@ -129,7 +130,8 @@ export type RowEditKind =
   | "delete_row"
   | "delete_absent"
   | "rewrite_value"
-  | "write_edge_case";
+  | "write_edge_case"
+  | "write_nul";
 
 /** A `RowEdit` without its ID. */
 export type RowEditContent =

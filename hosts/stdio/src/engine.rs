@@ -151,6 +151,7 @@ mod tests {
             "rewrite_value",
             "delete_absent",
             "write_edge_case",
+            "write_nul",
         ];
         let contract = parse(ModelName::Rows, json!({"edit_kinds": names})).unwrap();
         assert_eq!(contract.edit_kinds, EditKind::list_model_kinds("rows"));

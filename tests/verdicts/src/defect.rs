@@ -105,6 +105,8 @@ pub enum Defect {
     TitleComparisonIgnoresCase,
     /// The same for trailing spaces.
     TitleComparisonIgnoresPadding,
+    /// A title ends at its first NUL.
+    TitleEndsAtNul,
     /// A title is stored without its outer whitespace.
     TitleTrimmed,
     /// Recovery skips a record whose edit has a line end.

@@ -71,6 +71,10 @@ impl Engine for NotesEngine {
             .chain(
                 (self.defect == Defect::OutboxExceedsRequestLimit).then_some(EditKind::InsertText),
             )
+            .chain(
+                (self.defect == Defect::TitleEndsAtNul)
+                    .then_some(OptionalEditKind::WriteNul.into()),
+            )
             .collect(),
             rejects_edits: matches!(
                 self.defect,

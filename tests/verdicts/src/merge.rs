@@ -136,6 +136,13 @@ impl Notes {
             (Defect::TitleComparisonIgnoresPadding, NoteEdit::SetTitle { title, .. }) => {
                 return title.trim_end() == note.title.trim_end();
             }
+            (Defect::TitleEndsAtNul, NoteEdit::SetTitle { title, .. }) => {
+                note.title = title
+                    .chars()
+                    .take_while(|&character| character != '\0')
+                    .collect();
+                return true;
+            }
             (Defect::TitleTrimmed, NoteEdit::SetTitle { title, .. }) => {
                 note.title = title.trim().into();
                 return true;

@@ -24,19 +24,27 @@ pub enum OptionalEditKind {
     WriteEdgeCase,
     /// Increments a counter by the same amount as its latest increment.
     RepeatIncrement,
+    /// Writes a title or column value that contains U+0000, which ends a C string.
+    WriteNul,
 }
 
 impl OptionalEditKind {
     /// Those of the notebook model.
-    pub const NOTEBOOK_KINDS: [Self; 5] = [
+    pub const NOTEBOOK_KINDS: [Self; 6] = [
         Self::ReaddTag,
         Self::RewriteValue,
         Self::DeleteAbsent,
         Self::WriteEdgeCase,
         Self::RepeatIncrement,
+        Self::WriteNul,
     ];
     /// Those of the row model.
-    pub const ROW_KINDS: [Self; 3] = [Self::RewriteValue, Self::DeleteAbsent, Self::WriteEdgeCase];
+    pub const ROW_KINDS: [Self; 4] = [
+        Self::RewriteValue,
+        Self::DeleteAbsent,
+        Self::WriteEdgeCase,
+        Self::WriteNul,
+    ];
 
     /// Returns the name in contracts, plans and a scenario's `custom_edit_weights`.
     pub const fn get_name(self) -> &'static str {
@@ -46,6 +54,7 @@ impl OptionalEditKind {
             Self::DeleteAbsent => "delete_absent",
             Self::WriteEdgeCase => "write_edge_case",
             Self::RepeatIncrement => "repeat_increment",
+            Self::WriteNul => "write_nul",
         }
     }
 
@@ -68,6 +77,7 @@ impl OptionalEditKind {
                 20,
             ),
             Self::RepeatIncrement => (&[EditKind::IncrementCounter], 4),
+            Self::WriteNul => (&[EditKind::SetTitle, EditKind::UpdateRow], 40),
         }
     }
 

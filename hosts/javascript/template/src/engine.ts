@@ -121,6 +121,7 @@ export default defineEngine({
       "rewrite_value",
       "delete_absent",
       "write_edge_case",
+      "write_nul",
     ],
   },
   // Try `--engine-option bug=ack_before_sync` to see a failure.

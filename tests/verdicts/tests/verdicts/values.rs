@@ -73,3 +73,8 @@ fn skipping_a_title_that_resembles_the_current_one_fails() {
         assert_defect_is_reported(defect, QUICK, Oracle::Durability, "missing_edit");
     }
 }
+
+#[test]
+fn truncating_a_title_at_a_nul_fails() {
+    assert_defect_is_reported("title_ends_at_nul", QUICK, Oracle::Model, "unknown_value");
+}

@@ -48,6 +48,7 @@ impl Engine for NotesEngine {
                 OptionalEditKind::DeleteAbsent.into(),
                 OptionalEditKind::WriteEdgeCase.into(),
                 OptionalEditKind::RepeatIncrement.into(),
+                OptionalEditKind::WriteNul.into(),
             ]
             .into(),
             ..Contract::default()

@@ -1,4 +1,5 @@
-//! The values of the edit kind `write_edge_case`: those that encodings, schemas and input cleaning damage.
+//! The values of the edit kinds `write_edge_case` and `write_nul`: those that encodings, schemas and
+//! input cleaning damage.
 
 use super::format_value;
 use crate::id::EditId;
@@ -20,6 +21,11 @@ pub fn is_large_size(size_bytes: u32) -> bool {
 /// Returns a value that only `edit` writes, with whitespace at both ends and special characters.
 pub fn format_special_value(prefix: &str, edit: EditId) -> String {
     format!(" {}{SPECIAL_CHARACTERS}", format_value(prefix, edit, false))
+}
+
+/// Returns a value that only `edit` writes, with a NUL inside.
+pub fn format_nul_value(prefix: &str, edit: EditId) -> String {
+    format!("{}\0end", format_value(prefix, edit, false))
 }
 
 /// Returns the value that replaces `seen` in a text register, and differs from it.

@@ -18,7 +18,9 @@ mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) use self::edge_case::{format_special_value, is_large_size, select_edge_case};
+pub(super) use self::edge_case::{
+    format_nul_value, format_special_value, is_large_size, select_edge_case,
+};
 pub(super) use self::element_set::{ElementIndex, ElementSet};
 pub(super) use self::item::{Applicability, FieldHistory, ItemHistory};
 pub(super) use self::register::{ReadSemantics, Register, Write};

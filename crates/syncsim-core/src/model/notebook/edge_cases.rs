@@ -1,4 +1,4 @@
-//! The edit kinds `write_edge_case` and `repeat_increment`.
+//! The edit kinds `write_edge_case`, `write_nul` and `repeat_increment`.
 //!
 //! Each uses only the operations that the contract's other edit kinds use.
 
@@ -6,7 +6,9 @@ use super::atom::Alphabet;
 use super::prepare::Request;
 use super::{NoteEdit, NotebookModel};
 use crate::contract::EditKind;
-use crate::model::history::{format_special_value, is_large_size, select_edge_case};
+use crate::model::history::{
+    format_nul_value, format_special_value, is_large_size, select_edge_case,
+};
 
 /// The kinds whose operations carry text. Titles have the most edge cases, so they appear twice.
 const TEXT_KINDS: [EditKind; 4] = [
@@ -55,6 +57,20 @@ impl NotebookModel {
                 NoteEdit::AddTag { note, tag }
             }
             _ => self.prepare_text_insertion(request, Alphabet::Special),
+        })
+    }
+
+    /// Sets a title that contains a NUL.
+    pub(super) fn prepare_nul_title(&mut self, request: &Request<'_>) -> Option<NoteEdit> {
+        if !self.edit_kinds.contains(&EditKind::SetTitle) {
+            return None;
+        }
+        let title = format_nul_value("title", request.edit);
+        let register = &mut self.history.get_item_mut(request.id).fields.title;
+        register.record_write(request.edit, &request.seen.title, title.clone());
+        Some(NoteEdit::SetTitle {
+            note: request.id,
+            title,
         })
     }
 

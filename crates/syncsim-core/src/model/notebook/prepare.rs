@@ -114,6 +114,7 @@ impl NotebookModel {
                 Some(OptionalEditKind::RewriteValue) => self.prepare_rewrite(request, reader)?,
                 Some(OptionalEditKind::DeleteAbsent) => self.prepare_absent_tag_removal(request),
                 Some(OptionalEditKind::WriteEdgeCase) => self.prepare_edge_case(request),
+                Some(OptionalEditKind::WriteNul) => self.prepare_nul_title(request),
                 Some(OptionalEditKind::RepeatIncrement) => self.prepare_repeated_increment(request),
                 None => None,
             },

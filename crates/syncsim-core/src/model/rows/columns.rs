@@ -7,8 +7,8 @@ use crate::contract::OptionalEditKind;
 use crate::id::{EditId, ItemId};
 use crate::model::Difference;
 use crate::model::history::{
-    FailureKind, FieldHistory, Register, Report, WriteOrder, format_value, hash_value, quote_text,
-    select_edge_case, select_repeated_value,
+    FailureKind, FieldHistory, Register, Report, WriteOrder, format_nul_value, format_value,
+    hash_value, quote_text, select_edge_case, select_repeated_value,
 };
 use crate::plan::EditIntent;
 
@@ -45,6 +45,7 @@ impl ColumnHistory {
             Some(OptionalEditKind::WriteEdgeCase) => {
                 select_edge_case(column, edit, seen_value, selector, intent.size_bytes)
             }
+            Some(OptionalEditKind::WriteNul) => format_nul_value(column, edit),
             _ => select_repeated_value(id, seen_value, selector)
                 .unwrap_or_else(|| format_value(column, edit, intent.non_ascii)),
         };
