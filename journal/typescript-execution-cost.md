@@ -38,6 +38,30 @@ execution 84 ms, so for plain JavaScript the gain is at most a third of a small 
 (389 ms) it would be more. But libraries patch shared objects such as `Buffer.prototype`, and then a trace
 could depend on which seeds ran before it, which a replay cannot reproduce.
 
+## The template on `release`
+
+The template exceeded 3 GiB on seeds 17, 97 and 98. The suspects were a leak in the host, the plan and the template. It was
+the template: each edit started its own request, which held a parsed copy of the log and sent the whole outbox, and each
+write replaced the whole log or outbox. Eight times the edits in a burst gave 33 times the bytes sent and 38 times the
+bytes written.
+
+Its logs are now append-only and stay in memory, and an edit starts no request while one is pending. The interval still
+does, so a request on a half-open connection blocks nothing. With an unchanged host, the three seeds pass in 5.1, 8.6 and
+4.4 s of CPU time; before, none had a verdict after 5 minutes. No sampled process of the new template had over 320 MB,
+even after 74 s of CPU time, so nothing points to a leak in the host.
+
+Of seeds 0 to 159, 159 passed, in 14 s of CPU time on average under heavy load. Seed 91 had not ended when the run was
+stopped. Its cost is polling: one request a minute for each client and each of at least 50 notebooks, 28,800 in the first 4.5
+hours. One request for all notebooks should remove most of that, and was not tried.
+
+## Not built: `memory_limit` for a child process
+
+A child that exceeds the limit is still `attempts_exhausted`. Its resident size is sampled and depends on garbage
+collection, so as a result, two executions would stop at different events and the seed would be `nondeterminism`. A
+constant trace hash would still give that for a seed near the limit that passes once. The sound design is that of
+`handler_timeout`: a cause of failed attempts that the verdict function counts. That changes the runner's and the farm's
+formats.
+
 ## Open
 
 The runner pins itself to the core that it was forked on, for the whole execution. If two long executions

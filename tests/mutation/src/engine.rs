@@ -19,8 +19,8 @@ pub enum Engine {
 impl Engine {
     pub const ALL: [Self; 3] = [Self::Reference, Self::Rust, Self::Typescript];
 
-    /// The TypeScript template rewrites its whole log for each edit, so even without a mutation it
-    /// exceeds the time or memory limit on some `release` seeds.
+    /// The TypeScript template polls each notebook with its own request, so a `release` seed with a
+    /// long session takes minutes.
     pub fn supports_release_preset(self) -> bool {
         self != Self::Typescript
     }

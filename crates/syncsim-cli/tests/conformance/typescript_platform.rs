@@ -1,11 +1,15 @@
 //! The simulated JavaScript platform against real Node, and variants of the TypeScript template.
 
 use std::fs;
+use std::ops::ControlFlow;
 use std::process::Command;
 
+use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome};
-use syncsim_executor::{BuildTarget, Executor, build_project};
+use syncsim_core::trace::TraceEvent;
+use syncsim_executor::{BuildTarget, Executor, PlanSource, build_project};
 use syncsim_generator::scenario::Scenario;
+use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{
     Project, execute_seed, find_failure, read_scenario, resolve_path, start_executor,
@@ -20,9 +24,7 @@ const LOCAL_STORAGE_ADAPTER: &str = r#"
   const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
   const storage = {
     getText: (key) => load()[key],
-    put: (key, value) => storage.writeBatch([[key, value]]),
-    writeBatch: (entries) =>
-      localStorage.setItem("store", JSON.stringify({ ...load(), ...Object.fromEntries(entries) })),
+    put: (key, value) => localStorage.setItem("store", JSON.stringify({ ...load(), [key]: value })),
     sync: () => DELAY,
   };"#;
 
@@ -114,6 +116,46 @@ fn local_storage_is_durable_after_its_commit() {
             .unwrap_or(&0);
     }
     assert!(crash_count > 0);
+}
+
+/// Returns the bytes sent and the bytes written for `edit_count` edits on a network that is so slow
+/// that many of them are unconfirmed at a time.
+fn measure_burst_bytes(executor: &mut Executor, edit_count: u32) -> [u64; 2] {
+    let scenario = Scenario::parse(&format!(
+        "version = 1\nclient_count = 2\nedit_count = {edit_count}\nduration = \"10s\"\n\
+         [[notebooks]]\nnotebook_count = 1\n[network]\nlatency = \"2s\""
+    ))
+    .unwrap();
+    let source = PlanSource::Seed(&scenario, Seed(0));
+    let mut sent_bytes = 0;
+    let mut written_bytes = 0;
+    let attempt = executor.trace(source, ExecutionLimits::default(), &mut |record| {
+        match record.event {
+            TraceEvent::MessageSent { payload, .. } => sent_bytes += payload.len() as u64,
+            TraceEvent::Storage { length, .. } => written_bytes += length,
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
+    let Ok(Some(Attempt::Completed(report))) = attempt else {
+        panic!("the execution of {edit_count} edits did not complete");
+    };
+    assert_eq!(report.result.outcome, Outcome::Pass);
+    [sent_bytes, written_bytes]
+}
+
+#[test]
+fn template_sends_and_writes_bytes_linear_in_the_edit_count() {
+    let directory = tempfile::tempdir().unwrap();
+    create_project(directory.path());
+    let build = build_project(directory.path(), BuildTarget::Native, &Default::default());
+    let mut executor = start_executor(&build.unwrap(), &[]).unwrap();
+    let small = measure_burst_bytes(&mut executor, 50);
+    let large = measure_burst_bytes(&mut executor, 400);
+    // Linear growth is a factor of 8, and quadratic growth one of 64.
+    for (small_bytes, large_bytes) in small.into_iter().zip(large) {
+        assert!(large_bytes < 16 * small_bytes, "{small:?}, {large:?}");
+    }
 }
 
 #[test]

@@ -22,20 +22,55 @@ interface SyncRequest {
   edits: RowEdit[];
 }
 
-function loadEdits(storage: KeyValueStore, key: string): RowEdit[] {
-  return JSON.parse(storage.getText(key) ?? "[]") as RowEdit[];
+/** An append-only list without duplicates. Each append is stored under its first edit's index. */
+class EditLog {
+  readonly edits: RowEdit[] = [];
+  readonly ids = new Set<number>();
+  readonly #storage: KeyValueStore;
+  readonly #name: string;
+
+  constructor(storage: KeyValueStore, name: string) {
+    this.#storage = storage;
+    this.#name = name;
+    let text;
+    while ((text = storage.getText(this.#getNextKey()))) this.#add(JSON.parse(text) as RowEdit[]);
+  }
+
+  append(edits: RowEdit[]): void {
+    const added = this.excludeKnown(edits);
+    if (added.length > 0) this.#storage.put(this.#getNextKey(), JSON.stringify(added));
+    this.#add(added);
+  }
+
+  excludeKnown(edits: RowEdit[]): RowEdit[] {
+    return edits.filter((edit) => !this.ids.has(edit.id));
+  }
+
+  #getNextKey(): string {
+    return `${this.#name}/${this.edits.length}`;
+  }
+
+  #add(edits: RowEdit[]): void {
+    this.edits.push(...edits);
+    for (const edit of edits) this.ids.add(edit.id);
+  }
 }
 
-function excludeEdits(edits: RowEdit[], excluded: RowEdit[]): RowEdit[] {
-  const excludedIds = new Set(excluded.map((edit) => edit.id));
-  return edits.filter((edit) => !excludedIds.has(edit.id));
+/** Returns a function that loads the log `name` on its first call. */
+function createLogLoader(storage: KeyValueStore): (name: string) => EditLog {
+  const logs = new Map<string, EditLog>();
+  return (name) => {
+    const log = logs.get(name) ?? new EditLog(storage, name);
+    logs.set(name, log);
+    return log;
+  };
 }
 
 function computeRows(edits: RowEdit[]): Map<number, Row> {
   const rows = new Map<number, Row>();
   for (const edit of edits) {
     const row = rows.get(edit.row);
-    if (edit.kind === "insert_row") rows.set(edit.row, { columns: edit.columns });
+    if (edit.kind === "insert_row") rows.set(edit.row, { columns: { ...edit.columns } });
     else if (edit.kind === "delete_row") rows.delete(edit.row);
     else if (row) row.columns[edit.column] = edit.value;
   }
@@ -43,51 +78,53 @@ function computeRows(edits: RowEdit[]): Map<number, Row> {
 }
 
 function startBackend(node: BackendNode): void {
+  const getLog = createLogLoader(node.storage);
   node.serveHttp(async (request) => {
     const { notebook, cursor, edits } = (await request.json()) as SyncRequest;
-    const log = loadEdits(node.storage, `log/${notebook}`);
-    // A client repeats a request whose response was lost.
-    log.push(...excludeEdits(edits, log));
-    if (edits.length > 0) node.storage.put(`log/${notebook}`, JSON.stringify(log));
+    const log = getLog(`log/${notebook}`);
+    // A client repeats a request whose response was lost, so some edits may be known.
+    log.append(edits);
+    // The sync does not cover what other requests append in the meantime.
+    const missing = log.edits.slice(cursor);
     await node.storage.sync();
-    return Response.json(log.slice(cursor));
+    return Response.json(missing);
   });
 }
 
 function startClient(node: ClientNode<"bug">): RowClient {
   const { storage } = node;
-  const loadLog = (notebook: number) => loadEdits(storage, `log/${notebook}`);
-  const loadOutbox = (notebook: number) => loadEdits(storage, `outbox/${notebook}`);
-  // Without it, reading all rows would parse the log once for each.
+  const getLog = createLogLoader(storage);
+  const getOutbox = (notebook: number) =>
+    getLog(`log/${notebook}`).excludeKnown(getLog(`own/${notebook}`).edits);
+  // Without it, reading all rows would replay the log once for each.
   const rowCache = new Map<number, Map<number, Row>>();
+  const syncingNotebooks = new Set<number>();
 
   function getRows(notebook: number): Map<number, Row> {
     let rows = rowCache.get(notebook);
-    rows ??= computeRows([...loadLog(notebook), ...loadOutbox(notebook)]);
+    rows ??= computeRows([...getLog(`log/${notebook}`).edits, ...getOutbox(notebook)]);
     rowCache.set(notebook, rows);
     return rows;
   }
 
   async function syncNotebook(notebook: number): Promise<void> {
     if (!navigator.onLine) return;
-    const log = loadLog(notebook);
-    const request: SyncRequest = { notebook, cursor: log.length, edits: loadOutbox(notebook) };
+    const log = getLog(`log/${notebook}`);
+    const request: SyncRequest = { notebook, cursor: log.edits.length, edits: getOutbox(notebook) };
+    syncingNotebooks.add(notebook);
     const received = await fetch("https://backend/sync", {
       method: "POST",
       body: JSON.stringify(request),
     })
       .then((response) => response.json() as Promise<RowEdit[]>)
       .catch(() => []); // The next interval retries.
-    log.push(...received);
-    if (log.length <= loadLog(notebook).length) return;
-    const outbox = loadOutbox(notebook);
-    const unconfirmed = excludeEdits(outbox, log);
-    storage.writeBatch([
-      [`log/${notebook}`, JSON.stringify(log)],
-      [`outbox/${notebook}`, JSON.stringify(unconfirmed)],
-    ]);
+    syncingNotebooks.delete(notebook);
+    const added = log.excludeKnown(received);
+    if (added.length === 0) return;
+    log.append(added);
     rowCache.delete(notebook);
-    for (const edit of excludeEdits(outbox, unconfirmed)) node.acknowledgeEdit(edit.id, "backend");
+    const ownIds = getLog(`own/${notebook}`).ids;
+    for (const edit of added) if (ownIds.has(edit.id)) node.acknowledgeEdit(edit.id, "backend");
   }
 
   function syncNotebooks(): void {
@@ -99,11 +136,12 @@ function startClient(node: ClientNode<"bug">): RowClient {
 
   return {
     async applyEdit(notebook, edit) {
-      storage.put(`outbox/${notebook}`, JSON.stringify([...loadOutbox(notebook), edit]));
+      getLog(`own/${notebook}`).append([edit]);
       rowCache.delete(notebook);
       if (node.options.bug !== "ack_before_sync") await storage.sync();
       node.acknowledgeEdit(edit.id, "local");
-      await syncNotebook(notebook);
+      // A request for each edit of a burst would hold a copy of the outbox for each.
+      if (!syncingNotebooks.has(notebook)) await syncNotebook(notebook);
     },
     listItems: (notebook) => getRows(notebook).keys(),
     readItem: (notebook, row) => getRows(notebook).get(row),
