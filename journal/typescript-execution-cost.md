@@ -50,9 +50,9 @@ does, so a request on a half-open connection blocks nothing. With an unchanged h
 4.4 s of CPU time; before, none had a verdict after 5 minutes. No sampled process of the new template had over 320 MB,
 even after 74 s of CPU time, so nothing points to a leak in the host.
 
-Of seeds 0 to 159, 159 passed, in 14 s of CPU time on average under heavy load. Seed 91 had not ended when the run was
-stopped. Its cost is polling: one request a minute for each client and each of at least 50 notebooks, 28,800 in the first 4.5
-hours. One request for all notebooks should remove most of that, and was not tried.
+Of seeds 0 to 159, 159 passed, in 14 s of CPU time on average under heavy load. Seed 91 passed separately, in 92 s. Its
+cost was polling: one request a minute for each client and notebook, 28,800 in the first 4.5 hours. Now one request covers all
+notebooks of a client. Seed 91 then takes 31 s, and seeds 17, 97 and 98 take 4.0, 7.5 and 2.6 s.
 
 ## Not built: `memory_limit` for a child process
 

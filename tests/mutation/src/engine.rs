@@ -19,8 +19,7 @@ pub enum Engine {
 impl Engine {
     pub const ALL: [Self; 3] = [Self::Reference, Self::Rust, Self::Typescript];
 
-    /// The TypeScript template polls each notebook with its own request, so a `release` seed with a
-    /// long session takes minutes.
+    /// A `release` seed takes the TypeScript template seconds, which is too slow for each survivor.
     pub fn supports_release_preset(self) -> bool {
         self != Self::Typescript
     }

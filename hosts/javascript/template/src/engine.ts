@@ -15,11 +15,14 @@ import {
 
 const SYNC_INTERVAL_MILLIS = 60_000;
 
-interface SyncRequest {
+interface NotebookEdits {
   notebook: number;
+  edits: RowEdit[];
+}
+
+interface SyncRequest extends NotebookEdits {
   /** The length of the client's copy of the log. */
   cursor: number;
-  edits: RowEdit[];
 }
 
 /** An append-only list without duplicates. Each append is stored under its first edit's index. */
@@ -80,12 +83,14 @@ function computeRows(edits: RowEdit[]): Map<number, Row> {
 function startBackend(node: BackendNode): void {
   const getLog = createLogLoader(node.storage);
   node.serveHttp(async (request) => {
-    const { notebook, cursor, edits } = (await request.json()) as SyncRequest;
-    const log = getLog(`log/${notebook}`);
-    // A client repeats a request whose response was lost, so some edits may be known.
-    log.append(edits);
-    // The sync does not cover what other requests append in the meantime.
-    const missing = log.edits.slice(cursor);
+    const requests = (await request.json()) as SyncRequest[];
+    // Computed before the sync, which does not cover what other requests append in the meantime.
+    const missing = requests.map(({ notebook, cursor, edits }) => {
+      const log = getLog(`log/${notebook}`);
+      // A client repeats a request whose response was lost, so some edits may be known.
+      log.append(edits);
+      return { notebook, edits: log.edits.slice(cursor) };
+    });
     await node.storage.sync();
     return Response.json(missing);
   });
@@ -98,7 +103,7 @@ function startClient(node: ClientNode<"bug">): RowClient {
     getLog(`log/${notebook}`).excludeKnown(getLog(`own/${notebook}`).edits);
   // Without it, reading all rows would replay the log once for each.
   const rowCache = new Map<number, Map<number, Row>>();
-  const syncingNotebooks = new Set<number>();
+  let isSyncing = false;
 
   function getRows(notebook: number): Map<number, Row> {
     let rows = rowCache.get(notebook);
@@ -107,32 +112,35 @@ function startClient(node: ClientNode<"bug">): RowClient {
     return rows;
   }
 
-  async function syncNotebook(notebook: number): Promise<void> {
-    if (!navigator.onLine) return;
-    const log = getLog(`log/${notebook}`);
-    const request: SyncRequest = { notebook, cursor: log.edits.length, edits: getOutbox(notebook) };
-    syncingNotebooks.add(notebook);
-    const received = await fetch("https://backend/sync", {
-      method: "POST",
-      body: JSON.stringify(request),
-    })
-      .then((response) => response.json() as Promise<RowEdit[]>)
-      .catch(() => []); // The next interval retries.
-    syncingNotebooks.delete(notebook);
-    const added = log.excludeKnown(received);
-    if (added.length === 0) return;
-    log.append(added);
+  function receiveEdits({ notebook, edits }: NotebookEdits): void {
+    if (edits.length === 0) return;
+    getLog(`log/${notebook}`).append(edits);
     rowCache.delete(notebook);
     const ownIds = getLog(`own/${notebook}`).ids;
-    for (const edit of added) if (ownIds.has(edit.id)) node.acknowledgeEdit(edit.id, "backend");
+    for (const edit of edits) if (ownIds.has(edit.id)) node.acknowledgeEdit(edit.id, "backend");
   }
 
-  function syncNotebooks(): void {
-    for (const notebook of node.notebooks) void syncNotebook(notebook);
+  async function syncNotebooks(): Promise<void> {
+    if (!navigator.onLine) return;
+    const requests = node.notebooks.map((notebook): SyncRequest => {
+      const cursor = getLog(`log/${notebook}`).edits.length;
+      return { notebook, cursor, edits: getOutbox(notebook) };
+    });
+    isSyncing = true;
+    const received = await fetch("https://backend/sync", {
+      method: "POST",
+      body: JSON.stringify(requests),
+    })
+      .then((response) => response.json() as Promise<NotebookEdits[]>)
+      .catch(() => []); // The next interval retries.
+    isSyncing = false;
+    received.forEach(receiveEdits);
   }
-  setInterval(syncNotebooks, SYNC_INTERVAL_MILLIS);
-  addEventListener("online", syncNotebooks);
-  syncNotebooks();
+
+  const startSync = () => void syncNotebooks();
+  setInterval(startSync, SYNC_INTERVAL_MILLIS);
+  addEventListener("online", startSync);
+  startSync();
 
   return {
     async applyEdit(notebook, edit) {
@@ -141,7 +149,7 @@ function startClient(node: ClientNode<"bug">): RowClient {
       if (node.options.bug !== "ack_before_sync") await storage.sync();
       node.acknowledgeEdit(edit.id, "local");
       // A request for each edit of a burst would hold a copy of the outbox for each.
-      if (!syncingNotebooks.has(notebook)) await syncNotebook(notebook);
+      if (!isSyncing) await syncNotebooks();
     },
     listItems: (notebook) => getRows(notebook).keys(),
     readItem: (notebook, row) => getRows(notebook).get(row),
