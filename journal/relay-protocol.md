@@ -43,3 +43,16 @@ events are many for the 3 s that yrs needs. Pages of entries would have fewer, a
 In process the Loro adapter passed; under containment 556 of 600 seeds were trapped. Its block cache calls
 `available_parallelism`, which opens `/proc/self/cgroup`. Any concurrent map does that, so the sandbox now
 shows an engine one core, and the adapter needs no special case.
+
+## Entries that were shown but never stored
+
+The `view` oracle failed one `quick` seed in 6,000 on Loro, and the same seed on yrs, so the cause was the relay. A client stored its
+applied entries when the next status arrived, on the assumption that a status follows every entry. If that status was dropped and the
+client went offline, a restart lost what it had shown for minutes. Storing when the connection closes would miss a long burst of losses
+on an open one, and storing each entry gives up the batches. A timer of one minute, set by the first entry after it last fired, covers both.
+Loro then passed 10,000 seeds.
+
+One yrs seed in 20,000 (508285) still fails `own_edit_missing`, also with four passes of the `prune_pending` workaround, and passes on
+Loro. Before the restart, yrs had integrated another author's increment across a gap in that author's updates, and the client's own
+increment followed it. After the restart the relay applies its log before its outbox, and the own increment stays hidden until the gap
+is filled. Our reading is that the same updates, in the other order, wait behind the pending one. That was not reproduced without syncsim.

@@ -4,7 +4,7 @@
 //!
 //! ```no_run
 //! fn open_database() -> syncsim::EngineResult<rusqlite::Connection> {
-//!     crate::install()?;
+//!     syncsim_sqlite::install()?;
 //!     let database = rusqlite::Connection::open("notes.db")?;
 //!     database.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")?;
 //!     Ok(database)
