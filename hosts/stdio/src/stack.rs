@@ -108,10 +108,10 @@ Current thread 0x02 (most recent call first):
     #[test]
     fn parses_go() {
         let dump = "time.Sleep(0x3e8)\n\t/go/src/runtime/time.go:195 +0x125\n\
-                    main.(*Client).merge(0xc0)\n\t/work/main.go:12 +0x1d";
+                    main.(*Client).merge(0xc0)\n\t/app/main.go:12 +0x1d";
         let expected = [
             ("time.Sleep at /go/src/runtime/time.go:195".into(), false),
-            ("main.(*Client).merge at /work/main.go:12".into(), true),
+            ("main.(*Client).merge at /app/main.go:12".into(), true),
         ];
         assert_eq!(list_frames(dump), expected);
     }
