@@ -1,14 +1,15 @@
 //! Store processes on loopback, in a temporary directory.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use syncsim_farm::authority::Authority;
 use syncsim_farm::client::FarmClient;
-use syncsim_farm::config::{ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig};
+use syncsim_farm::config::{
+    ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, find_free_loopback_addresses,
+};
 use syncsim_farm::id::StoreId;
 use syncsim_farm::identity::{Identity, TeamName};
 use syncsim_farm::message::{NodeRole, NodeStatus};
@@ -18,8 +19,6 @@ use crate::child::ChildProcess;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
-/// Below the kernel's ephemeral ports, so that no connection takes a stopped node's port.
-const PORTS: std::ops::Range<u16> = 10_000..30_000;
 
 #[derive(clap::Args)]
 pub struct ClusterArguments {
@@ -37,13 +36,6 @@ pub struct Cluster {
     _temporary_directory: tempfile::TempDir,
 }
 
-fn find_free_address() -> Result<String> {
-    let mut addresses = (0..100).map(|_| format!("127.0.0.1:{}", fastrand::u16(PORTS)));
-    addresses
-        .find(|address| TcpListener::bind(address).is_ok())
-        .context("no port is free")
-}
-
 fn load_client(config_path: PathBuf) -> Result<FarmClient> {
     let config = ClientConfig {
         state_file: None,
@@ -58,10 +50,7 @@ impl Cluster {
         let directory = FarmDirectory::new(temporary_directory.path());
         let ids = 1..=arguments.store_count;
         directory.generate(&FarmOptions {
-            store_addresses: ids
-                .clone()
-                .map(|_| find_free_address())
-                .collect::<Result<_>>()?,
+            store_addresses: find_free_loopback_addresses(arguments.store_count as usize)?,
             teams: vec![TeamName::default()],
             worker_port: 0,
         })?;
@@ -104,7 +93,7 @@ impl Cluster {
         // The authority has a copy of its own, so that only the network tells the other processes.
         let directory = FarmDirectory::new(self.directory.get_root().join("operator"));
         let mut authority = Authority::open(&directory)?;
-        authority.replace_store(id, &find_free_address()?)?;
+        authority.replace_store(id, &find_free_loopback_addresses(1)?[0])?;
         authority.publish().await?;
         authority.write_replacement_config(id)?;
         let get_path =

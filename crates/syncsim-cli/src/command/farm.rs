@@ -1,6 +1,6 @@
 //! `syncsim farm`.
 
-use std::net::{Ipv4Addr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::{ToSocketAddrs, UdpSocket};
 use std::path::Path;
 use std::process::Child;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use syncsim_farm::authority::{Authority, DEFAULT_VALIDITY};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
+    find_free_loopback_addresses,
 };
-use syncsim_farm::id::generate_random_u64;
 
 use super::farm_authority::run_authority_command;
 use super::farm_processes::{POLL_INTERVAL, stop_processes, wait_until};
@@ -25,8 +25,6 @@ use crate::terminal::{print_line, print_warning, quote_path};
 
 const DEFAULT_STORE_COUNT: u64 = 3;
 const MAX_STORE_COUNT: u64 = 5;
-/// Below the ephemeral ports of Linux and macOS, so that no outgoing connection takes a stopped node's port.
-const LOOPBACK_PORTS: std::ops::Range<u64> = 10_000..32_000;
 /// How long nodes are watched for an early exit if there is no leader to wait for.
 const STARTUP_PERIOD: Duration = Duration::from_millis(500);
 
@@ -64,7 +62,9 @@ fn initialize_farm(arguments: FarmInitArguments) -> CliResult<()> {
     } = arguments;
     crate::input::check_directory_is_empty(&directory)?;
     if store_addresses.is_empty() {
-        store_addresses = find_free_loopback_addresses(store_count.unwrap_or(DEFAULT_STORE_COUNT))?;
+        let store_count = store_count.unwrap_or(DEFAULT_STORE_COUNT) as usize;
+        store_addresses = find_free_loopback_addresses(store_count)
+            .map_err(|error| CliError::Incomplete(error.to_string()))?;
     }
     let options = FarmOptions {
         store_addresses,
@@ -96,24 +96,6 @@ fn initialize_farm(arguments: FarmInitArguments) -> CliResult<()> {
     ));
     lines.push("Give another machine only the subdirectory of its role.".to_owned());
     print_line(lines.join("\n"))
-}
-
-fn find_free_loopback_addresses(count: u64) -> CliResult<Vec<String>> {
-    let first_port =
-        LOOPBACK_PORTS.start + generate_random_u64() % (LOOPBACK_PORTS.end - LOOPBACK_PORTS.start);
-    let ports = (first_port..LOOPBACK_PORTS.end).chain(LOOPBACK_PORTS.start..first_port);
-    let free_ports =
-        ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok());
-    let addresses: Vec<String> = free_ports
-        .take(count as usize)
-        .map(|port| format!("127.0.0.1:{port}"))
-        .collect();
-    if (addresses.len() as u64) < count {
-        return Err(CliError::Incomplete(format!(
-            "127.0.0.1 has fewer than {count} free ports in {LOOPBACK_PORTS:?}"
-        )));
-    }
-    Ok(addresses)
 }
 
 async fn start_farm(arguments: &FarmUpArguments) -> CliResult<()> {

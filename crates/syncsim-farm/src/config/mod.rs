@@ -6,6 +6,7 @@
 pub(crate) mod file;
 mod generate;
 pub(crate) mod invalid_setting;
+mod loopback;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ pub use self::file::{ConfigError, ConfigFile};
 pub(crate) use self::generate::choose_listen_address;
 pub use self::generate::{FarmDirectory, FarmOptions};
 pub use self::invalid_setting::InvalidSetting;
+pub use self::loopback::find_free_loopback_addresses;
 use crate::id::{ClusterId, StoreId};
 use crate::limits::MAX_JOB_COUNT;
 
