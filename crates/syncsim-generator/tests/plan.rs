@@ -351,3 +351,33 @@ fn log_normal_client_count_stays_within_the_membership_limit() {
     let seed = (0..10_000).find(|&seed| generate(&small_scenario, seed).clients.len() > 100);
     assert_eq!(generate(&scenario, seed.unwrap()).validate(), Ok(()));
 }
+
+#[test]
+fn plans_have_the_declared_services_and_optional_ones_in_some_seeds() {
+    use syncsim_core::contract::Service;
+    let cache = Service {
+        is_optional: true,
+        ..Service::new("cache")
+    };
+    let contract = Contract {
+        services: vec![Service::new("api"), cache, Service::new("database")],
+        ..Contract::default()
+    };
+    let list_services = |seed| {
+        let plan = generate_plan(&load_scenario("quick"), &contract, Seed(seed)).unwrap();
+        plan.validate().unwrap();
+        let names = plan.topology.unwrap().processes.into_iter();
+        Vec::from_iter(
+            names
+                .map(|process| process.name)
+                .filter(|name| !name.is_empty()),
+        )
+        .join(" ")
+    };
+    let layouts: BTreeSet<_> = (0..40).map(list_services).collect();
+    assert_eq!(
+        Vec::from_iter(layouts),
+        ["api cache database", "api database"]
+    );
+    assert_eq!(create_plan("quick", 0).topology, None);
+}

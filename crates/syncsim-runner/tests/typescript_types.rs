@@ -116,6 +116,11 @@ fn generate_types() -> String {
             "DeletionPolicy",
             "What a concurrent update does to a deletion.",
         ),
+        (
+            "UpgradeOrder",
+            "UpgradeOrder",
+            "Whether a client may get a version before the backend.",
+        ),
         ("CloseReason", "CloseReason", "Why a connection ended."),
     ] {
         text += &format_union(name, comment, quote_names(layout.list_members(rust_name)));
@@ -162,10 +167,13 @@ fn contract_interfaces_have_exactly_the_fields_of_the_rust_types() {
     let source = std::fs::read_to_string(resolve_sdk_path("contract.ts")).unwrap();
     let declarations = source.lines().filter_map(|line| line.split_once("?:"));
     let mut actual: Vec<_> = declarations.map(|(name, _)| name.trim()).collect();
-    let fields = ["Contract", "ConflictPolicy"].map(|name| layout.list_members(name));
+    let fields = ["Contract", "ConflictPolicy", "Service", "PreviousVersion"]
+        .map(|name| layout.list_members(name));
     let mut expected: Vec<_> = fields
         .concat()
         .into_iter()
+        // The first is required, and an engine does not declare the second.
+        .filter(|name| !["name", "is_separate_build"].contains(name))
         .map(convert_to_camel_case)
         .collect();
     actual.sort_unstable();

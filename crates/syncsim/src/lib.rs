@@ -10,7 +10,8 @@ pub mod testing;
 
 pub use syncsim_core::contract::{
     AcknowledgementLevel, ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind,
-    FaultKind, OptionalEditKind, RegisterPolicy, TransportMode,
+    FaultKind, OptionalEditKind, PreviousVersion, RegisterPolicy, Service, TransportMode,
+    UpgradeOrder,
 };
 pub use syncsim_core::engine::*;
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId, Seed};

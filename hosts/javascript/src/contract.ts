@@ -9,6 +9,7 @@ import {
   type FaultKind,
   type RegisterPolicy,
   type TransportMode,
+  type UpgradeOrder,
 } from "./generated.js";
 
 export { type AcknowledgementLevel, ALL_FAULTS, type CheckName, type FaultKind };
@@ -23,6 +24,22 @@ export interface ConflictPolicy {
   scope?: ConflictScope;
   /** The default is `delete_wins`. */
   deletion?: DeletionPolicy;
+}
+
+/** A process of the backend, on a device of its own. */
+export interface Service {
+  /** The host name by which other processes reach it. */
+  name: string;
+  /** Whether some plans may leave it out. The default is false. */
+  isOptional?: boolean;
+}
+
+/** A version of the engine that some devices still run. */
+export interface PreviousVersion {
+  /** The fields of items that it neither edits nor shows. The default is none. */
+  missingFields?: readonly string[];
+  /** Further edit kinds that it does not know. The default is none. */
+  missingEditKinds?: readonly string[];
 }
 
 export interface Contract<EditKind extends string = string> {
@@ -56,6 +73,14 @@ export interface Contract<EditKind extends string = string> {
   sometimesAssertions?: readonly string[];
   /** The names passed to `shouldInjectFault`. */
   faultPoints?: readonly string[];
+  /** The backend's processes, the main one first. The default is one without a name. */
+  services?: readonly Service[];
+  /** The versions that devices may still run, the most recent first. The default is none. */
+  previousVersions?: readonly PreviousVersion[];
+  /** The default is `backend_first`. */
+  upgradeOrder?: UpgradeOrder;
+  /** The most processes that the fault `tab` runs on one client's device. The default is 3. */
+  maxClientProcessCount?: number;
   /**
    * The longest running time until a client has acknowledged an edit `local`, and until it has
    * written what it shows to its storage. The default is `"2m"`.

@@ -80,6 +80,11 @@ export type DeletionPolicy =
   | "update_wins"
   | "last_writer_wins";
 
+/** Whether a client may get a version before the backend. */
+export type UpgradeOrder =
+  | "backend_first"
+  | "any";
+
 /** Why a connection ended. */
 export type CloseReason =
   | "unreachable"

@@ -1,5 +1,6 @@
 //! What an engine declares about itself. Plans and oracles stay within the contract.
 
+mod deployment;
 mod edit_kind_table;
 mod fault_kind;
 mod optional_edit_kind;
@@ -9,6 +10,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::deployment::{PreviousVersion, Service, UpgradeOrder};
 pub use self::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
 pub use self::fault_kind::FaultKind;
 pub use self::optional_edit_kind::OptionalEditKind;
@@ -43,6 +45,14 @@ pub struct Contract {
     pub sometimes_assertions: BTreeSet<String>,
     /// The names passed to `Context::should_inject_fault`. Plans enable only these.
     pub fault_points: BTreeSet<String>,
+    /// The backend's processes, the main one first. Without any, it has one process without a name.
+    pub services: Vec<Service>,
+    /// The versions that devices may still run, the most recent first.
+    pub previous_versions: Vec<PreviousVersion>,
+    /// Whether a client may get a version before the backend.
+    pub upgrade_order: UpgradeOrder,
+    /// The most processes that the fault `tab` runs on one client's device.
+    pub max_client_process_count: u32,
     /// The longest running time until a client has acknowledged an edit `local`, and until it has
     /// written what it shows to its storage.
     pub persistence_delay: VirtualDuration,
@@ -78,6 +88,10 @@ impl Default for Contract {
             survived_faults: FaultKind::ALL.into(),
             sometimes_assertions: BTreeSet::new(),
             fault_points: BTreeSet::new(),
+            services: Vec::new(),
+            previous_versions: Vec::new(),
+            upgrade_order: UpgradeOrder::default(),
+            max_client_process_count: 3,
             persistence_delay: VirtualDuration::from_secs(120),
             partial_cache: false,
             resumes_acknowledgements: false,

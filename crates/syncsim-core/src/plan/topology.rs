@@ -41,8 +41,8 @@ pub struct ProcessPlan {
     pub device: DeviceIndex,
     /// The name of a backend service or of a client's process. It is unique within its node.
     pub name: String,
-    /// The version of the engine that the process runs, counted from 0.
-    pub engine_version: u32,
+    /// By how many versions the process is behind the engine under test when the plan begins.
+    pub version_age: u32,
 }
 
 /// Why a topology does not fit its plan.

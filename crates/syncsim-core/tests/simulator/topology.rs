@@ -36,7 +36,7 @@ fn create_topology() -> Topology {
     let create_process = |(device, name): (u32, &str)| ProcessPlan {
         device: DeviceIndex(device),
         name: name.to_owned(),
-        engine_version: (name == "second").into(),
+        version_age: (name == "second").into(),
     };
     Topology {
         devices: nodes.map(|node| DevicePlan { node }).into(),
@@ -167,7 +167,7 @@ fn processes_of_a_device_share_its_clock_and_link_but_not_their_version() {
         Some((
             clock_error,
             context.is_online(),
-            context.get_process_plan().engine_version,
+            context.get_process_plan().version_age,
         ))
     });
     for (name, version) in [("first", 0), ("second", 1)] {

@@ -18,11 +18,13 @@ mod notebooks;
 mod phases;
 mod reads;
 mod sessions;
+mod topology;
 mod workload;
 
 use syncsim_core::contract::{Contract, FaultKind};
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, Seed, StepId};
+use syncsim_core::index::ProcessIndex;
 use syncsim_core::plan::{
     Action, MAX_CLIENT_COUNT, MAX_DURATION, MAX_GENERATED_STEP_COUNT, PLAN_VERSION, Plan,
     SettlementPlan, Step,
@@ -36,6 +38,7 @@ pub use self::features::{DisabledFeatures, list_disabled_features};
 use self::moments::FaultTargeting;
 use self::notebooks::Notebooks;
 pub(crate) use self::sessions::compute_latest_barrier;
+use self::topology::TopologyBuilder;
 use crate::error::GenerationError;
 use crate::scenario::{MAX_FAULT_COUNT, Scenario};
 
@@ -79,6 +82,7 @@ pub fn generate_plan(
             session_time.into(),
             key,
         ),
+        topology: TopologyBuilder::new(&features, client_count),
         features,
         key,
         client_count,
@@ -109,7 +113,7 @@ pub fn generate_plan(
         steps: generator.sort_steps()?,
         settlement,
         event_limit: scenario.event_limit,
-        topology: None,
+        topology: generator.topology.finish(),
     })
 }
 
@@ -117,6 +121,7 @@ struct Generator<'a> {
     scenario: &'a Scenario,
     features: FeatureSelection<'a>,
     moments: FaultTargeting<'a>,
+    topology: TopologyBuilder,
     key: RandomKey,
     client_count: u32,
     /// The barrier, in session time until the pauses are inserted.
@@ -139,7 +144,17 @@ impl Generator<'_> {
     }
 
     /// Adds a step, unless `at` is after the barrier.
-    fn add_step(&mut self, at: VirtualTime, mut action: Action) {
+    fn add_step(&mut self, at: VirtualTime, action: Action) {
+        self.add_process_step(at, action, None);
+    }
+
+    /// Like [`Generator::add_step`], for another process than the main one of the action's node.
+    fn add_process_step(
+        &mut self,
+        at: VirtualTime,
+        mut action: Action,
+        process: Option<ProcessIndex>,
+    ) {
         if at > self.end || self.is_full() {
             return;
         }
@@ -151,7 +166,7 @@ impl Generator<'_> {
             id,
             at,
             action,
-            process: None,
+            process,
         });
     }
 
@@ -181,14 +196,14 @@ impl Generator<'_> {
     }
 
     /// At equal times faults precede edits, so that a fault aimed at an edit is armed before it.
-    fn sort_steps(mut self) -> Result<Vec<Step>, GenerationError> {
+    fn sort_steps(&mut self) -> Result<Vec<Step>, GenerationError> {
         if self.is_full() {
             return Err(GenerationError::TooManySteps);
         }
         let edit_count = self.edit_count;
         self.steps
             .sort_by_cached_key(|step| (step.at, step.id.0 as usize <= edit_count));
-        Ok(self.steps)
+        Ok(std::mem::take(&mut self.steps))
     }
 }
 

@@ -25,12 +25,21 @@ function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
   return { ...defaults, ...given };
 }
 
-function convertContract(contract: Contract): object {
+/** Returns `value` with its keys in snake case. */
+function convertKeys(value: object): object {
   const toSnakeCase = (name: string) =>
     name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
   return Object.fromEntries(
-    Object.entries(contract).map(([name, value]) => [toSnakeCase(name), value]),
+    Object.entries(value).map(([name, field]) => [toSnakeCase(name), field]),
   );
+}
+
+function convertContract(contract: Contract): object {
+  return convertKeys({
+    ...contract,
+    services: contract.services?.map(convertKeys),
+    previousVersions: contract.previousVersions?.map(convertKeys),
+  });
 }
 
 export class Definition {

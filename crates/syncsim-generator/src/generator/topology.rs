@@ -1,0 +1,64 @@
+//! The table of a plan's devices and processes.
+//!
+//! It begins with one process for each node and the contract's services. Faults then add processes
+//! and choose versions. Rows are only appended, so an index stays valid.
+
+use syncsim_core::contract::Service;
+use syncsim_core::id::{ClientId, NodeId};
+use syncsim_core::index::{DeviceIndex, ProcessIndex};
+use syncsim_core::plan::{DevicePlan, ProcessPlan, Topology};
+
+use super::features::FeatureSelection;
+
+pub(super) struct TopologyBuilder {
+    topology: Topology,
+    client_count: u32,
+}
+
+impl TopologyBuilder {
+    pub fn new(features: &FeatureSelection<'_>, client_count: u32) -> Self {
+        let mut builder = Self {
+            topology: Topology::create_default((0..client_count).map(ClientId)),
+            client_count,
+        };
+        let has_optional_services = features.is_selected("optional_services");
+        let is_present = |service: &&Service| has_optional_services || !service.is_optional;
+        let mut services = features.contract.services.iter().filter(is_present);
+        if let Some(main_service) = services.next() {
+            builder.topology.processes[0].name = main_service.name.clone();
+        }
+        for service in services {
+            let devices = &mut builder.topology.devices;
+            let device = DeviceIndex(devices.len() as u32);
+            devices.push(DevicePlan {
+                node: NodeId::Backend,
+            });
+            builder.add_process(device, service.name.clone());
+        }
+        builder
+    }
+
+    /// Adds a process to the device of `client`. `name` must be new to that client, and not empty.
+    #[allow(dead_code)]
+    pub fn add_client_process(&mut self, client: ClientId, name: String) -> ProcessIndex {
+        self.add_process(DeviceIndex(client.0 + 1), name)
+    }
+
+    /// Returns `None` for the topology that a plan has by default.
+    pub fn finish(self) -> Option<Topology> {
+        let default = Topology::create_default((0..self.client_count).map(ClientId));
+        (self.topology != default).then_some(self.topology)
+    }
+
+    /// The new process has the version of its device.
+    fn add_process(&mut self, device: DeviceIndex, name: String) -> ProcessIndex {
+        let processes = &mut self.topology.processes;
+        let neighbor = processes.iter().find(|process| process.device == device);
+        processes.push(ProcessPlan {
+            version_age: neighbor.map_or(0, |process| process.version_age),
+            device,
+            name,
+        });
+        ProcessIndex(processes.len() as u32 - 1)
+    }
+}
