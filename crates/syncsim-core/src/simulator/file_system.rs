@@ -178,6 +178,18 @@ impl Context<'_> {
         (self.get_disk_mut()).set_lock(owner, handle, range, Some(mode))
     }
 
+    /// Like `fcntl` with `F_OFD_GETLK`: returns a lock for which `try_lock_range` would fail.
+    pub fn find_conflicting_lock(
+        &self,
+        handle: FileHandle,
+        range: Range<u64>,
+        mode: LockMode,
+    ) -> StorageResult<Option<(Range<u64>, LockMode)>> {
+        let file = self.get_open_file(handle)?.file;
+        let lock = (self.get_disk()).find_conflicting_lock(handle, file, &range, mode);
+        Ok(lock.cloned())
+    }
+
     /// Releases the parts of the handle's locks that are within `range`.
     pub fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()> {
         let owner = self.world.handler.process;

@@ -51,6 +51,8 @@ static mut C_HEAP: Heap = unsafe { Heap::new(|byte_count| C_ARENA.grow(byte_coun
 
 /// True only in a contained task, which cannot spawn threads, and outside its observer.
 static IS_ENGINE_HEAP_SELECTED: AtomicBool = AtomicBool::new(false);
+/// True once every new block, even the observer's, comes from a Rust heap in shared memory.
+static IS_HEAP_SHARED: AtomicBool = AtomicBool::new(false);
 /// The limit of both arenas together.
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(0);
 static STACK_START: AtomicUsize = AtomicUsize::new(0);
@@ -228,6 +230,19 @@ pub unsafe fn select_engine_heap() {
     IS_ENGINE_HEAP_SELECTED.store(true, Relaxed);
 }
 
+/// # Safety
+///
+/// The task must be uncontained, and only one thread of it and its forks may allocate at a time.
+#[cfg(target_os = "linux")]
+pub unsafe fn select_shared_heap(limit_bytes: u64) -> io::Result<()> {
+    let limit_bytes = limit_bytes.min(MAX_HEAP_BYTES) as usize;
+    let start = map_memory(0, limit_bytes, libc::MAP_SHARED | libc::MAP_NORESERVE)?;
+    LIMIT_BYTES.store(limit_bytes, Relaxed);
+    RUST_ARENA.start.store(start.expose_provenance(), Relaxed);
+    IS_HEAP_SHARED.store(true, Relaxed);
+    Ok(())
+}
+
 #[inline]
 pub fn is_engine_heap_selected() -> bool {
     IS_ENGINE_HEAP_SELECTED.load(Relaxed)
@@ -278,7 +293,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's guarantees are those of both heaps.
         unsafe {
-            if is_engine_heap_selected() {
+            if is_engine_heap_selected() || IS_HEAP_SHARED.load(Relaxed) {
                 get_rust_heap().allocate(layout)
             } else {
                 check_system_block(System.alloc(layout))
@@ -292,7 +307,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             if RUST_ARENA.contains(block) {
                 get_rust_heap().deallocate(block, layout);
-            } else {
+            } else if !IS_HEAP_SHARED.load(Relaxed) {
                 System.dealloc(block, layout);
             }
         }
@@ -304,6 +319,11 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             if RUST_ARENA.contains(block) {
                 get_rust_heap().reallocate(block, layout, new_bytes)
+            } else if IS_HEAP_SHARED.load(Relaxed) {
+                let new_layout = Layout::from_size_align_unchecked(new_bytes, layout.align());
+                let new_block = get_rust_heap().allocate(new_layout);
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_bytes));
+                new_block
             } else {
                 check_system_block(System.realloc(block, layout, new_bytes))
             }

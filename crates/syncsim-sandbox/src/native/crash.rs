@@ -160,7 +160,7 @@ pub const SAMPLE_SIGNAL: c_int = libc::SIGURG;
 /// The task's handler of [`SAMPLE_SIGNAL`].
 pub extern "C" fn record_sample(_: c_int) {
     let shared = get_shared_state();
-    if is_stack_requested() && shared.child_process_id.load(Relaxed) == 0 {
+    if is_stack_requested() && !shared.has_children() {
         record_backtrace();
         shared.push_backtrace_address(SAMPLE_END);
         shared.is_stack_requested.store(false, Release);

@@ -29,6 +29,8 @@ pub use self::debugger::DEBUG_ARGUMENT;
 pub use self::platform::advise_huge_pages;
 #[doc(hidden)]
 pub use self::platform::overrides;
+#[cfg(target_os = "linux")]
+pub use self::platform::shared_memory::{report_guest_cpu_micros, run_in_shared_memory};
 pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::role::stop_in_debugger;
 pub use self::shared::is_stack_requested;

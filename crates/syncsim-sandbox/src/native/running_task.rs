@@ -126,7 +126,8 @@ impl RunningTask {
             .filter(|&id| id != 0)
             .filter_map(platform::read_cpu_micros)
             .sum();
-        total_micros.saturating_sub(self.start_cpu_micros)
+        let guest_micros = get_shared_state().guest_cpu_micros.load(Relaxed);
+        (total_micros + guest_micros).saturating_sub(self.start_cpu_micros)
     }
 }
 

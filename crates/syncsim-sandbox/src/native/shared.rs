@@ -28,6 +28,8 @@ pub struct SharedState {
     pub progress: Progress,
     /// The process that the task spawned, or 0.
     pub child_process_id: AtomicI32,
+    /// The CPU time of the task's forks in the process host, or 0 if it has none.
+    pub guest_cpu_micros: AtomicU64,
     /// The size of the engine's heaps, which only a reused process reports.
     pub heap_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
@@ -85,6 +87,7 @@ impl SharedState {
     pub fn reset(&self) {
         self.progress.reset();
         self.child_process_id.store(0, Relaxed);
+        self.guest_cpu_micros.store(0, Relaxed);
         self.is_stack_requested.store(false, Relaxed);
         for length in [
             &self.heap_bytes,
@@ -94,6 +97,11 @@ impl SharedState {
         ] {
             length.store(0, Relaxed);
         }
+    }
+
+    /// Returns true if the engine runs in other processes than the task's.
+    pub fn has_children(&self) -> bool {
+        self.child_process_id.load(Relaxed) != 0 || self.guest_cpu_micros.load(Relaxed) != 0
     }
 
     fn append_output(&self, mut bytes: &[u8], pipe: Option<&File>) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Finds where a hung task is: the server signals it, and it records its own backtrace.
 
 use std::io;
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::Ordering::Release;
 
 use syncsim_runner::hang::Hang;
 use syncsim_runner::source_path::SourceFrame;
@@ -27,9 +27,9 @@ pub fn locate_hang(process_id: libc::pid_t, limit: HandlerLimit) -> io::Result<H
         is_in_model: shared.progress.is_in_model(),
         stack: Vec::new(),
     };
-    match shared.child_process_id.load(Relaxed) {
-        0 => sample_task(process_id)?,
-        _ => hang.stack = request_child_stack(process_id)?,
+    match shared.has_children() {
+        false => sample_task(process_id)?,
+        true => hang.stack = request_child_stack(process_id)?,
     }
     Ok(hang)
 }

@@ -107,7 +107,9 @@ impl Disk {
             (Some(LockMode::Shared), Access::Write) | (Some(LockMode::Exclusive), Access::Read) => {
                 return Err(StorageError::BadHandle);
             }
-            (Some(mode), _) if self.has_conflicting_lock(handle, open_file.file, &range, mode) => {
+            (Some(mode), _)
+                if (self.find_conflicting_lock(handle, open_file.file, &range, mode)).is_some() =>
+            {
                 return Err(StorageError::Locked);
             }
             _ => {}
@@ -125,17 +127,17 @@ impl Disk {
         Ok(())
     }
 
-    fn has_conflicting_lock(
+    pub(in crate::simulator) fn find_conflicting_lock(
         &self,
         handle: FileHandle,
         file: FileId,
         range: &Range<u64>,
         mode: LockMode,
-    ) -> bool {
+    ) -> Option<&(Range<u64>, LockMode)> {
         (self.handles.open_files.iter())
             .filter(|&(&other, open_file)| other != handle && open_file.file == file)
             .flat_map(|(_, open_file)| &open_file.locks)
             .filter(|(held, _)| held.start < range.end && range.start < held.end)
-            .any(|&(_, held_mode)| mode == LockMode::Exclusive || held_mode == LockMode::Exclusive)
+            .find(|(_, held)| mode == LockMode::Exclusive || *held == LockMode::Exclusive)
     }
 }

@@ -9,6 +9,7 @@ pub mod overrides;
 mod policy;
 mod registers;
 mod reuse;
+pub mod shared_memory;
 mod snapshot;
 #[cfg(target_arch = "x86_64")]
 mod thread_local;

@@ -1,0 +1,82 @@
+//! Moves a task's statics, heap and stack into shared memory, so that its forks can continue it.
+
+use std::ffi::{c_int, c_void};
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::native::shared::get_shared_state;
+use crate::native::{allocator, check_status, map_memory};
+
+const PAGE_BYTES: usize = 4096;
+const STACK_BYTES: usize = 8 << 20;
+
+/// Runs `body` so that the runner's statics, its stack and all that it allocates are shared with the
+/// processes that are forked from now on. Older allocations and thread-local variables stay private.
+///
+/// # Safety
+///
+/// The task must be uncontained and single-threaded. Only one of its processes may use the shared
+/// memory at a time, so nothing may call libc's `fork` or spawn a `Command` afterwards.
+pub unsafe fn run_in_shared_memory<T>(limit_bytes: u64, body: impl FnOnce() -> T) -> io::Result<T> {
+    let flags = libc::MAP_SHARED | libc::MAP_NORESERVE;
+    let stack = map_memory(0, STACK_BYTES, flags)?;
+    // SAFETY: nothing uses the stack yet, and the caller guarantees that there is no other thread.
+    unsafe {
+        check_status(libc::mprotect(stack.cast(), PAGE_BYTES, libc::PROT_NONE))?;
+        for range in list_static_ranges() {
+            share_range(range)?;
+        }
+        allocator::select_shared_heap(limit_bytes)?;
+        Ok(psm::on_stack(stack, STACK_BYTES, body))
+    }
+}
+
+/// Tells the server how much CPU time the forks of the task have used. It is async-signal-safe.
+pub fn report_guest_cpu_micros(cpu_micros: u64) {
+    (get_shared_state().guest_cpu_micros).store(cpu_micros.max(1), Relaxed);
+}
+
+/// Returns the pages of the runner's `.data` and `.bss`.
+fn list_static_ranges() -> Vec<Range<usize>> {
+    unsafe extern "C" fn visit_image(
+        image: *mut libc::dl_phdr_info,
+        _: usize,
+        ranges: *mut c_void,
+    ) -> c_int {
+        // SAFETY: libc passes a valid description, and the vector of `list_static_ranges`.
+        let (image, ranges) = unsafe { (&*image, &mut *ranges.cast::<Vec<Range<usize>>>()) };
+        // SAFETY: the description has this many program headers.
+        let headers =
+            unsafe { std::slice::from_raw_parts(image.dlpi_phdr, image.dlpi_phnum.into()) };
+        for header in headers {
+            if header.p_type == libc::PT_LOAD && header.p_flags & libc::PF_W != 0 {
+                let start = (image.dlpi_addr + header.p_vaddr) as usize;
+                let end = start + header.p_memsz as usize;
+                ranges.push(start - start % PAGE_BYTES..end.next_multiple_of(PAGE_BYTES));
+            }
+        }
+        // The first image is the executable.
+        1
+    }
+    let mut ranges = Vec::new();
+    // SAFETY: the callback expects this vector.
+    unsafe { libc::dl_iterate_phdr(Some(visit_image), (&raw mut ranges).cast()) };
+    ranges
+}
+
+/// Replaces the readable pages of `range`, which no other thread may use, by a shared copy.
+unsafe fn share_range(range: Range<usize>) -> io::Result<()> {
+    let copy = map_memory(0, range.len(), libc::MAP_SHARED)?;
+    let original = std::ptr::with_exposed_provenance_mut::<u8>(range.start);
+    let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+    // SAFETY: both ranges have this length, and the content stays the same.
+    let address = unsafe {
+        copy.copy_from_nonoverlapping(original, range.len());
+        libc::mremap(copy.cast(), range.len(), range.len(), flags, original)
+    };
+    if address == libc::MAP_FAILED {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(())
+}
