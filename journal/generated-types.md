@@ -19,5 +19,6 @@ The built-in models still match on the kind to prepare an edit; that ends only w
 | Generate from the layout that the runner protocol already traces through serde | Chosen: no dependency, and one test both writes and checks the file. |
 
 The enums of the contract, the edit kinds and the edits of both models are generated. `Contract` keeps its handwritten
-documentation, and a test compares its fields with Rust's. The messages of the stdio protocol are not generated: they
-are internally tagged, which the tracer cannot follow, and requests implement only `Serialize`.
+documentation, and a test compares its fields with Rust's. The messages of the stdio protocol
+are internally tagged, which the tracer cannot follow, and requests implement only `Serialize`. A test parses their source
+with `syn` instead, which is a dependency of that test only.

@@ -39,3 +39,14 @@ therefore ignored, and the result comes from the end of stdout and the exit stat
 The first idea was to compare outcomes across languages. But timer names, IDs and random draws are not in
 the trace hash, so one engine written in Rust, Python and TypeScript can have *equal hashes*. That checks
 every payload, clock value, storage write and their order at once. The three agreed on the first run.
+
+## Streams and calls
+
+Paths and handles have results that the child cannot predict: another process of the device holds a lock, or the disk is
+full. A copy of the file system in each child would be a second implementation of it. So each such operation is a call,
+which is an interim response as a fault point is.
+
+Streams are not calls. With the core's readiness events, each delivery would cost three round trips (the event, a read, and
+the read that finds nothing), and each write one. The runner therefore reads and buffers as libuv does. The child asks
+for the number of unsent bytes only after it has written much, and resuming a paused stream is a call because the core does
+not report unread bytes again.

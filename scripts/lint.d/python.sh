@@ -15,3 +15,4 @@ run_mypy() { "$environment/bin/mypy" --strict --cache-dir "$environment/cache" "
 run_mypy tests/audit
 run_mypy tests/conformance/python tests/conformance/misbehaving
 run_mypy tests/conformance/access
+run_mypy tests/conformance/streams

@@ -3,6 +3,7 @@
 //! Each execution starts its own child, which hosts all nodes. A handler is one round trip: the
 //! request carries the event, the clocks and a random key, and the response carries the effects.
 
+mod calls;
 mod custom_model;
 mod engine;
 mod node;
@@ -11,6 +12,7 @@ mod protocol;
 mod read;
 mod session;
 mod stack;
+mod streams;
 mod usage;
 
 use std::cell::RefCell;
@@ -52,6 +54,7 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
         )));
     }
     session.end_configuration(configuration.answers_stack_requests);
+    session.reads_storage_by_calls = configuration.reads_storage_by_calls;
     let session = Rc::new(RefCell::new(session));
     match configuration.model {
         ModelName::Notebook => {
@@ -84,6 +87,7 @@ fn run_engine<M: Model>(
     let contract = parse_contract(model, contract).map_err(|problem| {
         RunnerError::InvalidInput(format!("the contract of {name} is invalid: {problem}"))
     })?;
+    session.borrow_mut().transport_timeout = contract.transport_timeout.into();
     let engine = ChildEngine {
         session,
         contract,

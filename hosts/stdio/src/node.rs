@@ -5,15 +5,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
+use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
     Client, ConnectionId, Context, EngineResult, Event, Node, SyncId, SyncScope, TimerId,
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 
+use crate::calls::{CallTarget, HandleTable};
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
 use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result};
+use crate::streams::{Ending, StreamTable};
 
 pub struct ChildNode {
     session: SharedSession,
@@ -25,6 +28,8 @@ pub struct ChildNode {
     last_accepted_number: u64,
     /// Whether the child has deferred the latest request, whose response then needs no result.
     is_request_deferred: bool,
+    streams: StreamTable,
+    handles: HandleTable,
 }
 
 impl ChildNode {
@@ -42,8 +47,11 @@ impl ChildNode {
             connection_numbers: BTreeMap::new(),
             last_accepted_number: 0,
             is_request_deferred: false,
+            streams: StreamTable::new(session.borrow().transport_timeout),
+            handles: HandleTable::default(),
         };
-        let request = create_request(read_stored_data(context));
+        let has_content = !session.borrow().reads_storage_by_calls;
+        let request = create_request(read_stored_data(context, has_content));
         node.run_handler::<IgnoredAny>(context, &request)?;
         Ok(node)
     }
@@ -55,17 +63,29 @@ impl ChildNode {
         request: &Request<'_>,
     ) -> EngineResult<Option<T>> {
         self.is_request_deferred = false;
+        let random = context.generate_random_u64() >> 11;
         let frame = Frame {
             node: NodeName(context.get_node_id()),
+            process: &context.get_process_plan().name,
             monotonic_micros: context.get_monotonic_time().as_micros(),
             wall_clock_micros: context.get_wall_clock().as_micros(),
             is_online: context.is_online(),
-            random: context.generate_random_u64() >> 11,
+            random,
         };
         let mut response = (self.session.borrow_mut()).send_request(request, Some(frame))?;
         loop {
             for effect in std::mem::take(&mut response.effects) {
                 self.apply_effect(context, effect)?;
+            }
+            if let Some(call) = response.call.take() {
+                let target = CallTarget {
+                    handles: &mut self.handles,
+                    streams: &mut self.streams,
+                    syncs: &mut self.syncs,
+                };
+                let answer = target.answer_call(context, call);
+                response = self.session.borrow_mut().send_message(&answer)?;
+                continue;
             }
             let Some(name) = &response.fault_point else {
                 if self.is_request_deferred {
@@ -105,6 +125,29 @@ impl ChildNode {
                     context.close(id);
                 }
             }
+            Effect::Listen { port } => context.listen(port).map_err(|_| {
+                create_protocol_error(format!("`listen` needs a free port, but got {port}"))
+            })?,
+            Effect::CloseListener { port } => context.close_listener(port),
+            Effect::ConnectStream {
+                stream,
+                peer,
+                service,
+                port,
+            } => (self.streams).connect(context, stream, peer.0, service.as_deref(), port)?,
+            Effect::WriteStream { stream, data } => self.streams.write(context, stream, &data.0),
+            Effect::PauseStream { stream } => self.streams.pause(stream),
+            Effect::SetStreamKeepalive {
+                stream,
+                timeout_micros,
+            } => {
+                (self.streams).set_keepalive(context, stream, Duration::from_micros(timeout_micros))
+            }
+            Effect::ShutDownStream { stream } => {
+                self.streams.end(context, stream, Ending::ShutDown)
+            }
+            Effect::CloseStream { stream } => self.streams.end(context, stream, Ending::Close),
+            Effect::ResetStream { stream } => self.streams.reset(context, stream),
             Effect::WriteBatch { entries } => write_batch(context, &entries),
             Effect::WriteFile { name, offset, data } => {
                 let file = context.open_file(&name);
@@ -220,6 +263,17 @@ impl Node for ChildNode {
         }
         Ok(())
     }
+
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        if let Some(request) = self.streams.convert_event(context, event) {
+            self.run_handler::<IgnoredAny>(context, &request)?;
+        }
+        Ok(())
+    }
 }
 
 impl<M: Model> Client<M> for ChildNode {
@@ -290,7 +344,14 @@ fn write_batch(context: &mut Context<'_>, entries: &[(String, Option<Bytes<'_>>)
     context.write_batch(&batch);
 }
 
-fn read_stored_data(context: &Context<'_>) -> StoredData {
+fn read_stored_data(context: &Context<'_>, has_content: bool) -> StoredData {
+    let services = context.list_service_names().map(String::from).collect();
+    if !has_content {
+        return StoredData {
+            services,
+            ..StoredData::default()
+        };
+    }
     let copy_bytes = |bytes: &[u8]| Bytes(bytes.to_vec().into());
     let values = (context.scan_prefix(b""))
         .map(|(key, value)| (String::from_utf8_lossy(key).into(), copy_bytes(value)));
@@ -299,6 +360,7 @@ fn read_stored_data(context: &Context<'_>) -> StoredData {
         Some((name, content))
     });
     StoredData {
+        services,
         values: values.collect(),
         files: files.collect(),
     }

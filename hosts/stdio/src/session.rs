@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,6 +33,10 @@ pub struct Session {
     pub edit_data: BTreeMap<EditId, Value>,
     /// Set once the child has exited by itself.
     pub exit_status: Option<i32>,
+    /// From the result of `configure`.
+    pub reads_storage_by_calls: bool,
+    /// From the contract.
+    pub transport_timeout: Duration,
 }
 
 impl Session {
@@ -43,6 +48,8 @@ impl Session {
             timer_names: BTreeSet::new(),
             edit_data: BTreeMap::new(),
             exit_status: None,
+            reads_storage_by_calls: false,
+            transport_timeout: Duration::MAX,
         }
     }
 
@@ -53,7 +60,7 @@ impl Session {
     pub fn send_request(
         &mut self,
         request: &Request<'_>,
-        frame: Option<Frame>,
+        frame: Option<Frame<'_>>,
     ) -> EngineResult<Response> {
         self.request_id += 1;
         let id = self.request_id;
@@ -63,7 +70,8 @@ impl Session {
     /// Sends a request that is addressed to no node, and returns its result.
     pub fn send_query<T: DeserializeOwned>(&mut self, request: &Request<'_>) -> EngineResult<T> {
         let response = self.send_request(request, None)?;
-        if !response.effects.is_empty() || response.fault_point.is_some() {
+        if !response.effects.is_empty() || response.fault_point.is_some() || response.call.is_some()
+        {
             return Err(create_protocol_error(
                 "a response to `configure` or `check` has effects, but there is no node",
             ));

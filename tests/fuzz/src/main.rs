@@ -17,7 +17,7 @@ mod targets;
 mod build;
 #[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
 mod runner_file;
-#[path = "../../../hosts/stdio/src/protocol.rs"]
+#[path = "../../../hosts/stdio/src/protocol/mod.rs"]
 #[allow(dead_code)]
 mod stdio_protocol;
 

@@ -13,6 +13,7 @@ mod misbehavior;
 #[cfg(target_os = "linux")]
 mod missing_landlock;
 mod project;
+mod stdio_calls;
 mod typescript;
 mod typescript_platform;
 #[path = "../end_to_end/workspace.rs"]

@@ -5,6 +5,9 @@ use std::io;
 use super::ConnectionId;
 use crate::id::NodeId;
 
+/// A listener on this port accepts the streams to every port.
+pub const ANY_PORT: u16 = 0;
+
 /// The result of a call on a listener or a stream.
 pub type StreamResult<T> = Result<T, StreamError>;
 

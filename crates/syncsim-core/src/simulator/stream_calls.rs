@@ -44,6 +44,13 @@ impl Context<'_> {
         self.create_stream(connection, port)
     }
 
+    /// Returns the names of the backend's services, that of its main process first.
+    pub fn list_service_names(&self) -> impl Iterator<Item = &str> {
+        let table = &self.world.table;
+        let services = table.list_node_processes(NodeId::Backend).iter();
+        services.map(|&service| table.rows[service].plan.name.as_str())
+    }
+
     /// Like `recv`: returns the number of bytes that it put into `buffer`, or 0 at the end of the
     /// peer's data. The bytes of one write may arrive in parts, or together with those of others.
     pub fn read_stream(&mut self, stream: StreamId, buffer: &mut [u8]) -> StreamResult<usize> {

@@ -15,7 +15,7 @@ const STATE_ITEM = 0;
 /** Returns the edit as `NoteEdit`, `RowEdit` or `CustomEdit` declares it. */
 function convertEdit(request: EditRequest): object {
   const edit: Record<string, unknown> = { id: request.edit, kind: request.kind };
-  for (const [name, value] of Object.entries(request.arguments)) {
+  for (const [name, value] of Object.entries(request.arguments as object)) {
     const camelCaseName = name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
     edit[camelCaseName] = (value as { utf16?: number } | null)?.utf16 ?? value;
   }

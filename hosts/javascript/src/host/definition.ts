@@ -2,6 +2,7 @@
 
 import type { Contract } from "../contract.js";
 import type { Engine } from "../engine.js";
+import type { EditRecord } from "../models.js";
 import type { EngineOptions } from "../node.js";
 import {
   type CheckRequest,
@@ -45,7 +46,7 @@ function convertContract(contract: Contract): object {
 export class Definition {
   configuration: Configuration = { options: {}, isOrdered: true };
   readonly #runtime = new Runtime("backend");
-  readonly #realm = new Realm(this.#runtime, { values: {}, files: {} }, true);
+  readonly #realm = new Realm(this.#runtime, { services: [], values: {}, files: {} }, true);
   #engine: Engine | undefined;
 
   async handleRequest(id: number, request: ConfigureRequest | CheckRequest): Promise<Response> {
@@ -81,6 +82,7 @@ export class Definition {
     if (this.#engine?.model !== "custom") throw new Error("only a custom model has checks");
     const { checkDurability, checkState } = this.#engine;
     const { state, edits } = this.#realm.importJson(request);
-    return (request.oracle === "durability" ? checkDurability : checkState)?.(state, edits) ?? null;
+    const check = request.oracle === "durability" ? checkDurability : checkState;
+    return check?.(state, edits as EditRecord[]) ?? null;
   }
 }

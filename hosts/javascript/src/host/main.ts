@@ -6,7 +6,7 @@ import type { NodeId } from "../node.js";
 import { readMessage, writeResponse } from "./channel.js";
 import { Definition } from "./definition.js";
 import { startWatchdog } from "./hang.js";
-import { INCOMPATIBLE_HOST_STATUS, type Request, type Response } from "./protocol.js";
+import { INCOMPATIBLE_HOST_STATUS, type Envelope, type Response } from "./protocol.js";
 import { RunningNode } from "./running-node.js";
 import { getActiveRuntime } from "./runtime.js";
 import { formatStack } from "./stack.js";
@@ -15,7 +15,7 @@ import { prepareSharedGlobals } from "./web/shared.js";
 async function serveRequests(): Promise<never> {
   const definition = new Definition();
   const nodes = new Map<NodeId, RunningNode>();
-  function handleRequest(request: Request): Promise<Response> {
+  function handleRequest(request: Envelope): Promise<Response> {
     if (request.type === "configure" || request.type === "check") {
       return definition.handleRequest(request.id, request);
     }
@@ -27,7 +27,7 @@ async function serveRequests(): Promise<never> {
       throw new Error(`request ${request.id} is for ${request.node}, which has not started`);
     return node.handleRequest(request.id, request);
   }
-  for (;;) writeResponse(await handleRequest(readMessage() as Request));
+  for (;;) writeResponse(await handleRequest(readMessage() as Envelope));
 }
 
 /** Another version of V8 may order or format values differently, which would change trace hashes. */

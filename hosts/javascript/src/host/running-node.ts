@@ -65,6 +65,8 @@ export class RunningNode {
         return runtime.runHandler(id, () => {
           this.#start(request).catch((error: unknown) => runtime.fail(error));
         });
+      default:
+        throw new Error(`the request ${request.type} needs an effect that this host does not emit`);
     }
   }
 

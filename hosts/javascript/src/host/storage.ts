@@ -5,7 +5,7 @@
 
 import type { Bytes, FileSystem, KeyValueStore, Syncable } from "../node.js";
 import { copyBytes, encodeBase64, toBuffer } from "./bytes.js";
-import type { Base64, StoredData, SyncScope } from "./protocol.js";
+import type { Base64, Scope, StoredData } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
 import { SNAPSHOT_FILES, SnapshotStore } from "./snapshot-store.js";
 
@@ -31,7 +31,7 @@ export class Disk {
     this.#pendingSyncs.delete(id);
   }
 
-  #createSyncable(scope: SyncScope): Syncable {
+  #createSyncable(scope: Scope): Syncable {
     return {
       sync: () =>
         new Promise((resolve) => {

@@ -5,6 +5,7 @@ use super::connection::SEND_TIMEOUT;
 use super::stream_end::StreamEnd;
 use super::table::End;
 use super::{EndState, PROMPT_LATENCY};
+use crate::engine::stream::ANY_PORT;
 use crate::engine::{CloseReason, ConnectionId};
 use crate::index::ProcessIndex;
 use crate::simulator::pending::{Cause, Input};
@@ -38,9 +39,8 @@ impl World {
     ) -> bool {
         let connecting_end = &mut self.connections[connection].ends[0];
         connecting_end.stream.as_deref_mut().is_some_and(|stream| {
-            stream.is_refused = !self.processes[process]
-                .listening_ports
-                .contains(&stream.port);
+            let ports = &self.processes[process].listening_ports;
+            stream.is_refused = !ports.contains(&stream.port) && !ports.contains(&ANY_PORT);
             stream.is_refused
         })
     }

@@ -1,10 +1,10 @@
 //! The messages of the stdio protocol. docs/stdio-protocol.md is their specification.
 
-use std::borrow::Cow;
+mod bytes;
+pub mod call;
+
 use std::collections::BTreeMap;
 
-use base64::Engine as _;
-use base64::engine::general_purpose::STANDARD;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -13,28 +13,12 @@ use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{CloseReason, EngineOptions};
 use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
 
+pub use self::bytes::Bytes;
+use self::call::{Call, StreamData};
+
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The exit status with which a child says, before `configure`, that the host cannot run it.
 pub const INCOMPATIBLE_HOST_STATUS: i32 = 78;
-
-/// Bytes, which are base64 in JSON.
-#[derive(Debug)]
-pub struct Bytes<'a>(pub Cow<'a, [u8]>);
-
-impl Serialize for Bytes<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&STANDARD.encode(&self.0))
-    }
-}
-
-impl<'de> Deserialize<'de> for Bytes<'static> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match STANDARD.decode(String::deserialize(deserializer)?) {
-            Ok(bytes) => Ok(Self(bytes.into())),
-            Err(error) => Err(D::Error::custom(format!("invalid base64: {error}"))),
-        }
-    }
-}
 
 /// A node, which is `"backend"` or the client's ID in JSON.
 #[derive(Clone, Copy, Debug)]
@@ -70,13 +54,16 @@ pub struct Envelope<'a> {
     #[serde(flatten)]
     pub request: &'a Request<'a>,
     #[serde(flatten)]
-    pub frame: Option<Frame>,
+    pub frame: Option<Frame<'a>>,
 }
 
 /// The fields of every request that is addressed to a node.
 #[derive(Clone, Copy, Serialize)]
-pub struct Frame {
+pub struct Frame<'a> {
     pub node: NodeName,
+    /// The name of the service or of the client's process, unless it is empty.
+    #[serde(skip_serializing_if = "str::is_empty")]
+    pub process: &'a str,
     pub monotonic_micros: u128,
     pub wall_clock_micros: u128,
     pub is_online: bool,
@@ -84,8 +71,11 @@ pub struct Frame {
     pub random: u64,
 }
 
-#[derive(Serialize)]
+/// What a start request has for a client and for the backend alike.
+#[derive(Default, Serialize)]
 pub struct StoredData {
+    /// The names of the backend's services, that of its main process first.
+    pub services: Vec<String>,
     pub values: BTreeMap<String, Bytes<'static>>,
     pub files: BTreeMap<String, Bytes<'static>>,
 }
@@ -119,6 +109,28 @@ pub enum Request<'a> {
         connection: u64,
         peer: NodeName,
         payload: Bytes<'a>,
+    },
+    StreamAccepted {
+        stream: u64,
+        peer: NodeName,
+        port: u16,
+    },
+    StreamConnected {
+        stream: u64,
+    },
+    StreamData {
+        stream: u64,
+        #[serde(flatten)]
+        received: StreamData,
+    },
+    StreamDrained {
+        stream: u64,
+    },
+    StreamFailed {
+        stream: u64,
+        #[serde(flatten)]
+        received: StreamData,
+        errno: i32,
     },
     Timer {
         timer: u64,
@@ -184,6 +196,7 @@ pub struct Response {
     pub result: Option<Box<RawValue>>,
     pub error: Option<Failure>,
     pub fault_point: Option<String>,
+    pub call: Option<Call>,
 }
 
 #[derive(Deserialize)]
@@ -227,6 +240,38 @@ pub enum Effect {
     },
     Close {
         connection: u64,
+    },
+    Listen {
+        port: u16,
+    },
+    CloseListener {
+        port: u16,
+    },
+    ConnectStream {
+        stream: u64,
+        peer: NodeName,
+        service: Option<String>,
+        port: u16,
+    },
+    WriteStream {
+        stream: u64,
+        data: Bytes<'static>,
+    },
+    PauseStream {
+        stream: u64,
+    },
+    SetStreamKeepalive {
+        stream: u64,
+        timeout_micros: u64,
+    },
+    ShutDownStream {
+        stream: u64,
+    },
+    CloseStream {
+        stream: u64,
+    },
+    ResetStream {
+        stream: u64,
     },
     WriteBatch {
         entries: Vec<(String, Option<Bytes<'static>>)>,
@@ -304,6 +349,9 @@ pub struct Configuration {
     /// Whether the child watches the pipe of `SYNCSIM_STACK_DESCRIPTOR`.
     #[serde(default)]
     pub answers_stack_requests: bool,
+    /// Whether the child reads storage with calls, so that a start request need not carry it.
+    #[serde(default)]
+    pub reads_storage_by_calls: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -1,0 +1,141 @@
+/**
+ * The messages of the stdio protocol, generated from the Rust types. To update them, run
+ * `UPDATE_GENERATED_TYPES=1 cargo test -p syncsim-stdio --test typescript_protocol`.
+ */
+
+import type * as Core from "../generated.js";
+
+export type Base64 = string;
+export type NodeName = number | "backend";
+
+export const PROTOCOL_VERSION = 1;
+
+export const INCOMPATIBLE_HOST_STATUS = 78;
+
+export type Frame = { node: NodeName; process?: string; monotonic_micros: number; wall_clock_micros: number; is_online: boolean; random: number };
+
+export type StoredData = { services: string[]; values: Record<string, Base64>; files: Record<string, Base64> };
+
+export type Request =
+  | { type: "configure"; protocol_version: number; options: Record<string, string> }
+  | { type: "start_client"; notebooks: number[] } & StoredData
+  | { type: "start_backend"; members: Record<string, number[]> } & StoredData
+  | { type: "connection_opened"; connection: number; peer: NodeName }
+  | { type: "connection_closed"; connection: number; reason: Core.CloseReason }
+  | { type: "message"; connection: number; peer: NodeName; payload: Base64 }
+  | { type: "stream_accepted"; stream: number; peer: NodeName; port: number }
+  | { type: "stream_connected"; stream: number }
+  | { type: "stream_data"; stream: number } & StreamData
+  | { type: "stream_drained"; stream: number }
+  | { type: "stream_failed"; stream: number; errno: number } & StreamData
+  | { type: "timer"; timer: number }
+  | { type: "sync_completed"; sync: number }
+  | { type: "connectivity_changed" }
+  | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
+  | { type: "list_items"; notebook: number }
+  | { type: "read_item"; notebook: number; item: number }
+  | { type: "read_notebook"; notebook: number }
+  | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] };
+
+export type Check =
+  | "durability"
+  | "model";
+
+export type EditSummary = { id: number; kind: string; client: number; requirement: string; acknowledgement: Core.AcknowledgementLevel | null; data: unknown };
+
+export type FaultDecision = { inject: boolean };
+
+export type Response = { id: number; effects?: Effect[]; result?: unknown; error?: Failure | null; fault_point?: string | null; call?: Call | null };
+
+export type Failure = { kind: string; message: string; details?: string[]; is_unsupported?: boolean };
+
+export type Scope =
+  | "all"
+  | "values"
+  | { file: string };
+
+export type Effect =
+  | { type: "set_timer"; timer: number; name: string; delay_micros: number }
+  | { type: "cancel_timer"; timer: number }
+  | { type: "connect"; connection: number; peer: NodeName }
+  | { type: "send"; connection: number; payload: Base64 }
+  | { type: "close"; connection: number }
+  | { type: "listen"; port: number }
+  | { type: "close_listener"; port: number }
+  | { type: "connect_stream"; stream: number; peer: NodeName; service?: string | null; port: number }
+  | { type: "write_stream"; stream: number; data: Base64 }
+  | { type: "pause_stream"; stream: number }
+  | { type: "set_stream_keepalive"; stream: number; timeout_micros: number }
+  | { type: "shut_down_stream"; stream: number }
+  | { type: "close_stream"; stream: number }
+  | { type: "reset_stream"; stream: number }
+  | { type: "write_batch"; entries: [string, Base64 | null][] }
+  | { type: "write_file"; name: string; offset: number; data: Base64 }
+  | { type: "set_file_length"; name: string; length: number }
+  | { type: "rename_file"; from: string; to: string }
+  | { type: "delete_file"; name: string }
+  | { type: "start_sync"; sync: number; scope?: Scope }
+  | { type: "sync_blocking"; scope?: Scope }
+  | { type: "acknowledge_edit"; edit: number; level: Core.AcknowledgementLevel }
+  | { type: "reject_edit"; edit: number }
+  | { type: "report_loading"; is_loading: boolean }
+  | { type: "report_queued_edit"; edit: number }
+  | { type: "defer_operation"; description: string }
+  | { type: "complete_operation" }
+  | { type: "record_edit"; edit: number; data: unknown }
+  | { type: "assert_always"; name: string; condition: boolean }
+  | { type: "assert_sometimes"; name: string; condition: boolean }
+  | { type: "log"; message: string };
+
+export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
+
+export type ModelName =
+  | "notebook"
+  | "rows"
+  | "custom";
+
+export type Finding = { kind: string; message: string; edit?: number | null };
+
+export type Call =
+  | { type: "get_value"; key: string }
+  | { type: "scan_values"; prefix: string }
+  | { type: "list_files" }
+  | { type: "read_file"; name: string }
+  | { type: "create_directory"; path: string }
+  | { type: "remove_directory"; path: string }
+  | { type: "remove_file"; path: string }
+  | { type: "rename_path"; from: string; to: string }
+  | { type: "list_directory"; path: string }
+  | { type: "get_path_metadata"; path: string }
+  | { type: "open_path"; path: string; access: Access; mode: OpenMode }
+  | { type: "close_handle"; handle: number }
+  | { type: "get_handle_metadata"; handle: number }
+  | { type: "read_handle"; handle: number; offset: number; max_length: number }
+  | { type: "write_handle"; handle: number; offset?: number | null; data: Base64 }
+  | { type: "set_handle_length"; handle: number; length: number }
+  | { type: "start_handle_sync"; handle: number; sync: number }
+  | { type: "sync_handle_blocking"; handle: number }
+  | { type: "set_lock"; handle: number; start: number; end?: number | null; mode?: LockMode | null }
+  | { type: "resume_stream"; stream: number }
+  | { type: "count_unsent_bytes"; stream: number };
+
+export type CallAnswer = { result: unknown; errno?: number | null };
+
+export type Metadata = { inode: number; is_directory: boolean; is_linked: boolean; length: number };
+
+export type StreamData = { data: Base64; is_ended: boolean };
+
+export type Access =
+  | "read"
+  | "write"
+  | "read_write";
+
+export type OpenMode =
+  | "existing"
+  | "create"
+  | "create_new"
+  | "create_or_truncate";
+
+export type LockMode =
+  | "shared"
+  | "exclusive";

@@ -1,0 +1,138 @@
+//! Answers the calls of one node, and numbers its file handles.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+use syncsim_core::engine::file_system::{FileHandle, StorageError, StorageResult};
+use syncsim_core::engine::{Context, SyncId};
+
+use crate::protocol::Bytes;
+use crate::protocol::call::{Call, CallAnswer, Metadata};
+use crate::streams::StreamTable;
+
+#[derive(Default)]
+pub struct HandleTable {
+    handles: BTreeMap<u64, FileHandle>,
+    last_number: u64,
+}
+
+/// The state of a node that its calls use.
+pub struct CallTarget<'a> {
+    pub handles: &'a mut HandleTable,
+    pub streams: &'a mut StreamTable,
+    /// The child's number of each running sync.
+    pub syncs: &'a mut BTreeMap<SyncId, u64>,
+}
+
+impl HandleTable {
+    fn insert_handle(&mut self, handle: FileHandle) -> u64 {
+        self.last_number += 1;
+        self.handles.insert(self.last_number, handle);
+        self.last_number
+    }
+
+    fn find_handle(&self, number: u64) -> StorageResult<FileHandle> {
+        (self.handles.get(&number).copied()).ok_or(StorageError::BadHandle)
+    }
+}
+
+impl CallTarget<'_> {
+    pub fn answer_call(self, context: &mut Context<'_>, call: Call) -> CallAnswer {
+        match self.run_call(context, call) {
+            Ok(result) => CallAnswer {
+                result,
+                errno: None,
+            },
+            Err(error) => CallAnswer {
+                result: Value::Null,
+                errno: Some(error.get_linux_errno()),
+            },
+        }
+    }
+
+    fn run_call(self, context: &mut Context<'_>, call: Call) -> StorageResult<Value> {
+        let handles = self.handles;
+        Ok(match call {
+            Call::GetValue { key } => json!(context.get_value(key.as_bytes()).map(borrow_bytes)),
+            Call::ScanValues { prefix } => (context.scan_prefix(prefix.as_bytes()))
+                .map(|(key, value)| json!([String::from_utf8_lossy(key), borrow_bytes(value)]))
+                .collect(),
+            Call::ListFiles {} => json!(context.list_files()),
+            Call::ReadFile { name } => {
+                let file = context.find_file(&name);
+                json!(file.map(|file| borrow_bytes(context.read_file(file))))
+            }
+            Call::CreateDirectory { path } => context.create_directory(&path)?.into(),
+            Call::RemoveDirectory { path } => context.remove_directory(&path)?.into(),
+            Call::RemoveFile { path } => context.remove_file(&path)?.into(),
+            Call::RenamePath { from, to } => context.rename_path(&from, &to)?.into(),
+            Call::ListDirectory { path } => context.list_directory(&path)?.into(),
+            Call::GetPathMetadata { path } => {
+                json!(Metadata::from(context.get_path_metadata(&path)?))
+            }
+            Call::OpenPath { path, access, mode } => {
+                let handle = context.open_path(&path, access.into(), mode.into())?;
+                handles.insert_handle(handle).into()
+            }
+            Call::CloseHandle { handle } => {
+                let handle = handles.handles.remove(&handle);
+                (context.close_handle(handle.ok_or(StorageError::BadHandle)?)?).into()
+            }
+            Call::GetHandleMetadata { handle } => {
+                let metadata = context.get_handle_metadata(handles.find_handle(handle)?)?;
+                json!(Metadata::from(metadata))
+            }
+            Call::ReadHandle {
+                handle,
+                offset,
+                max_length,
+            } => {
+                let data = context.read_handle(handles.find_handle(handle)?, offset, max_length)?;
+                json!(borrow_bytes(data))
+            }
+            Call::WriteHandle {
+                handle,
+                offset,
+                data,
+            } => {
+                let handle = handles.find_handle(handle)?;
+                let offset = match offset {
+                    Some(offset) => offset,
+                    None => context.get_handle_metadata(handle)?.length,
+                };
+                context.write_handle(handle, offset, &data.0)?;
+                offset.saturating_add(data.0.len() as u64).into()
+            }
+            Call::SetHandleLength { handle, length } => {
+                (context.set_handle_length(handles.find_handle(handle)?, length)?).into()
+            }
+            Call::StartHandleSync { handle, sync } => {
+                let id = context.start_handle_sync(handles.find_handle(handle)?)?;
+                self.syncs.insert(id, sync);
+                Value::Null
+            }
+            Call::SyncHandleBlocking { handle } => {
+                (context.sync_handle_blocking(handles.find_handle(handle)?)?).into()
+            }
+            Call::SetLock {
+                handle,
+                start,
+                end,
+                mode,
+            } => {
+                let handle = handles.find_handle(handle)?;
+                let range = start..end.unwrap_or(u64::MAX);
+                match mode {
+                    Some(mode) => context.try_lock_range(handle, range, mode.into())?.into(),
+                    None => context.unlock_range(handle, range)?.into(),
+                }
+            }
+            Call::ResumeStream { stream } => json!(self.streams.resume(context, stream)),
+            Call::CountUnsentBytes { stream } => self.streams.count_unsent_bytes(stream).into(),
+        })
+    }
+}
+
+fn borrow_bytes(bytes: &[u8]) -> Bytes<'_> {
+    Bytes(bytes.into())
+}

@@ -1,0 +1,178 @@
+//! The calls that a child makes inside a handler, and their answers.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use syncsim_core::engine::file_system;
+
+use super::bytes::Bytes;
+
+/// An operation whose outcome the child needs before its handler can continue.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Call {
+    GetValue {
+        key: String,
+    },
+    ScanValues {
+        prefix: String,
+    },
+    ListFiles {},
+    ReadFile {
+        name: String,
+    },
+    CreateDirectory {
+        path: String,
+    },
+    RemoveDirectory {
+        path: String,
+    },
+    RemoveFile {
+        path: String,
+    },
+    RenamePath {
+        from: String,
+        to: String,
+    },
+    ListDirectory {
+        path: String,
+    },
+    GetPathMetadata {
+        path: String,
+    },
+    OpenPath {
+        path: String,
+        access: Access,
+        mode: OpenMode,
+    },
+    CloseHandle {
+        handle: u64,
+    },
+    GetHandleMetadata {
+        handle: u64,
+    },
+    ReadHandle {
+        handle: u64,
+        offset: u64,
+        max_length: usize,
+    },
+    /// Without an `offset`, it appends. The result is the offset after `data`.
+    WriteHandle {
+        handle: u64,
+        offset: Option<u64>,
+        data: Bytes<'static>,
+    },
+    SetHandleLength {
+        handle: u64,
+        length: u64,
+    },
+    StartHandleSync {
+        handle: u64,
+        sync: u64,
+    },
+    SyncHandleBlocking {
+        handle: u64,
+    },
+    /// Without an `end` the range is unbounded, and without a `mode` it is unlocked.
+    SetLock {
+        handle: u64,
+        start: u64,
+        end: Option<u64>,
+        mode: Option<LockMode>,
+    },
+    ResumeStream {
+        stream: u64,
+    },
+    CountUnsentBytes {
+        stream: u64,
+    },
+}
+
+/// The answer to a response that has a `call`.
+#[derive(Serialize)]
+pub struct CallAnswer {
+    pub result: Value,
+    /// The error number of Linux, if the call failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub errno: Option<i32>,
+}
+
+/// The result of `get_path_metadata` and `get_handle_metadata`.
+#[derive(Serialize)]
+pub struct Metadata {
+    pub inode: u32,
+    pub is_directory: bool,
+    pub is_linked: bool,
+    pub length: u64,
+}
+
+/// The bytes that a stream has received, and whether they are the last ones.
+#[derive(Default, Serialize)]
+pub struct StreamData {
+    pub data: Bytes<'static>,
+    pub is_ended: bool,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Access {
+    Read,
+    Write,
+    ReadWrite,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpenMode {
+    Existing,
+    Create,
+    CreateNew,
+    CreateOrTruncate,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+}
+
+impl From<file_system::Metadata> for Metadata {
+    fn from(metadata: file_system::Metadata) -> Self {
+        Self {
+            inode: metadata.file.0,
+            is_directory: metadata.is_directory,
+            is_linked: metadata.is_linked,
+            length: metadata.length,
+        }
+    }
+}
+
+impl From<Access> for file_system::Access {
+    fn from(access: Access) -> Self {
+        match access {
+            Access::Read => Self::Read,
+            Access::Write => Self::Write,
+            Access::ReadWrite => Self::ReadWrite,
+        }
+    }
+}
+
+impl From<OpenMode> for file_system::OpenMode {
+    fn from(mode: OpenMode) -> Self {
+        match mode {
+            OpenMode::Existing => Self::Existing,
+            OpenMode::Create => Self::Create,
+            OpenMode::CreateNew => Self::CreateNew,
+            OpenMode::CreateOrTruncate => Self::CreateOrTruncate,
+        }
+    }
+}
+
+impl From<LockMode> for file_system::LockMode {
+    fn from(mode: LockMode) -> Self {
+        match mode {
+            LockMode::Shared => Self::Shared,
+            LockMode::Exclusive => Self::Exclusive,
+        }
+    }
+}
