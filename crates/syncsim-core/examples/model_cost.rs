@@ -61,6 +61,8 @@ fn create_record(step: &Step, intent: &EditIntent) -> EditRecord {
         is_queued: false,
         rejected_at: None,
         requirement: Requirement::Required,
+        exemption: None,
+        replica_generation: 0,
     }
 }
 

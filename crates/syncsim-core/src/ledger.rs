@@ -17,6 +17,18 @@ pub enum Requirement {
     Rejected,
 }
 
+/// Why the acknowledgements of an edit do not decide its requirement. It needs no further one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Exemption {
+    /// Its author lost access before the backend acknowledged it. It is optional.
+    Revoked,
+    /// Its author had lost access when it made it, and never regained that. It must be absent.
+    Unauthorized,
+    /// The contract's `restore_policy` lets a restore of the backend destroy it. It is optional.
+    BackendRestored,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EditRecord {
     pub id: EditId,
@@ -40,23 +52,33 @@ pub struct EditRecord {
     pub rejected_at: Option<VirtualTime>,
     /// Final once settlement has begun to evaluate oracles.
     pub requirement: Requirement,
+    /// Final when `requirement` is.
+    pub exemption: Option<Exemption>,
+    /// It differs between two edits of one client and notebook if the client may have discarded its
+    /// replica between them, after a revocation or a restore of the backend. Final when `requirement` is.
+    pub replica_generation: u32,
 }
 
 impl EditRecord {
     /// Sets `requirement`, given the latest start of `process` and the final count of disk replacements.
     pub(crate) fn classify(&mut self, start_count: u32, disk_replacement_count: u32) {
-        let is_on_disk = self.acknowledged_local_at.is_some()
-            && self.disk_replacement_count == disk_replacement_count;
         self.requirement = if self.rejected_at.is_some() {
             Requirement::Rejected
         } else if self.acknowledged_backend_at.is_some()
-            || is_on_disk
-            || self.start_count == start_count
+            || self.is_kept_by_author(start_count, disk_replacement_count)
         {
             Requirement::Required
         } else {
             Requirement::Optional
         };
+    }
+
+    /// Returns true if the edit is on its author's disk or in its memory. The arguments are those of
+    /// `classify`.
+    pub(crate) fn is_kept_by_author(&self, start_count: u32, disk_replacement_count: u32) -> bool {
+        let is_on_disk = self.acknowledged_local_at.is_some()
+            && self.disk_replacement_count == disk_replacement_count;
+        is_on_disk || self.start_count == start_count
     }
 
     /// Returns true if the engine's timestamp of this edit must be later than that of `other`, in
@@ -90,7 +112,14 @@ impl EditRecord {
                 text += &format!("; {event} at {time}");
             }
         }
-        text
+        text + match self.exemption {
+            None => "",
+            Some(Exemption::Revoked) => "; optional, because its author lost access",
+            Some(Exemption::Unauthorized) => {
+                "; counts as rejected, because its author had lost access"
+            }
+            Some(Exemption::BackendRestored) => "; optional, because the backend was restored",
+        }
     }
 }
 

@@ -14,6 +14,7 @@ pub mod id;
 pub mod index;
 pub mod ledger;
 #[warn(missing_docs)]
+mod membership;
 pub mod model;
 mod oracle;
 pub mod plan;

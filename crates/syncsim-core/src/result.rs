@@ -122,6 +122,8 @@ pub enum Oracle {
     View,
     /// An oracle of a newer release. Further variants follow this one.
     Unknown(UnknownName),
+    /// No client receives a value of a notebook that it may not read.
+    Isolation,
 }
 
 implement_open_enum!(Oracle);
@@ -243,6 +245,9 @@ pub struct Coverage {
     /// How many edits of each kind the engine received and did not reject.
     #[serde(default)]
     pub edit_counts: BTreeMap<String, u64>,
+    /// The acknowledged edits that were optional because of a restore of the backend or a revocation.
+    #[serde(default)]
+    pub excused_edit_count: u64,
 }
 
 impl Coverage {
@@ -275,6 +280,7 @@ impl Coverage {
         for (total, count) in [
             (&mut self.required_edit_count, other.required_edit_count),
             (&mut self.checked_edit_count, other.checked_edit_count),
+            (&mut self.excused_edit_count, other.excused_edit_count),
             (&mut self.clock_call_count, other.clock_call_count),
             (&mut self.entropy_call_count, other.entropy_call_count),
         ] {

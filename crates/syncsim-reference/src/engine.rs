@@ -5,6 +5,7 @@ use syncsim::model::notebook::NotebookModel;
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim::{
     BackendConfig, ClientConfig, Context, Contract, EditKind, Engine, EngineOptions, EngineResult,
+    FaultKind,
 };
 
 use crate::backend::ReferenceBackend;
@@ -35,6 +36,8 @@ impl Engine for ReferenceEngine {
             edit_kinds: EditKind::list_model_kinds(NotebookModel::NAME),
             sometimes_assertions: sometimes::ALL.map(String::from).into(),
             fault_points: fault_point::ALL.map(String::from).into(),
+            survived_faults: FaultKind::KNOWN.iter().copied().collect(),
+            isolates_notebooks: true,
             ..Contract::default()
         }
     }

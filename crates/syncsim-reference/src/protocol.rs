@@ -2,6 +2,7 @@
 //!
 //! A position is an index into a notebook's log at the backend. A client's cursor is the position of
 //! the first operation that it has not received, and the head is the length of the synced log.
+//! Positions belong to an epoch, which each restore of the backend raises.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ pub struct Request<'a> {
     pub notebook: NotebookId,
     /// The same in all retries of one request.
     pub id: u32,
+    pub epoch: u32,
     pub cursor: u64,
     #[serde(with = "serde_bytes")]
     pub operations: &'a [u8],
@@ -52,6 +54,7 @@ pub struct Update<'a> {
     pub notebook: NotebookId,
     /// `None` in a broadcast.
     pub request_id: Option<u32>,
+    pub epoch: u32,
     pub head: u64,
     #[serde(borrow)]
     pub content: Content<'a>,

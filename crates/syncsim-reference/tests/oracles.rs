@@ -39,6 +39,9 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
     match bug {
         Bug::BackendAckBeforeWrite | Bug::RetryAfterClose => Oracle::EngineError,
         Bug::RetryLoop => Oracle::Settlement,
+        Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill | Bug::RestoreNotReuploaded => {
+            Oracle::Convergence
+        }
         Bug::ArrivalOrderTiebreak
         | Bug::PendingUpdateStuck
         | Bug::SkippedBatchItem

@@ -161,6 +161,10 @@ impl Summary {
         if !self.complete {
             text += &format!(", {} pending", format_count(self.pending_count));
         }
+        if self.coverage.excused_edit_count > 0 {
+            let edits = format_quantity(self.coverage.excused_edit_count, "acknowledged edit");
+            text += &format!("; {edits} excused by restores or revocations");
+        }
         text + &describe_reduced_checks(&self.engine)
     }
 }

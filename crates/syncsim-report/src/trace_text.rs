@@ -78,6 +78,17 @@ impl EventText<'_> {
             TraceEvent::Crashed => formatter.write_str("crashed"),
             TraceEvent::Wiped => formatter.write_str("wiped"),
             TraceEvent::Restored => formatter.write_str("restored from a backup"),
+            TraceEvent::AccessChanged {
+                client,
+                notebook,
+                is_member,
+            } => {
+                let verb = if *is_member { "joined" } else { "left" };
+                write!(formatter, "told that {client} {verb} {notebook}")
+            }
+            TraceEvent::ErrorResponse { connection, status } => {
+                write!(formatter, "got {status} on connection {}", connection.0)
+            }
             TraceEvent::Suspended => formatter.write_str("suspended"),
             TraceEvent::Resumed => formatter.write_str("resumed"),
             TraceEvent::ConnectivityChanged { is_online: true } => formatter.write_str("online"),

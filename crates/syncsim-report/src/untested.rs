@@ -145,6 +145,9 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
             {
                 "needs `resumes_acknowledgements` in the contract"
             }
+            None if check == Check::Isolation && !engine.contract.isolates_notebooks => {
+                "needs `isolates_notebooks` in the contract"
+            }
             Some(0) => "had nothing to judge",
             None => "not applicable to this model or contract, or never reached",
         };

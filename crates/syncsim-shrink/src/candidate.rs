@@ -36,12 +36,11 @@ pub(super) fn retain_clients(plan: &mut Plan, is_retained: impl Fn(&ClientPlan) 
     plan.remove_unused_devices();
 }
 
-/// Removes the other notebooks, their edits, and the clients that have no notebook left.
+/// Removes the other notebooks, their steps, and the clients that have no notebook left.
 pub(super) fn retain_notebooks(plan: &mut Plan, is_retained: impl Fn(NotebookId) -> bool) {
     plan.steps.retain(|step| {
-        step.action
-            .get_edit()
-            .is_none_or(|edit| is_retained(edit.notebook))
+        let membership = step.action.as_kind().find_membership();
+        membership.is_none_or(|(_, notebook)| is_retained(notebook))
     });
     for client in &mut plan.clients {
         client.notebooks.retain(|&notebook| is_retained(notebook));

@@ -10,8 +10,8 @@ pub mod testing;
 
 pub use syncsim_core::contract::{
     AcknowledgementLevel, ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind,
-    FaultKind, OptionalEditKind, PreviousVersion, RegisterPolicy, Service, TransportMode,
-    UpgradeOrder,
+    FaultKind, OptionalEditKind, PreviousVersion, RegisterPolicy, RestorePolicy, Service,
+    TransportMode, UpgradeOrder,
 };
 pub use syncsim_core::engine::*;
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId, Seed};

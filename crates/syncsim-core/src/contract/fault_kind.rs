@@ -63,7 +63,16 @@ define_fault_kinds! {
         /// A wall clock moves after its device has started.
         ClockJump,
     }
-    optional {}
+    optional {
+        /// A client becomes a member of a notebook.
+        Grant,
+        /// A client stops being a member of a notebook.
+        Revoke,
+        /// The backend restarts from an older backup, or without any data.
+        BackendRestore,
+        /// A proxy answers a request with an error, before or after the backend has handled it.
+        ErrorResponse,
+    }
 }
 
 impl fmt::Display for FaultKind {

@@ -63,6 +63,10 @@ pub struct Contract {
     /// Whether a client that has restarted still acknowledges `backend` for, or rejects, each edit
     /// that it had acknowledged `local`. For that it must store the IDs of edits.
     pub resumes_acknowledgements: bool,
+    /// Which edits survive a restore of the backend, if `survived_faults` has that fault.
+    pub restore_policy: RestorePolicy,
+    /// Whether a client receives values only from notebooks that it may read.
+    pub isolates_notebooks: bool,
 }
 
 impl Contract {
@@ -95,6 +99,8 @@ impl Default for Contract {
             persistence_delay: VirtualDuration::from_secs(120),
             partial_cache: false,
             resumes_acknowledgements: false,
+            restore_policy: RestorePolicy::default(),
+            isolates_notebooks: false,
             disabled_checks: BTreeSet::new(),
         }
     }
@@ -108,6 +114,17 @@ pub enum TransportMode {
     Unordered,
     /// FIFO within a connection, as WebSocket is. Loss stalls or resets the connection.
     Ordered,
+}
+
+/// What clients do when the backend has lost edits in a restore.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestorePolicy {
+    /// Each author uploads its edits again.
+    #[default]
+    Reupload,
+    /// Clients may discard their replicas, with the edits that the backend lacks.
+    Reset,
 }
 
 /// How far an edit has come.
@@ -147,6 +164,8 @@ pub enum Check {
     EndlessActivity,
     /// An edit from before a restart reaches `backend`, if the contract says so.
     ResumedAcknowledgement,
+    /// A client receives no value that it may not read, if the contract says so.
+    Isolation,
 }
 
 impl Check {
@@ -160,6 +179,7 @@ impl Check {
         Self::ImpossibleAcknowledgement,
         Self::EndlessActivity,
         Self::ResumedAcknowledgement,
+        Self::Isolation,
     ];
 }
 

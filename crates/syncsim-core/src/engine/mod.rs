@@ -4,7 +4,9 @@
 //! ordered effects through its [`Context`]. A crash inside a handler applies a prefix of them and
 //! drops the node, so the engine never sees an interrupted call.
 
+mod access;
 pub(crate) mod error;
+mod error_response;
 mod event;
 pub mod file_system;
 mod read;
@@ -14,7 +16,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::access::AccessChange;
 pub use self::error::{EngineError, EngineResult};
+pub use self::error_response::{ErrorResponse, ErrorStatus};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
 pub(crate) use self::read::validate_item_list;
 pub use self::read::{InvalidRead, collect_items};
@@ -88,6 +92,30 @@ pub struct BackendConfig {
 pub trait Node {
     /// Handles one event. An error fails the `engine_error` oracle.
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()>;
+
+    /// Only an engine that declares the fault `grant` or `revoke` gets these changes: the backend all
+    /// of them at once, and a client its own when it is next online. A client is then read and edited
+    /// in a notebook exactly if it is a member. The configuration of a start includes earlier changes.
+    fn handle_access_change(
+        &mut self,
+        _context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        Err(EngineError::with_kind(
+            "unhandled_access_change",
+            format!("got {change:?}, but does not implement `Node::handle_access_change`"),
+        ))
+    }
+
+    /// Only a client of an engine that declares the fault `error_response` gets these responses, on a
+    /// connection of messages. `ConnectionClosed` follows. The backend may have got the request.
+    fn handle_error_response(
+        &mut self,
+        _context: &mut Context<'_>,
+        _response: ErrorResponse,
+    ) -> EngineResult<()> {
+        Ok(())
+    }
 
     /// Only a node that calls [`Context::listen`] or [`Context::connect_stream`] gets these events.
     fn handle_stream_event(

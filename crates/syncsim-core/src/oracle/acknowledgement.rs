@@ -18,7 +18,9 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
         let process = evidence
             .activity
             .get_start(record.client, record.start_count);
-        process.stopped_at.is_none() && find_answer_time(record, level).is_none()
+        process.stopped_at.is_none()
+            && record.exemption.is_none()
+            && find_answer_time(record, level).is_none()
     };
     let Some(record) = evidence.ledger.get_records().iter().find(is_unanswered) else {
         return Ok(());
@@ -95,7 +97,9 @@ pub(crate) fn check_local_delays(
             .stopped_at;
         let answer_time = find_answer_time(record, AcknowledgementLevel::Local);
         let end = answer_time.unwrap_or(now).min(stopped_at.unwrap_or(now));
-        activity.has_run_for(record.client, record.time, end, delay) && !record.is_queued
+        activity.has_run_for(record.client, record.time, end, delay)
+            && !record.is_queued
+            && record.exemption.is_none()
     };
     match records.iter().find(is_late) {
         Some(record) if contract.is_check_enabled(Check::LateAcknowledgement) => {

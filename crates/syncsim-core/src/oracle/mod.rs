@@ -6,6 +6,8 @@ pub(crate) mod convergence;
 mod difference;
 pub(crate) mod digest;
 pub(crate) mod engine_error;
+pub(crate) mod exemption;
+pub(crate) mod isolation;
 pub(crate) mod recovery;
 pub(crate) mod settlement;
 pub(crate) mod view;

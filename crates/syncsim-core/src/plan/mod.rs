@@ -54,7 +54,7 @@ pub struct Plan {
     pub topology: Option<Topology>,
 }
 
-/// A client and the notebooks that it is a member of.
+/// A client and the notebooks that it is a member of, unless a `Grant` or `Revoke` step says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientPlan {

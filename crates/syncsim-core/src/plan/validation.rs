@@ -156,10 +156,11 @@ impl Plan {
                 PlanDefect::UnknownClient(step.id, client),
             )?;
         }
-        step.action.get_edit().map_or(Ok(()), |edit| {
+        let membership = step.action.as_kind().find_membership();
+        membership.map_or(Ok(()), |(client, notebook)| {
             require(
-                self.is_member(edit.client, edit.notebook),
-                PlanDefect::MissingMembership(step.id, edit.client, edit.notebook),
+                self.is_member(client, notebook),
+                PlanDefect::MissingMembership(step.id, client, notebook),
             )
         })
     }

@@ -19,6 +19,7 @@ use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::view::{Reader, ViewLog};
 use crate::model::{Model, NotebookState, StateReader};
+use crate::oracle::exemption;
 use crate::plan::{Action, EditIntent, Step};
 use crate::trace::{Handler, TraceEvent};
 
@@ -81,6 +82,11 @@ impl<E: Engine> Simulation<'_, E> {
         let intent = get_intent(step);
         let id = EditId(step.id.0);
         let notebook = intent.notebook;
+        // No user can edit a notebook that the app does not show.
+        if !self.world.access.is_accessible(process, notebook) {
+            self.executed_edit_count += 1;
+            return Ok(());
+        }
         self.world.tracer.observer.enter_model();
         let mut reader = RecordingReader {
             reader: ClientReader {
@@ -122,6 +128,9 @@ impl<E: Engine> Simulation<'_, E> {
             target: intent.target,
             edit: String::from_utf8_lossy(&json),
         });
+        if let Some(isolation) = &mut world.isolation {
+            isolation.oracle.record_edit(id, &json);
+        }
         world.scratch_buffer = json;
 
         let instance = self.instances[process].get_client_mut();
@@ -192,6 +201,7 @@ impl World {
         let client = self.get_client_id(process);
         let author = &self.processes[process];
         let device = &self.devices[author.get_device()];
+        let membership = self.access.memberships.get_membership(client, notebook);
         self.ledger.insert_record(EditRecord {
             id,
             client,
@@ -206,6 +216,8 @@ impl World {
             is_queued: false,
             rejected_at: None,
             requirement: Requirement::Optional,
+            exemption: None,
+            replica_generation: membership.discarded_edit_count,
         });
         self.activity.record_edit(!device.is_online());
         index
@@ -246,8 +258,26 @@ impl World {
                 author.get_start_count(),
                 device.get_disk_replacement_count(),
             );
-            self.counters.coverage.required_edit_count +=
-                u64::from(record.requirement == Requirement::Required);
         }
+        let memberships = &self.access.memberships;
+        let is_kept = |index, record: &EditRecord| {
+            let author = &self.processes[record.process];
+            let device = &self.devices[author.get_device()];
+            let membership = memberships.get_membership(record.client, record.notebook);
+            index >= membership.discarded_edit_count
+                && record.is_kept_by_author(
+                    author.get_start_count(),
+                    device.get_disk_replacement_count(),
+                )
+        };
+        let records = self.ledger.get_records_mut();
+        for &restore in &self.backend_backups.restores {
+            exemption::apply_restore(records, restore, self.contract.restore_policy, is_kept);
+        }
+        exemption::apply_revocations(records, memberships);
+        let is_required = |record: &&EditRecord| record.requirement == Requirement::Required;
+        let coverage = &mut self.counters.coverage;
+        coverage.required_edit_count += records.iter().filter(is_required).count() as u64;
+        coverage.excused_edit_count += exemption::count_excused_edits(records);
     }
 }

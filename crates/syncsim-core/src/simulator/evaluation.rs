@@ -25,6 +25,7 @@ impl<E: Engine> Simulation<'_, E> {
         // A fault of the last step must still apply to what that step causes at the same time.
         self.run_until(self.plan.barrier + VirtualDuration(1))?;
         let settled = self.settle()?;
+        self.groups = self.list_members();
         self.world.classify_edits();
         let due_edit_counts = self.get_evidence().count_due_edits();
         self.world.ledger.set_due_edit_counts(due_edit_counts);
@@ -46,6 +47,7 @@ impl<E: Engine> Simulation<'_, E> {
         let result = self.check_history(&settled, &mut coverage);
         self.world.counters.coverage = coverage;
         result?;
+        self.world.finish_isolation()?;
         self.check_persistent_timers()?;
         self.check_leaked_state()?;
         self.check_not_vacuous()
@@ -96,7 +98,7 @@ impl<E: Engine> Simulation<'_, E> {
         for &process in processes {
             let client = self.world.get_client_id(process);
             let number = self.world.processes[process].get_number();
-            for notebook in self.list_notebooks(client) {
+            for notebook in self.list_accessible_notebooks(process) {
                 let digest = observation.insert_state(
                     notebook,
                     client,

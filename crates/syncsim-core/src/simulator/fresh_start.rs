@@ -107,7 +107,7 @@ impl<E: Engine> Simulation<'_, E> {
             let (NodeId::Client(client), true) = (state.get_node_id(), state.is_running()) else {
                 continue;
             };
-            for notebook in self.list_notebooks(client) {
+            for notebook in self.list_accessible_notebooks(process) {
                 let state = self.read_notebook(process, notebook)?;
                 if self.model.shows_any_edit(notebook, &state) {
                     first.get_or_insert((client, notebook));

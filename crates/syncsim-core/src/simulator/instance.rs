@@ -2,7 +2,7 @@
 
 use super::context::Context;
 use crate::engine::stream::StreamEvent;
-use crate::engine::{Engine, EngineResult, Event, Node};
+use crate::engine::{AccessChange, Engine, EngineResult, ErrorResponse, Event, Node};
 
 pub(super) enum Instance<E: Engine> {
     Stopped,
@@ -34,6 +34,26 @@ impl<E: Engine> Instance<E> {
             Self::Client(client) => client.handle_stream_event(context, event),
             Self::Stopped => unreachable!("a ready process has an instance"),
         }
+    }
+
+    pub(super) fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        match self {
+            Self::Backend(backend) => backend.handle_access_change(context, change),
+            Self::Client(client) => client.handle_access_change(context, change),
+            Self::Stopped => unreachable!("a ready process has an instance"),
+        }
+    }
+
+    pub(super) fn handle_error_response(
+        &mut self,
+        context: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        (self.get_client_mut()).handle_error_response(context, response)
     }
 
     pub(super) fn get_client_mut(&mut self) -> &mut E::Client {

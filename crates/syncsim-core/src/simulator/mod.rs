@@ -7,7 +7,9 @@
 
 #![warn(missing_docs)]
 
+mod access;
 mod backend_pause;
+mod backend_restore;
 mod client_reader;
 mod clock;
 mod context;
@@ -21,6 +23,7 @@ mod flood;
 mod fresh_start;
 mod handler;
 mod idle;
+mod inspection;
 mod instance;
 mod lifecycle;
 mod network;

@@ -3,7 +3,7 @@
 use super::payloads::PayloadId;
 use super::storage::{FileId, SyncScope};
 use crate::contract::AcknowledgementLevel;
-use crate::engine::{CloseReason, ConnectionId, TimerId};
+use crate::engine::{CloseReason, ConnectionId, ErrorStatus, TimerId};
 use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::random::RandomKey;
@@ -153,6 +153,11 @@ pub(super) enum Input {
         start_count: u32,
         is_online: bool,
     },
+    AccessChanged {
+        start_count: u32,
+        change_index: u32,
+    },
+    ErrorResponse(ConnectionId, ErrorStatus),
     /// An event of the operation with this ID.
     Operation(u32, OperationEvent),
 }

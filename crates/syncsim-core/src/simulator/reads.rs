@@ -20,10 +20,13 @@ impl<E: Engine> Simulation<'_, E> {
         process: ProcessIndex,
         message_count: u32,
     ) -> Result<(), Abort> {
-        let client = self.world.get_client_id(process);
         let pending_count = &mut self.world.processes[process].pending_read_count;
         *pending_count = message_count.max(*pending_count);
-        self.record_reads(process, self.list_notebooks(client).into(), true)
+        self.record_reads(
+            process,
+            self.list_accessible_notebooks(process).into(),
+            true,
+        )
     }
 
     /// Reads `notebooks` for the `view` oracle. The reads of a step appear in the trace.
@@ -65,14 +68,18 @@ impl World {
     /// Describes a read that has just returned.
     pub(super) fn create_reader(&self, process: ProcessIndex, notebook: NotebookId) -> Reader {
         let state = &self.processes[process];
+        let client = self.get_client_id(process);
+        let membership = self.access.memberships.get_membership(client, notebook);
         Reader {
-            client: self.get_client_id(process),
+            client,
             process,
             notebook,
             start_count: state.get_start_count(),
             disk_replacement_count: self.get_device(process).get_disk_replacement_count(),
             time: self.now,
             edit_count: self.activity.get_edit_count(),
+            discarded_edit_count: (membership.discarded_edit_count)
+                .max(self.get_restored_edit_count()),
             reachable_edit_count: self.activity.count_reachable_edits(process),
         }
     }

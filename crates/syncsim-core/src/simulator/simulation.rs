@@ -58,7 +58,7 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) model: E::Model,
     pub(super) view_log: ViewLog,
     pub(super) instances: IndexedVec<ProcessIndex, Instance<E>>,
-    /// The plan's clients in each notebook.
+    /// The plan's clients in each notebook. After settlement, only those that are still members.
     pub(super) groups: BTreeMap<NotebookId, Vec<ClientId>>,
     /// A member of every notebook that a plan of version 1 does not list.
     pub(super) implicit_member: Option<ClientId>,
@@ -245,18 +245,19 @@ impl<'a, E: Engine> Simulation<'a, E> {
         world.record_trace(process, || TraceEvent::Started);
         let result = match world.get_node_id(process) {
             NodeId::Backend => {
-                let mut members = self.groups.clone();
+                let mut members = self.list_members();
                 members
                     .values_mut()
                     .for_each(|clients| clients.extend(self.implicit_member));
                 let config = BackendConfig { members };
+                let world = &mut self.world;
                 let backend = self.engine.start_backend(&mut Context { world }, &config);
                 backend.map(Instance::Backend)
             }
             NodeId::Client(client) => {
                 let config = ClientConfig {
                     client,
-                    notebooks: self.list_notebooks(client),
+                    notebooks: self.load_accessible_notebooks(process),
                 };
                 let world = &mut self.world;
                 let instance = self.engine.start_client(&mut Context { world }, &config);
@@ -362,9 +363,16 @@ impl<'a, E: Engine> Simulation<'a, E> {
             }
             Input::SyncCompleted { start_count, .. }
             | Input::ConnectivityChanged { start_count, .. }
+            | Input::AccessChanged { start_count, .. }
                 if start_count != world.processes[process].get_start_count() =>
             {
                 return Ok(());
+            }
+            Input::AccessChanged { change_index, .. } => {
+                return self.handle_access_change(process, change_index, cause);
+            }
+            Input::ErrorResponse(connection, status) => {
+                return self.handle_error_response(process, connection, status, cause);
             }
             Input::SyncCompleted { sync_number, .. } => {
                 world.enter_handler(process, Handler::SyncCompleted, cause, sync_number.into());
@@ -432,6 +440,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
         cause: Cause,
     ) -> Result<(), Abort> {
         let world = &mut self.world;
+        if !world.inspect_delivery(process, connection, payload, cause) {
+            return Ok(());
+        }
         let message = MessageKey(cause.key.0);
         let (end, peer_end) = world.get_ends(connection, process);
         if end.stream.is_some() {

@@ -1,11 +1,13 @@
 //! The operations on the world from which actions build their effects.
 
+use super::network::ProxyRule;
 use super::pending::{Cause, Input, Internal};
 use super::process::{Crash, Process};
 use super::world::World;
 use crate::contract::FaultKind;
 use crate::distribution::{Distribution, Sampler};
-use crate::id::NodeId;
+use crate::engine::{AccessChange, ErrorStatus};
+use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::plan::action::Environment;
 use crate::plan::{
@@ -42,6 +44,15 @@ impl StepEnvironment<'_> {
         self.world.processes[process]
             .inbox
             .push_back((input, cause));
+    }
+
+    fn change_access(&mut self, notebook: NotebookId, is_member: bool) -> bool {
+        let change = AccessChange {
+            client: self.world.get_client_id(self.get_process()),
+            notebook,
+            is_member,
+        };
+        self.world.change_access(change, self.cause)
     }
 
     fn notify_connectivity(&mut self, is_online: bool) {
@@ -97,6 +108,7 @@ impl Environment for StepEnvironment<'_> {
 
     fn end_outage(&mut self) {
         if self.world.get_device_mut(self.get_process()).end_outage() {
+            (self.world).deliver_access_changes(self.get_process(), self.cause);
             self.notify_connectivity(true);
         }
     }
@@ -177,6 +189,45 @@ impl Environment for StepEnvironment<'_> {
         self.world
             .replace_disk(process, backup, downtime, self.cause);
         self.world.record_trace(process, || TraceEvent::Restored);
+    }
+
+    fn back_up_backend(&mut self) {
+        self.world.back_up_backend(self.step.id, self.cause);
+    }
+
+    fn restore_backend(&mut self, downtime: VirtualDuration) {
+        (self.world).restore_backend(self.step.id, downtime, self.cause);
+    }
+
+    fn withhold_access(&mut self, notebook: NotebookId) {
+        let client = self.world.get_client_id(self.get_process());
+        self.world.access.withhold_access(client, notebook);
+    }
+
+    fn revoke_access(&mut self, notebook: NotebookId) -> bool {
+        self.change_access(notebook, false)
+    }
+
+    fn grant_access(&mut self, notebook: NotebookId) -> bool {
+        self.change_access(notebook, true)
+    }
+
+    fn enable_proxy(&mut self) {
+        self.world.proxy.is_enabled = true;
+    }
+
+    fn begin_error_responses(&mut self, client: ClientId, status: ErrorStatus, is_handled: bool) {
+        self.world.faults.proxy_rules.push(ProxyRule {
+            step: self.step.id,
+            client,
+            status,
+            is_handled,
+        });
+    }
+
+    fn end_error_responses(&mut self) {
+        let rules = &mut self.world.faults.proxy_rules;
+        rules.retain(|rule| rule.step != self.step.id);
     }
 
     fn has_device_started(&self) -> bool {

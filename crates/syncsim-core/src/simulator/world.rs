@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use super::access::AccessState;
 use super::backend_pause::BackendPause;
+use super::backend_restore::BackendBackups;
 use super::counters::Counters;
 use super::device::Device;
 use super::handler::{Choice, RunningHandler};
 use super::idle::TimerMeter;
-use super::network::{Conditions, Connections};
+use super::inspection::IsolationState;
+use super::network::{Conditions, Connections, Proxy, ProxyRule};
 use super::payloads::Payloads;
 use super::pending::{Cause, Input, Internal, Pending, PendingKind};
 use super::process::Process;
@@ -16,11 +19,12 @@ use super::scheduler::Scheduler;
 use super::timers::Timers;
 use super::tracer::Tracer;
 use crate::activity::ActivityLog;
-use crate::contract::Contract;
+use crate::contract::{Check, Contract};
 use crate::distribution::Sampler;
 use crate::id::NodeId;
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::ledger::Ledger;
+use crate::oracle::isolation::IsolationOracle;
 use crate::plan::Plan;
 use crate::process_table::ProcessTable;
 use crate::random::{Probability, RandomKey};
@@ -33,6 +37,7 @@ use crate::trace::{Handler, HandlerFrame, Observer, TraceEvent, TraceRecord};
 #[derive(Default)]
 pub(super) struct AmbientFaults {
     pub(super) conditions: Conditions,
+    pub(super) proxy_rules: Vec<ProxyRule>,
     pub(super) sync_latency: Option<Sampler<VirtualDuration>>,
     pub(super) fault_points: BTreeMap<String, Probability>,
 }
@@ -54,6 +59,11 @@ pub(super) struct World {
     pub(super) backend_pause: BackendPause,
     pub(super) connections: Connections,
     pub(super) payloads: Payloads,
+    pub(super) proxy: Proxy,
+    /// `None` unless the contract asks for that oracle.
+    pub(super) isolation: Option<IsolationState>,
+    pub(super) access: AccessState,
+    pub(super) backend_backups: BackendBackups,
     pub(super) faults: AmbientFaults,
     pub(super) contract: Contract,
     pub(super) ledger: Ledger,
@@ -82,6 +92,11 @@ impl World {
             backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Connections::new(contract.transport_mode),
             payloads: Payloads::default(),
+            proxy: Proxy::default(),
+            isolation: (contract.isolates_notebooks && contract.is_check_enabled(Check::Isolation))
+                .then(|| IsolationOracle::new(plan).into()),
+            access: AccessState::default(),
+            backend_backups: BackendBackups::default(),
             faults: AmbientFaults {
                 conditions: Conditions::new(contract),
                 ..AmbientFaults::default()

@@ -34,6 +34,8 @@ pub enum Handler {
     Timer,
     SyncCompleted,
     ConnectivityChanged,
+    AccessChanged,
+    ErrorResponse,
 }
 
 impl fmt::Display for Handler {

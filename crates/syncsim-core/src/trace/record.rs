@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::contract::{AcknowledgementLevel, EditKind};
-use crate::engine::{CloseReason, ConnectionId};
-use crate::id::{EditId, ItemId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
+use crate::engine::{CloseReason, ConnectionId, ErrorStatus};
+use crate::id::{ClientId, EditId, ItemId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
 use crate::time::{VirtualDuration, VirtualTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,12 +129,23 @@ pub enum TraceEvent<'a> {
         notebook: NotebookId,
         item_count: u32,
     },
+    /// The record's node learned of a grant or a revocation.
+    AccessChanged {
+        client: ClientId,
+        notebook: NotebookId,
+        is_member: bool,
+    },
+    /// The proxy's response arrived.
+    ErrorResponse {
+        connection: ConnectionId,
+        status: ErrorStatus,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DropCause {
-    /// A `Network` or `MessageFault` step.
+    /// A `Network`, `MessageFault` or `FailRequests` step.
     Fault,
     /// The connection was closed or broken.
     Disconnected,

@@ -114,6 +114,8 @@ impl<M: LocalEdits> Harness<M> {
         let id = EditId(self.ledger.get_records().len() as u32);
         let edit = self.model.prepare_edit(id, intent, &mut Reader(seen));
         self.ledger.insert_record(EditRecord {
+            exemption: None,
+            replica_generation: 0,
             process: Default::default(),
             id,
             client: intent.client,

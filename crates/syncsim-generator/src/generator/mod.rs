@@ -6,6 +6,7 @@
 
 mod absences;
 mod bulk_import;
+mod client_classes;
 mod edit_kinds;
 mod fault_keys;
 mod fault_pairs;
@@ -32,6 +33,7 @@ use syncsim_core::plan::{
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
+use self::client_classes::ClientClasses;
 pub use self::faults::is_fault_stated;
 use self::features::FeatureSelection;
 pub use self::features::{DisabledFeatures, list_disabled_features};
@@ -83,6 +85,7 @@ pub fn generate_plan(
             key,
         ),
         topology: TopologyBuilder::new(&features, client_count),
+        classes: ClientClasses::new(scenario, &features, key),
         features,
         key,
         client_count,
@@ -121,6 +124,7 @@ struct Generator<'a> {
     scenario: &'a Scenario,
     features: FeatureSelection<'a>,
     moments: FaultTargeting<'a>,
+    classes: ClientClasses<'a>,
     topology: TopologyBuilder,
     key: RandomKey,
     client_count: u32,

@@ -100,6 +100,11 @@ impl<'a> FaultTargeting<'a> {
         key.draw_bool(self.aimed_probability)
     }
 
+    /// Returns a time within which an edit is still being stored, sent or delivered.
+    pub fn draw_reaction_delay(&self, key: RandomKey) -> VirtualDuration {
+        self.reaction_delays.sample(key.derive_named("delay"))
+    }
+
     /// Returns an edit at which to aim a fault. Half of them are last edits.
     pub fn draw_edit(&mut self, key: RandomKey) -> EditMoment {
         let key = key.derive_named("edit");
@@ -132,7 +137,7 @@ impl<'a> FaultTargeting<'a> {
             _ => self.draw_participant(choose_value(index_key, &self.edits), key),
         };
         self.faults.push((start, client));
-        let time = start + self.reaction_delays.sample(key.derive_named("delay"));
+        let time = start + self.draw_reaction_delay(key);
         Moment {
             start,
             time: time.min(self.end),

@@ -52,7 +52,13 @@ pub(super) fn check_scenario(scenario: &Scenario) -> Validation {
     scenario.check_keys()?;
     check_notebooks(scenario)?;
     check_edit_weights(scenario)?;
-    check_connectivity_cycles(scenario)?;
+    let connectivity = &scenario.connectivity;
+    let periods = (
+        &connectivity.online_duration,
+        &connectivity.offline_duration,
+    );
+    check_connectivity_cycles(scenario, "connectivity", periods)?;
+    check_client_classes(scenario)?;
     let phase_count = Count::Constant(scenario.phases.len() as u32);
     check_range("phases", &phase_count, 0, MAX_ENTRY_COUNT)?;
     for (index, phase) in scenario.phases.iter().enumerate() {
@@ -120,12 +126,39 @@ fn check_edit_weights(scenario: &Scenario) -> Validation {
     })
 }
 
-fn check_connectivity_cycles(scenario: &Scenario) -> Validation {
-    let connectivity = &scenario.connectivity;
-    let (online, offline) = match (
-        &connectivity.online_duration,
-        &connectivity.offline_duration,
-    ) {
+fn check_client_classes(scenario: &Scenario) -> Validation {
+    let classes = &scenario.client_classes;
+    let class_count = Count::Constant(classes.len() as u32);
+    check_range("client_classes", &class_count, 0, MAX_ENTRY_COUNT)?;
+    for (index, class) in classes.iter().enumerate() {
+        let table = format!("client_classes.{index}");
+        Table.check_value(&table, class)?;
+        let is_repeated = classes[..index]
+            .iter()
+            .any(|other| other.name == class.name);
+        require(
+            !class.name.is_empty() && !is_repeated,
+            &format!("{table}.name"),
+            || format!("{:?} is empty, or the name of an earlier class", class.name),
+        )?;
+        let periods = (&class.online_duration, &class.offline_duration);
+        check_connectivity_cycles(scenario, &table, periods)?;
+    }
+    let has_weight = classes.iter().any(|class| !class.weight.is_zero());
+    require(
+        has_weight || classes.is_empty(),
+        "client_classes.0.weight",
+        || "every class has the weight 0; at least one must be above 0".to_owned(),
+    )
+}
+
+/// `periods` are the values of `online_duration` and `offline_duration` in `table`.
+fn check_connectivity_cycles(
+    scenario: &Scenario,
+    table: &str,
+    periods: (&Option<Period>, &Option<Period>),
+) -> Validation {
+    let (online, offline) = match periods {
         (Some(online), Some(offline)) => (online, offline),
         (None, None) => return Ok(()),
         (online, _) => {
@@ -135,7 +168,7 @@ fn check_connectivity_cycles(scenario: &Scenario) -> Validation {
                 "offline_duration"
             };
             return Err(InvalidValue {
-                path: format!("connectivity.{key}"),
+                path: format!("{table}.{key}"),
                 problem: "online_duration and offline_duration must both be set".to_owned(),
             });
         }
@@ -154,7 +187,7 @@ fn check_connectivity_cycles(scenario: &Scenario) -> Validation {
     let cycle_count = device_time / (get_typical(online) + get_typical(offline));
     require(
         cycle_count <= MAX_GENERATED_STEP_COUNT as u64,
-        "connectivity.online_duration",
+        &format!("{table}.online_duration"),
         || {
             format!(
                 "{online} gives about {cycle_count} offline periods, and a plan has at most \

@@ -13,8 +13,8 @@ pub use self::keys::{
     MAX_EDIT_COUNT, MAX_ENTRY_COUNT, MAX_FAULT_COUNT, MAX_NOTEBOOK_COUNT, MAX_WEIGHT,
 };
 pub use self::sections::{
-    Clocks, Connectivity, Crashes, Devices, FaultPoints, Network, NetworkOverride, NotebookTier,
-    Phase, Scenario, Sessions, Settlement, Storage, Workload,
+    Access, ClientClass, Clocks, Connectivity, Crashes, Devices, FaultPoints, Network,
+    NetworkOverride, NotebookTier, Phase, Scenario, Sessions, Settlement, Storage, Workload,
 };
 
 pub const SCENARIO_VERSION: u32 = 1;

@@ -70,6 +70,8 @@ define_section! {
         fault_points: FaultPoints = FaultPoints::default() => Table,
         phases: Vec<Phase> = Vec::new() => NoRange,
         settlement: Settlement = Settlement::default() => Table,
+        access: Access = Access::default() => Table,
+        client_classes: Vec<ClientClass> = Vec::new() => NoRange,
     }
 }
 
@@ -145,6 +147,30 @@ define_section! {
 }
 
 define_section! {
+    /// Clients with their own connectivity. A key that is not set has the scenario's value.
+    ClientClass {
+        name: String = String::new() => NoRange,
+        /// Its share of the clients, relative to the other classes.
+        weight: Count = Constant(1) => 0..=MAX_WEIGHT,
+        online_duration: Option<Period> = None => MILLISECOND..=MAX_DURATION,
+        offline_duration: Option<Period> = None => MILLISECOND..=MAX_DURATION,
+        silent_probability: Option<Rate> = None => NoRange,
+        network: NetworkOverride = NetworkOverride::default() => Table,
+    }
+}
+
+define_section! {
+    /// Changes of the members of notebooks.
+    Access {
+        grant_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
+        revoke_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
+        /// The fraction of revocations that end after `revocation_duration`.
+        regrant_probability: Rate = Constant(Probability::from_percent(50)) => NoRange,
+        revocation_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
+    }
+}
+
+define_section! {
     /// Latency and faults of messages.
     Network {
         latency: Period = span_millis(10, 200) => ZERO..=MAX_MESSAGE_DELAY,
@@ -161,6 +187,9 @@ define_section! {
         /// The delay of a delayed message, and of the copy of a duplicated one.
         message_delay: Period = LogUniform(VirtualDuration::from_millis(50), VirtualDuration::from_secs(120))
             => ZERO..=MAX_MESSAGE_DELAY,
+        /// The number of periods in which a proxy answers one client with errors.
+        error_response_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        error_response_duration: Period = span_seconds(1, 600) => ZERO..=MAX_DURATION,
     }
 }
 
@@ -183,6 +212,9 @@ define_section! {
         wipe_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         restore_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         backup_age: Period = span_seconds(1, DAY) => ZERO..=MAX_DURATION,
+        backend_restore_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
+        /// The fraction of those restores that have no backup.
+        empty_backend_probability: Rate = Constant(Probability::from_percent(20)) => NoRange,
     }
 }
 
@@ -230,7 +262,7 @@ pub struct Phase {
 }
 
 define_section! {
-    /// The keys of [`Network`] that a phase replaces.
+    /// The keys of [`Network`] that a phase or a class of clients replaces.
     NetworkOverride {
         latency: Option<Period> = None => ZERO..=MAX_MESSAGE_DELAY,
         loss_probability: Option<Rate> = None => NoRange,

@@ -1,13 +1,14 @@
 //! The backend: orders, stores and distributes the operations of every notebook.
 
+mod access;
 mod history;
 mod notebook_log;
 
 use std::collections::VecDeque;
 
 use syncsim::{
-    BackendConfig, ClientId, ConnectionId, Context, EngineError, EngineResult, Event, Node, NodeId,
-    NotebookId, SyncId,
+    AccessChange, BackendConfig, ClientId, ConnectionId, Context, EngineError, EngineResult, Event,
+    Node, NodeId, NotebookId, SyncId,
 };
 
 use self::notebook_log::NotebookLog;
@@ -24,6 +25,12 @@ struct Notebook {
     log: NotebookLog,
 }
 
+impl Notebook {
+    fn has_member(&self, client: ClientId) -> bool {
+        self.members.binary_search(&client).is_ok()
+    }
+}
+
 #[derive(Clone, Default)]
 struct Session {
     /// The client's latest connection, which receives the broadcasts.
@@ -35,6 +42,7 @@ struct Session {
 /// A request that has not been answered yet.
 #[derive(Clone, Copy)]
 struct Requester {
+    client: ClientId,
     connection: ConnectionId,
     notebook_index: usize,
     request_id: u32,
@@ -55,6 +63,7 @@ pub struct ReferenceBackend {
     sessions: Vec<Session>,
     /// Oldest first.
     pending_commits: VecDeque<PendingCommit>,
+    epoch: u32,
     encoder: Encoder,
     defects: Defects,
 }
@@ -69,6 +78,7 @@ impl ReferenceBackend {
             notebooks: Vec::with_capacity(config.members.len()),
             sessions: Vec::new(),
             pending_commits: VecDeque::new(),
+            epoch: context.get_restore_count(),
             encoder: Encoder::default(),
             defects,
         };
@@ -81,6 +91,12 @@ impl ReferenceBackend {
             backend.notebooks.push(Notebook { id, members, log });
         }
         Ok(backend)
+    }
+
+    fn find_index(&self, notebook: NotebookId) -> EngineResult<usize> {
+        (self.notebooks)
+            .binary_search_by_key(&notebook, |notebook| notebook.id)
+            .map_err(|_| EngineError::new(format!("{notebook} does not exist")))
     }
 
     fn get_session(&mut self, client: ClientId) -> &mut Session {
@@ -107,7 +123,9 @@ impl ReferenceBackend {
             ClientMessage::Request(_) if context.should_inject_fault(fault_point::SHED_REQUEST) => {
                 Ok(())
             }
-            ClientMessage::Request(request) => self.handle_request(context, connection, &request),
+            ClientMessage::Request(request) => {
+                self.handle_request(context, connection, client, request)
+            }
         }
     }
 
@@ -116,17 +134,24 @@ impl ReferenceBackend {
         &mut self,
         context: &mut Context<'_>,
         connection: ConnectionId,
-        request: &Request<'_>,
+        client: ClientId,
+        mut request: Request<'_>,
     ) -> EngineResult<()> {
-        let notebook_index = (self.notebooks)
-            .binary_search_by_key(&request.notebook, |notebook| notebook.id)
-            .map_err(|_| EngineError::new(format!("{} does not exist", request.notebook)))?;
+        let notebook_index = self.find_index(request.notebook)?;
+        if !self.notebooks[notebook_index].has_member(client) {
+            return Ok(());
+        }
+        // The client must first upload again what it has uploaded in earlier epochs.
+        if request.epoch != self.epoch {
+            (request.cursor, request.operations) = (0, &[]);
+        }
         let log = &mut self.notebooks[notebook_index].log;
         context.assert_always(
             "no cursor exceeds the head",
             request.cursor <= log.get_head(),
         );
         let requester = Requester {
+            client,
             connection,
             notebook_index,
             request_id: request.id,
@@ -164,6 +189,7 @@ impl ReferenceBackend {
             .encode_message(&BackendMessage::Update(Update {
                 notebook: notebook.id,
                 request_id: None,
+                epoch: self.epoch,
                 head: commit.head,
                 content: Content::Page(page),
             }))?;
@@ -184,6 +210,10 @@ impl ReferenceBackend {
         requester: Requester,
     ) -> EngineResult<()> {
         let notebook = &self.notebooks[requester.notebook_index];
+        // The requester may have lost its access during the sync.
+        if !notebook.has_member(requester.client) {
+            return Ok(());
+        }
         let is_short = context.should_inject_fault(fault_point::SHORT_PAGE);
         let max_length = if is_short { 1 } else { MAX_PAGE_LENGTH as u64 };
         let response = self
@@ -191,6 +221,7 @@ impl ReferenceBackend {
             .encode_message(&BackendMessage::Update(Update {
                 notebook: notebook.id,
                 request_id: Some(requester.request_id),
+                epoch: self.epoch,
                 head: notebook.log.get_head(),
                 content: (notebook.log).read_content(context, requester.cursor, max_length)?,
             }))?;
@@ -200,6 +231,14 @@ impl ReferenceBackend {
 }
 
 impl Node for ReferenceBackend {
+    fn handle_access_change(
+        &mut self,
+        _context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.change_access(change)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         match event {
             Event::ConnectionOpened {

@@ -5,15 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel, TextOffset};
 use syncsim::{
-    AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineResult, Event, ItemId, Node,
-    NotebookId,
+    AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineResult,
+    ErrorResponse, ErrorStatus, Event, ItemId, Node, NotebookId,
 };
 
 use super::ReferenceClient;
 use super::replica::Replica;
 use crate::defects::{Bug, Defects};
 use crate::operation::{Change, Operation, OperationReader};
-use crate::protocol::{BackendMessage, Content, Page, Snapshot, Update};
+use crate::protocol::{BackendMessage, Content, MAX_PAGE_LENGTH, Page, Snapshot, Update};
 
 /// The bugs that inspect every page, which slows the client down.
 const PAGE_BUGS: [Bug; 5] = [
@@ -33,6 +33,8 @@ pub struct InjectingClient {
     defects: Defects,
     /// The notebooks that [`Bug::RetryLoop`] affects until the connection ends.
     looping_notebooks: BTreeSet<NotebookId>,
+    /// The granted notebooks that [`Bug::GrantSkipsBackfill`] affects at their first update.
+    granted_notebooks: BTreeSet<NotebookId>,
 }
 
 impl InjectingClient {
@@ -46,6 +48,7 @@ impl InjectingClient {
             client: ReferenceClient::start(context, config, seed, defects)?,
             defects,
             looping_notebooks: BTreeSet::new(),
+            granted_notebooks: BTreeSet::new(),
         })
     }
 
@@ -89,6 +92,12 @@ impl InjectingClient {
         let BackendMessage::Update(update) = postcard::from_bytes(payload)? else {
             return self.client.handle_message(context, payload);
         };
+        let Ok(index) = self.client.find_index(update.notebook) else {
+            return self.client.handle_message(context, payload);
+        };
+        if self.granted_notebooks.remove(&update.notebook) {
+            (self.client.subscriptions[index].replica).skip_to(context, update.head)?;
+        }
         match update.content {
             Content::Page(page) if PAGE_BUGS.iter().any(|&bug| self.defects.has_bug(bug)) => {
                 self.handle_page(context, update, page)
@@ -185,6 +194,35 @@ impl InjectingClient {
 }
 
 impl Node for InjectingClient {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        if change.is_member && self.defects.has_bug(Bug::GrantSkipsBackfill) {
+            self.granted_notebooks.insert(change.notebook);
+        }
+        self.client.handle_access_change(context, change)
+    }
+
+    /// The correct client needs only the close that follows: it reconnects with backoff, and pushes again.
+    fn handle_error_response(
+        &mut self,
+        _context: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        if self.defects.has_bug(Bug::ErrorResponseDropsBatch)
+            && response.status == ErrorStatus::ServiceUnavailable
+        {
+            let subscriptions = self.client.subscriptions.iter_mut();
+            for subscription in subscriptions.filter(|other| other.retry_timer.is_some()) {
+                let outbox = &mut subscription.replica.state.outbox;
+                outbox.drain(..outbox.len().min(MAX_PAGE_LENGTH));
+            }
+        }
+        Ok(())
+    }
+
     #[inline]
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         if self.defects.has_any_bug() {

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::{
-    AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineError, EngineResult, Event,
-    ItemId, Node, NotebookId, SyncId,
+    AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineError,
+    EngineResult, Event, ItemId, Node, NotebookId, SyncId,
 };
 
 use self::connection::{Connection, HEARTBEAT_TIMER, RECONNECT_TIMER};
@@ -29,6 +29,7 @@ struct ReferenceClient {
     subscriptions: Vec<Subscription>,
     /// The edits to acknowledge as `Local` when their sync completes, oldest first.
     unsynced_edits: VecDeque<(SyncId, EditId)>,
+    defects: Defects,
 }
 
 impl ReferenceClient {
@@ -49,6 +50,7 @@ impl ReferenceClient {
             connection,
             subscriptions,
             unsynced_edits: VecDeque::new(),
+            defects,
         })
     }
 
@@ -103,7 +105,10 @@ impl ReferenceClient {
         match postcard::from_bytes(payload)? {
             BackendMessage::Heartbeat { head_sum } => self.handle_heartbeat(context, head_sum),
             BackendMessage::Update(update) => {
-                let index = self.find_index(update.notebook)?;
+                // An update may have been on its way when the client left its notebook.
+                let Ok(index) = self.find_index(update.notebook) else {
+                    return Ok(());
+                };
                 self.subscriptions[index].handle_update(context, &mut self.connection, update)
             }
         }
@@ -142,6 +147,23 @@ impl ReferenceClient {
 }
 
 impl Node for ReferenceClient {
+    /// The file of a notebook that the client leaves stays, and a later grant continues from it.
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        let notebook = change.notebook;
+        let index = (self.subscriptions).partition_point(|other| other.notebook < notebook);
+        if !change.is_member {
+            self.subscriptions.remove(index).finish_request(context);
+            return Ok(());
+        }
+        let subscription = Subscription::load(context, notebook, self.defects)?;
+        self.subscriptions.insert(index, subscription);
+        self.subscriptions[index].start_request(context, &mut self.connection)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         match event {
             Event::ConnectionOpened { connection, .. }

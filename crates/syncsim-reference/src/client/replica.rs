@@ -26,8 +26,12 @@ pub struct OutboxEntry {
 /// operations of `outbox`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
+    /// The backend's epoch to which `position` belongs.
+    pub epoch: u32,
     position: u64,
     pub outbox: VecDeque<OutboxEntry>,
+    /// The entries that have left `outbox`, oldest first. A restore of the backend may lose them.
+    confirmed: Vec<OutboxEntry>,
     document: Document,
 }
 
@@ -54,7 +58,10 @@ impl State {
                 while let Some((operation, _)) = reader.read_operation()? {
                     // The backend keeps the outbox's order, so only its first entry can come back.
                     match self.outbox.pop_front_if(|entry| entry.id == operation.id) {
-                        Some(entry) => confirmed_edits.push(entry.edit),
+                        Some(entry) => {
+                            confirmed_edits.push(entry.edit);
+                            self.confirmed.push(entry);
+                        }
                         None => self.document.apply_operation(&operation),
                     }
                     self.position += 1;
@@ -190,11 +197,37 @@ impl Replica {
         for entry in std::mem::take(&mut self.state.outbox) {
             if snapshot.versions.contains(entry.id) {
                 context.acknowledge_edit(entry.edit, AcknowledgementLevel::Backend);
+                self.state.confirmed.push(entry);
             } else {
                 context.assert_sometimes(sometimes::OUTBOX_REAPPLIED, true);
                 self.state.merge_local(entry)?;
             }
         }
+        self.write_snapshot(context)
+    }
+
+    /// Starts again from position 0 of a restored backend, with all own operations in the outbox. Those
+    /// that the backup has come back in its log, and the others are pushed again.
+    #[cold]
+    pub fn begin_epoch(&mut self, context: &mut Context<'_>, epoch: u32) -> EngineResult<()> {
+        context.log(format_args!("the backend was restored; epoch {epoch}"));
+        self.merge_records(context)?;
+        if !self.defects.has_bug(Bug::RestoreNotReuploaded) {
+            let previous = std::mem::take(&mut self.state);
+            for entry in previous.confirmed.into_iter().chain(previous.outbox) {
+                self.state.merge_local(entry)?;
+            }
+            self.cursor = 0;
+        }
+        self.state.epoch = epoch;
+        self.write_snapshot(context)
+    }
+
+    /// Moves the cursor to `position` without the operations before it, which only a bug does.
+    pub fn skip_to(&mut self, context: &mut Context<'_>, position: u64) -> EngineResult<()> {
+        self.merge_records(context)?;
+        self.cursor = self.cursor.max(position);
+        self.state.position = self.cursor;
         self.write_snapshot(context)
     }
 

@@ -1,5 +1,6 @@
 //! Keeps one replica in sync with the backend, with at most one request outstanding.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use syncsim::{Context, EngineResult, NotebookId, TimerId};
@@ -98,6 +99,16 @@ impl Subscription {
         connection: &mut Connection,
         update: Update<'_>,
     ) -> EngineResult<()> {
+        match update.epoch.cmp(&self.replica.state.epoch) {
+            Ordering::Less => return Ok(()),
+            Ordering::Equal => {}
+            Ordering::Greater => {
+                self.pending_pages.clear();
+                self.replica.begin_epoch(context, update.epoch)?;
+                self.finish_request(context);
+                return self.start_request(context, connection);
+            }
+        }
         match update.content {
             Content::Page(page) if self.pending_pages.contains_key(&page.start) => return Ok(()),
             Content::Page(page) if page.start > self.replica.get_cursor() => {
@@ -142,6 +153,7 @@ impl Subscription {
         let request = Request {
             notebook: self.notebook,
             id: self.request_id,
+            epoch: self.replica.state.epoch,
             cursor,
             operations: &operations,
         };

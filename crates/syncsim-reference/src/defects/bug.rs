@@ -20,6 +20,10 @@ pub enum Bug {
     DuplicateApplied,
     /// The echo of a note's creation undoes its local deletion, on all clients.
     EchoResurrectsNote,
+    /// A client takes a 503 response for a permanent rejection, and drops the batch that it has pushed.
+    ErrorResponseDropsBatch,
+    /// A client that is granted access starts at the head of the log, and gets only newer operations.
+    GrantSkipsBackfill,
     /// A client that is retrying a request or waiting for a missing page gets a late snapshot, in
     /// response to an earlier request, and discards the edit that it is syncing. This is rare.
     LateSnapshotDropsEdit,
@@ -30,6 +34,8 @@ pub enum Bug {
     MoveCycle,
     /// When a gap closes, a client applies only the first of the pages that waited for it.
     PendingUpdateStuck,
+    /// After a restore of the backend, clients keep their cursors and upload nothing again.
+    RestoreNotReuploaded,
     /// A client's retry timer survives the end of its connection.
     RetryAfterClose,
     /// After a retried push, a client treats every response as a reason to retry again.

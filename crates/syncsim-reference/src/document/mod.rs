@@ -1,8 +1,9 @@
-//! The CRDT of one notebook. Operations commute if each arrives once and after those that its
-//! author had seen, which the backend's log guarantees.
+//! The CRDT of one notebook. Operations commute if each arrives once, which the backend's log
+//! guarantees.
 
 mod note_index;
 mod text;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use syncsim::{EngineError, EngineResult, ItemId};
 
 use self::note_index::NoteIndex;
 use self::text::Text;
+use self::waiting::{Dependency, WaitingOperations};
 use crate::operation::{AuthorId, Change, Operation, OperationId};
 
 /// A value that the write with the greatest ID determines.
@@ -48,6 +50,7 @@ pub struct Document {
     notes: Vec<NoteState>,
     /// The greatest timestamp of any applied operation.
     timestamp: u32,
+    waiting: WaitingOperations,
 }
 
 impl Document {
@@ -104,9 +107,18 @@ impl Document {
         OperationId { timestamp, author }
     }
 
-    /// Does nothing to a note that is unknown.
     #[inline(always)]
     pub fn apply_operation(&mut self, operation: &Operation<'_>) {
+        if let Some(provided) = self.merge_operation(operation)
+            && !self.waiting.is_empty()
+        {
+            self.apply_waiting_operations(provided);
+        }
+    }
+
+    /// Applies `operation`, or makes it wait. Returns what it provides to other operations.
+    #[inline(always)]
+    fn merge_operation(&mut self, operation: &Operation<'_>) -> Option<Dependency> {
         let id = operation.id;
         self.timestamp = self.timestamp.max(id.timestamp);
         let index = match (
@@ -119,29 +131,62 @@ impl Document {
                 self.notes.insert(index, NoteState::default());
                 index
             }
-            (Err(_), _) => return,
+            (Err(_), _) => {
+                (self.waiting).insert(Dependency::Note(operation.note), operation);
+                return None;
+            }
         };
         let note = &mut self.notes[index];
         match &operation.change {
-            Change::Create { title } | Change::SetTitle(title) => {
+            Change::Create { title } => {
                 note.title.write_value(id, *title);
+                return Some(Dependency::Note(operation.note));
             }
+            Change::SetTitle(title) => note.title.write_value(id, *title),
             Change::SetDeleted(is_deleted) => {
                 note.is_deleted.write_value(id, *is_deleted);
                 (note.body, note.tags) = Default::default();
             }
             _ if note.is_deleted.value => {}
             Change::SetParent(parent) => note.parent.write_value(id, *parent),
-            Change::AddTag(tag) => note.tags.push((id, SmolStr::new(tag))),
-            Change::RemoveTag(additions) => note.tags.retain(|(id, _)| !additions.contains(id)),
+            Change::AddTag(tag) => {
+                note.tags.push((id, SmolStr::new(tag)));
+                return Some(Dependency::Operation(id));
+            }
+            Change::RemoveTag(additions) => {
+                for &addition in additions {
+                    match note.tags.iter().position(|tag| tag.0 == addition) {
+                        Some(index) => _ = note.tags.remove(index),
+                        None => {
+                            let change = Change::RemoveTag(vec![addition]);
+                            let removal = Operation {
+                                change,
+                                ..*operation
+                            };
+                            (self.waiting).insert(Dependency::Operation(addition), &removal);
+                        }
+                    }
+                }
+            }
             Change::Increment(amount) => note.counter = note.counter.wrapping_add(*amount),
-            Change::InsertText { anchor, text } => note.body.insert_text(id, *anchor, text),
+            Change::InsertText { anchor, text } => match note.body.insert_text(id, *anchor, text) {
+                None => return Some(Dependency::Operation(id)),
+                Some(missing) => (self.waiting).insert(Dependency::Operation(missing), operation),
+            },
             Change::DeleteText(ranges) => {
                 for &range in ranges {
-                    note.body.delete_range(range);
+                    if !note.body.delete_range(range) {
+                        let change = Change::DeleteText(vec![range]);
+                        let deletion = Operation {
+                            change,
+                            ..*operation
+                        };
+                        (self.waiting).insert(Dependency::Operation(range.insertion), &deletion);
+                    }
                 }
             }
         }
+        None
     }
 
     pub fn list_notes(&self) -> Vec<ItemId> {

@@ -88,14 +88,19 @@ impl Text {
         ranges
     }
 
-    /// Does nothing if `anchor` is unknown.
-    pub fn insert_text(&mut self, id: OperationId, anchor: Option<TextAnchor>, text: &[u8]) {
+    /// If `anchor` is unknown, it changes nothing and returns the insertion that it lacks.
+    pub fn insert_text(
+        &mut self,
+        id: OperationId,
+        anchor: Option<TextAnchor>,
+        text: &[u8],
+    ) -> Option<OperationId> {
         let mut position = Position::default();
         let mut remainder = None;
         if let Some(TextAnchor { insertion, offset }) = anchor {
             let previous_byte = offset.checked_sub(1);
             let Some(found) = previous_byte.and_then(|byte| self.find_span(insertion, byte)) else {
-                return;
+                return Some(insertion);
             };
             remainder = self.spans[found.index].split_off(offset);
             position = self.skip_span(found);
@@ -118,14 +123,16 @@ impl Text {
             self.spans.insert(position.index, span);
         }
         insert_slice(&mut self.content, position.offset, text);
+        None
     }
 
-    /// Deletes `range`, which concurrent edits may have split into several spans.
-    pub fn delete_range(&mut self, range: TextRange) {
+    /// Deletes `range`, which concurrent edits may have split into several spans. Returns false if it
+    /// is unknown.
+    pub fn delete_range(&mut self, range: TextRange) -> bool {
         let mut start = range.start;
         while start < range.end {
             let Some(found) = self.find_span(range.insertion, start) else {
-                return;
+                return false;
             };
             let position = self.isolate_range(found, start, range.end);
             let span = &mut self.spans[position.index];
@@ -134,6 +141,7 @@ impl Text {
                 .drain(position.offset..position.offset + length);
             start = span.end;
         }
+        true
     }
 
     /// Finds the span that holds the byte at `offset` of `insertion`. The search starts at the end,

@@ -204,6 +204,7 @@ impl Timeline {
                 current
             }
             TraceEvent::Digest { .. } | TraceEvent::Read { .. } => return 0,
+            TraceEvent::AccessChanged { .. } | TraceEvent::ErrorResponse { .. } => 0,
             event if !list_outage_changes(event).is_empty() => 0,
             TraceEvent::ConnectionClosed {
                 reason: Some(CloseReason::Reset | CloseReason::TimedOut),
@@ -275,6 +276,8 @@ impl Timeline {
             TraceEvent::Crashed
             | TraceEvent::Wiped
             | TraceEvent::Restored
+            | TraceEvent::AccessChanged { .. }
+            | TraceEvent::ErrorResponse { .. }
             | TraceEvent::FaultPoint { .. } => note("fault", EventText(&record.event).to_string()),
             TraceEvent::Started
             | TraceEvent::Suspended

@@ -54,7 +54,11 @@ fn renumber_notebooks(plan: &mut Plan) {
         .flat_map(|client| &mut client.notebooks)
         .for_each(renumber);
     for step in &mut plan.steps {
-        change_edit(step, |edit| renumber(&mut edit.notebook));
+        let action = step.action.as_kind_mut();
+        if let Some((_, mut notebook)) = action.find_membership() {
+            renumber(&mut notebook);
+            action.set_notebook(notebook);
+        }
     }
 }
 

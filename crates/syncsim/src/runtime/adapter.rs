@@ -8,8 +8,8 @@ use super::operation::{Call, OperationRunner};
 use super::spawn_checked;
 use crate::model::{Model, NotebookState};
 use crate::{
-    BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine, EngineOptions,
-    EngineResult, Event, ItemId, Node, NotebookId,
+    AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine,
+    EngineError, EngineOptions, EngineResult, ErrorResponse, Event, ItemId, Node, NotebookId,
 };
 
 /// The async counterpart of [`Engine`]. No future needs to be `Send`.
@@ -55,6 +55,15 @@ pub trait AsyncClient<M: Model>: 'static {
         id: EditId,
         edit: M::Edit,
     ) -> impl Future<Output = EngineResult<()>>;
+
+    /// Joins or leaves a notebook, in a task of its own; see [`Node::handle_access_change`]. A notebook
+    /// that the client joins may be read and edited as soon as this first waits.
+    fn change_access(&self, change: AccessChange) -> impl Future<Output = EngineResult<()>> {
+        std::future::ready(Err(EngineError::with_kind(
+            "unhandled_access_change",
+            format!("got {change:?}, but does not implement `AsyncClient::change_access`"),
+        )))
+    }
 
     /// Returns the visible notes or rows, in any order.
     fn list_items(&self, notebook: NotebookId) -> impl Future<Output = EngineResult<Vec<ItemId>>>;
@@ -111,7 +120,7 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
     ) -> EngineResult<Self::Client> {
         let slot = Rc::new(ClientSlot {
             client: OnceCell::new(),
-            waiting_edits: RefCell::default(),
+            waiting_calls: RefCell::default(),
         });
         let engine = Rc::clone(&self.0);
         let config = config.clone();
@@ -122,7 +131,7 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
             let client = Rc::new(engine.start_client(config).await?);
             super::with_context(|context| context.report_loading(false));
             task_slot.client.get_or_init(|| client);
-            task_slot.spawn_waiting_edits();
+            task_slot.spawn_waiting_calls();
             Ok(())
         })?;
         Ok(AsyncClientNode {
@@ -145,22 +154,33 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
     }
 }
 
-type WaitingEdit<M> = (NotebookId, EditId, <M as Model>::Edit);
+/// A call that is made in a task of its own.
+enum WaitingCall<M: Model> {
+    ApplyEdit(NotebookId, EditId, M::Edit),
+    ChangeAccess(AccessChange),
+}
 
 struct ClientSlot<E: AsyncEngine> {
     /// Empty until `start_client` completes.
     client: OnceCell<Rc<E::Client>>,
-    waiting_edits: RefCell<Vec<WaitingEdit<E::Model>>>,
+    waiting_calls: RefCell<Vec<WaitingCall<E::Model>>>,
 }
 
 impl<E: AsyncEngine> ClientSlot<E> {
-    fn spawn_waiting_edits(&self) {
+    fn spawn_waiting_calls(&self) {
         let Some(client) = self.client.get() else {
             return;
         };
-        for (notebook, id, edit) in self.waiting_edits.take() {
+        for call in self.waiting_calls.take() {
             let client = Rc::clone(client);
-            spawn_checked(async move { client.apply_edit(notebook, id, edit).await });
+            spawn_checked(async move {
+                match call {
+                    WaitingCall::ApplyEdit(notebook, id, edit) => {
+                        client.apply_edit(notebook, id, edit).await
+                    }
+                    WaitingCall::ChangeAccess(change) => client.change_access(change).await,
+                }
+            });
         }
     }
 }
@@ -173,6 +193,20 @@ pub struct AsyncClientNode<E: AsyncEngine> {
 }
 
 impl<E: AsyncEngine> AsyncClientNode<E> {
+    /// Makes `call` as soon as the client has started.
+    fn queue_call(
+        &self,
+        context: &mut Context<'_>,
+        call: WaitingCall<E::Model>,
+    ) -> EngineResult<()> {
+        let slot = Rc::clone(&self.slot);
+        slot.waiting_calls.borrow_mut().push(call);
+        self.node.run_task(context, async move {
+            slot.spawn_waiting_calls();
+            Ok(())
+        })
+    }
+
     fn run_read<T: Default + 'static>(
         &mut self,
         context: &mut Context<'_>,
@@ -190,6 +224,22 @@ impl<E: AsyncEngine> AsyncClientNode<E> {
 }
 
 impl<E: AsyncEngine> Node for AsyncClientNode<E> {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.queue_call(context, WaitingCall::ChangeAccess(change))
+    }
+
+    fn handle_error_response(
+        &mut self,
+        context: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        self.node.handle_error_response(context, response)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.node.handle_event(context, event)
     }
@@ -203,8 +253,7 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
         id: EditId,
         edit: &<E::Model as Model>::Edit,
     ) -> EngineResult<()> {
-        let slot = Rc::clone(&self.slot);
-        match slot.client.get().cloned() {
+        match self.slot.client.get().cloned() {
             None => context.report_queued_edit(id),
             Some(client) if E::Client::EDITS_MAY_WAIT => {
                 let edit = edit.clone();
@@ -215,11 +264,7 @@ impl<E: AsyncEngine> Client<E::Model> for AsyncClientNode<E> {
             }
             Some(_) => {}
         }
-        (slot.waiting_edits.borrow_mut()).push((notebook, id, edit.clone()));
-        self.node.run_task(context, async move {
-            slot.spawn_waiting_edits();
-            Ok(())
-        })
+        self.queue_call(context, WaitingCall::ApplyEdit(notebook, id, edit.clone()))
     }
 
     fn list_items(

@@ -2,7 +2,7 @@
 
 use super::reactor::{ConnectionState, Reactor, poll_reactor};
 use crate::ambient::{get_node_local, try_get_node_local, try_with_context, with_context};
-use crate::{CloseReason, ConnectionId, NodeId};
+use crate::{CloseReason, ConnectionId, ErrorStatus, NodeId};
 
 /// An open connection. Dropping it closes it. To send and receive in different tasks, share it in
 /// an `Rc` or `Arc`.
@@ -31,6 +31,13 @@ impl Connection {
             None => state.close_reason.map(Err),
         })
         .await
+    }
+
+    /// Returns the status with which a proxy has answered, once [`Self::receive`] has reported the close.
+    pub fn get_error_status(&self) -> Option<ErrorStatus> {
+        let reactor = get_node_local::<Reactor>();
+        let connections = reactor.connections.borrow();
+        connections.get(&self.id)?.error_status
     }
 
     async fn wait_for_state<T>(&self, get_value: impl Fn(&mut ConnectionState) -> Option<T>) -> T {

@@ -10,7 +10,7 @@ use std::task::{self, Poll, Wake, Waker};
 
 use super::reactor::Reactor;
 use crate::ambient::NodeScope;
-use crate::{Context, EngineError, EngineResult, Event, Node};
+use crate::{AccessChange, Context, EngineError, EngineResult, ErrorResponse, Event, Node};
 
 /// A handler that needs more polls than this has a task that never waits for an event.
 const MAX_POLL_COUNT: u32 = 1_000_000;
@@ -126,6 +126,25 @@ impl AsyncNode {
 }
 
 impl Node for AsyncNode {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.reactor.record_access_change(change);
+        (self.scope).enter(context, || self.executor.run_until_stalled())
+    }
+
+    /// The close that follows wakes the tasks.
+    fn handle_error_response(
+        &mut self,
+        _context: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        self.reactor.record_error_response(response);
+        Ok(())
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.reactor.record_event(event);
         (self.scope).enter(context, || self.executor.run_until_stalled())

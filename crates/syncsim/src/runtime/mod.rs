@@ -29,6 +29,7 @@
 //! Implement [`AsyncEngine`] and [`AsyncClient`], and pass [`AsyncAdapter`] to `define_main!`.
 //! There is no tokio runtime: [`tokio_calls`] lists what to call instead.
 
+mod access;
 mod adapter;
 mod connection;
 mod executor;
@@ -40,10 +41,11 @@ mod task;
 mod time;
 pub mod tokio_calls;
 
+pub use self::access::receive_access_change;
 pub use self::adapter::{AsyncAdapter, AsyncClient, AsyncClientNode, AsyncEngine};
 pub use self::connection::{Connection, accept, connect, wait_until_online};
 pub use self::executor::AsyncNode;
-pub use self::request::{RequestError, send_request, serve_requests};
+pub use self::request::{RequestError, send_proxied_request, send_request, serve_requests};
 pub use self::task::{JoinHandle, spawn, spawn_checked, yield_now};
 pub use self::time::{Sleep, TimedOut, sleep, sleep_named, timeout};
 pub use crate::ambient::with_context;

@@ -6,7 +6,10 @@ use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
 use crate::ambient::get_node_local;
-use crate::{CloseReason, ConnectionId, Event, NodeId, SyncId, TimerId};
+use crate::{
+    AccessChange, CloseReason, ConnectionId, ErrorResponse, ErrorStatus, Event, NodeId, SyncId,
+    TimerId,
+};
 
 /// The tasks that wait for one condition.
 #[derive(Default)]
@@ -31,6 +34,7 @@ impl Waiters {
 pub(super) struct ConnectionState {
     pub(super) was_opened: bool,
     pub(super) close_reason: Option<CloseReason>,
+    pub(super) error_status: Option<ErrorStatus>,
     pub(super) messages: VecDeque<Vec<u8>>,
     pub(super) waiters: Waiters,
 }
@@ -47,6 +51,8 @@ pub(super) struct Reactor {
     pub(super) running_syncs: RefCell<BTreeSet<SyncId>>,
     pub(super) sync_waiters: Waiters,
     pub(super) connectivity_waiters: Waiters,
+    pub(super) access_changes: RefCell<VecDeque<AccessChange>>,
+    pub(super) access_waiters: Waiters,
 }
 
 impl Reactor {
@@ -83,6 +89,17 @@ impl Reactor {
             }
             Event::ConnectivityChanged { .. } => self.connectivity_waiters.wake_all(),
         }
+    }
+
+    pub(super) fn record_access_change(&self, change: AccessChange) {
+        self.access_changes.borrow_mut().push_back(change);
+        self.access_waiters.wake_all();
+    }
+
+    pub(super) fn record_error_response(&self, response: ErrorResponse) {
+        self.update_connection(response.connection, |state| {
+            state.error_status = Some(response.status)
+        });
     }
 
     fn update_connection(&self, id: ConnectionId, update: impl FnOnce(&mut ConnectionState)) {

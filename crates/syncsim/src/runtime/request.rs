@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::{accept, connect, spawn_checked, timeout};
-use crate::{EngineResult, NodeId};
+use crate::{EngineResult, ErrorStatus, NodeId};
 
 /// Why [`send_request`] has no response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,18 +18,32 @@ pub enum RequestError {
 }
 
 /// Sends one request to a `peer` that runs [`serve_requests`], and waits up to `time_limit` for the
-/// response. The peer handles it at most once; nothing is retried.
+/// response. The peer handles it at most once; nothing is retried. A proxy's error response counts as
+/// [`RequestError::NoResponse`].
 pub async fn send_request(
     peer: NodeId,
     payload: &[u8],
     time_limit: Duration,
 ) -> Result<Vec<u8>, RequestError> {
+    let response = send_proxied_request(peer, payload, time_limit).await?;
+    response.map_err(|_| RequestError::NoResponse)
+}
+
+/// Like [`send_request`], but the inner error is the status with which a proxy has answered.
+pub async fn send_proxied_request(
+    peer: NodeId,
+    payload: &[u8],
+    time_limit: Duration,
+) -> Result<Result<Vec<u8>, ErrorStatus>, RequestError> {
     let mut error = RequestError::NotSent;
     let exchange = async {
         let connection = connect(peer).await.ok()?;
         connection.send(payload);
         error = RequestError::NoResponse;
-        connection.receive().await.ok()
+        match connection.receive().await {
+            Ok(response) => Some(Ok(response)),
+            Err(_) => connection.get_error_status().map(Err),
+        }
     };
     let response = timeout(time_limit, exchange).await;
     response.ok().flatten().ok_or(error)

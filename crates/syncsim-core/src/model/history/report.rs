@@ -139,6 +139,7 @@ impl<'a> Report<'a> {
             && earlier.disk_replacement_count == later.disk_replacement_count
             && earlier.requirement != Requirement::Rejected;
         earlier.client == later.client
+            && earlier.replica_generation == later.replica_generation
             && self.was_executed_before(first, second)
             && (earlier.start_count == later.start_count || is_on_disk)
     }
@@ -161,6 +162,7 @@ impl<'a> Report<'a> {
         let decided_at = first.acknowledged_backend_at.or(first.rejected_at);
         first.client == second.client
             && (first.start_count != second.start_count
+                || first.replica_generation != second.replica_generation
                 || decided_at.is_none_or(|time| time >= second.time))
     }
 
@@ -168,7 +170,7 @@ impl<'a> Report<'a> {
     pub fn has_same_process(&self, edit: EditId, other: EditId) -> bool {
         let get_process = |edit| {
             let record = self.ledger.get_record(edit)?;
-            Some((record.client, record.start_count))
+            Some((record.client, record.start_count, record.replica_generation))
         };
         get_process(edit) == get_process(other)
     }

@@ -309,6 +309,8 @@ mod tests {
                 is_queued: false,
                 rejected_at: None,
                 requirement: Requirement::Optional,
+                exemption: None,
+                replica_generation: 0,
             };
             log.record_edit::<NotebookModel>(&record, index, edit, &[]);
         }
@@ -320,6 +322,7 @@ mod tests {
             disk_replacement_count: 0,
             time: VirtualTime(0),
             edit_count: 2,
+            discarded_edit_count: 0,
             reachable_edit_count: 2,
         };
         let shown = Note {

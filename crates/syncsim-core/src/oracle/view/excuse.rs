@@ -60,10 +60,13 @@ impl ReadContext<'_> {
             })
     }
 
-    /// Returns true if the edit is rejected at any time, or may have been lost with its author.
+    /// Returns true if the edit is rejected at any time, may have been lost with its author, or may have
+    /// been discarded after a revocation or a restore of the backend.
     fn may_be_destroyed(&self, origin: Origin) -> bool {
         let record = &self.evidence.ledger.get_records()[origin.index as usize];
         match record.requirement {
+            _ if origin.index < self.reader.discarded_edit_count => true,
+            _ if record.exemption.is_some() => true,
             Requirement::Required => false,
             Requirement::Rejected => true,
             Requirement::Optional if record.process == self.reader.process => {

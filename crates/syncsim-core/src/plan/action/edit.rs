@@ -46,6 +46,14 @@ impl ActionKind for EditIntent {
         Fields::new(Some(&mut self.client), None)
     }
 
+    fn find_membership(&self) -> Option<(ClientId, NotebookId)> {
+        Some((self.client, self.notebook))
+    }
+
+    fn set_notebook(&mut self, notebook: NotebookId) {
+        self.notebook = notebook;
+    }
+
     fn write_description(&self, output: &mut Formatter<'_>, id: StepId) -> fmt::Result {
         let target = self
             .target

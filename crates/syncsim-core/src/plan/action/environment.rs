@@ -2,7 +2,8 @@
 
 use crate::contract::FaultKind;
 use crate::distribution::Distribution;
-use crate::id::NodeId;
+use crate::engine::ErrorStatus;
+use crate::id::{ClientId, NodeId, NotebookId};
 use crate::plan::parameters::{
     CrashTrigger, MessageFault, MessageSelector, NetworkCondition, UnsyncedWrites,
 };
@@ -67,6 +68,31 @@ pub trait Environment {
 
     /// Stops the processes of the device. They start after `downtime` from the backup of this step.
     fn restore_disk(&mut self, downtime: VirtualDuration);
+
+    /// Copies the data of all devices of the backend.
+    fn back_up_backend(&mut self);
+
+    /// Stops every service. They start after `downtime` from the backup of this step, or without one
+    /// from empty disks.
+    fn restore_backend(&mut self, downtime: VirtualDuration);
+
+    /// Excludes the client from `notebook` before the execution starts.
+    fn withhold_access(&mut self, notebook: NotebookId);
+
+    /// Excludes the client from `notebook`. Returns false if another step had done so.
+    fn revoke_access(&mut self, notebook: NotebookId) -> bool;
+
+    /// Ends one exclusion. Returns true after the last one, when the client becomes a member.
+    fn grant_access(&mut self, notebook: NotebookId) -> bool;
+
+    /// Makes the proxy follow all connections, which it must do from their first byte.
+    fn enable_proxy(&mut self);
+
+    /// Makes the proxy answer `client` with `status`. With `is_handled`, the backend gets each request.
+    fn begin_error_responses(&mut self, client: ClientId, status: ErrorStatus, is_handled: bool);
+
+    /// Ends the error responses of this step.
+    fn end_error_responses(&mut self);
 
     /// Returns whether a process has ever started on the device.
     fn has_device_started(&self) -> bool;

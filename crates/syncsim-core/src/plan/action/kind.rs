@@ -5,7 +5,7 @@ use std::fmt::{self, Formatter};
 use super::Action;
 use super::environment::Environment;
 use crate::contract::FaultKind;
-use crate::id::{ClientId, NodeId, StepId};
+use crate::id::{ClientId, NodeId, NotebookId, StepId};
 use crate::plan::limits::LimitError;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -52,6 +52,14 @@ pub trait ActionKind {
 
     /// Returns the fields that hold clients and periods.
     fn get_fields(&mut self) -> Fields<'_>;
+
+    /// Returns the membership that the action uses or changes. The plan must list it.
+    fn find_membership(&self) -> Option<(ClientId, NotebookId)> {
+        None
+    }
+
+    /// Sets the notebook of that membership, if the action has one.
+    fn set_notebook(&mut self, _notebook: NotebookId) {}
 
     /// Writes one line of technical English for the step `id`, without its time.
     fn write_description(&self, output: &mut Formatter<'_>, id: StepId) -> fmt::Result;

@@ -4,13 +4,16 @@
 //! Each kind is one module, with its fields, description, limits, effect and weaker forms. It
 //! implements [`ActionKind`] and has one line in `define_actions!`.
 
+mod backend_restore;
 mod clock_drift;
 mod clock_shift;
 mod connection_reset;
 mod crash;
 mod edit;
 mod environment;
+mod error_response;
 mod fault_point;
+mod grant;
 mod half_open_connection;
 mod kind;
 mod late_join;
@@ -19,6 +22,7 @@ mod network;
 mod offline;
 mod read;
 mod restore;
+mod revoke;
 mod suspension;
 mod sync_latency;
 mod values;
@@ -89,6 +93,10 @@ define_actions! {
     SyncLatency(sync_latency::SyncLatency),
     FaultPoint(fault_point::FaultPoint),
     Read(read::Read),
+    Grant(grant::Grant),
+    Revoke(revoke::Revoke),
+    RestoreBackend(backend_restore::RestoreBackend),
+    FailRequests(error_response::FailRequests),
 }
 
 impl Action {

@@ -3,11 +3,14 @@
 mod archive;
 mod conditions;
 mod connection;
+mod http_framing;
 mod message;
+mod proxy;
 mod stream;
 mod stream_end;
 mod table;
 
 pub(super) use self::conditions::Conditions;
 pub use self::conditions::PROMPT_LATENCY;
+pub(super) use self::proxy::{Proxy, ProxyRule};
 pub(super) use self::table::{Connections, End, EndState};

@@ -53,6 +53,12 @@ impl World {
         connection: ConnectionId,
         cause: Cause,
     ) {
+        // The proxy reads and discards the rest of a request that it has answered.
+        if self.proxy.has_failed(connection)
+            && self.connections[connection].ends[0].process == sender
+        {
+            return;
+        }
         let peer_end = self.get_ends(connection, sender).1;
         let peer = peer_end.process;
         if peer_end.state == EndState::Closed

@@ -3,6 +3,7 @@
 
 use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::Distribution;
+use syncsim_core::id::NodeId;
 use syncsim_core::plan::{Action, NetworkCondition, action};
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
@@ -28,6 +29,21 @@ impl Generator<'_> {
             &conditions,
             self.key.derive_named("network"),
         );
+        for client in self.list_clients() {
+            if let Some(class) = self.classes.find_class(client) {
+                let node = Some(client.into());
+                let key = self.key.derive_named("network").derive_named(&class.name);
+                for link in [(node, None), (Some(NodeId::Backend), node)] {
+                    self.add_link_conditions(
+                        VirtualTime::default(),
+                        None,
+                        link,
+                        &class.network,
+                        key,
+                    );
+                }
+            }
+        }
     }
 
     /// Adds a step on all links for each condition that `conditions` states.
@@ -38,11 +54,24 @@ impl Generator<'_> {
         conditions: &NetworkOverride,
         key: RandomKey,
     ) {
+        self.add_link_conditions(at, duration, (None, None), conditions, key);
+    }
+
+    /// Like `add_global_conditions`, for the links that match. `None` matches every node.
+    fn add_link_conditions(
+        &mut self,
+        at: VirtualTime,
+        duration: Option<VirtualDuration>,
+        (from, to): (Option<NodeId>, Option<NodeId>),
+        conditions: &NetworkOverride,
+        key: RandomKey,
+    ) {
         let network = &self.scenario.network;
         let draw_rate = |name, kind, rate: Option<&Distribution<Probability>>| {
             let probability = rate?.sample(key.derive_named(name));
-            // In a phase, a probability of 0 overrides the scenario's own.
-            let has_effect = probability > Probability::ZERO || duration.is_some();
+            // In a phase or a class, a probability of 0 overrides the scenario's own.
+            let has_effect =
+                probability > Probability::ZERO || duration.is_some() || from.is_some();
             (has_effect && self.features.is_fault_enabled(name, kind)).then_some(probability)
         };
         let reorder_rate = conditions.reorder_probability.as_ref();
@@ -83,8 +112,8 @@ impl Generator<'_> {
             self.add_step(
                 at,
                 Action::Network(action::Network {
-                    from: None,
-                    to: None,
+                    from,
+                    to,
                     duration,
                     condition,
                 }),

@@ -1,10 +1,13 @@
 //! How each kind of fault gets into a plan. Each has a [`FaultGenerator`] and one line in
 //! `register_faults!`.
 
+mod access;
+mod backend_restore;
 mod clock;
 mod conditions;
 mod connection_reset;
 mod crash;
+mod error_response;
 mod half_open_connection;
 mod late_join;
 mod message;
@@ -49,6 +52,9 @@ register_faults! {
     ClockOffset => clock::CLOCK_OFFSET,
     ClockDrift => clock::CLOCK_DRIFT,
     LateJoin => late_join::LATE_JOIN,
+    Grant => access::GRANT,
+    Revoke => access::REVOKE,
+    BackendRestore => backend_restore::BACKEND_RESTORE,
     Offline => offline::OFFLINE,
     Suspension => suspension::SUSPENSION,
     Wipe => wipe::WIPE,
@@ -62,6 +68,7 @@ register_faults! {
     MessageDuplication => message::MESSAGE_DUPLICATION,
     MessageReordering => message::MESSAGE_REORDERING,
     ClockJump => clock::CLOCK_JUMP,
+    ErrorResponse => error_response::ERROR_RESPONSE,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

@@ -15,6 +15,7 @@ pub(super) const OFFLINE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| {
         let connectivity = &scenario.connectivity;
         connectivity.offline_duration.is_some()
+            || (scenario.client_classes.iter()).any(|class| class.offline_duration.is_some())
             || !connectivity.outage_count.is_zero()
             || !connectivity.absence_count.is_zero()
             || !connectivity.reconnect_storm_count.is_zero()
@@ -34,16 +35,16 @@ const STORM_RECONNECT_WINDOW: Distribution<VirtualDuration> = Distribution::LogU
 );
 
 impl Generator<'_> {
-    fn get_silent_probability(&self) -> Probability {
+    fn get_silent_probability(&self, client: ClientId) -> Probability {
         if !self
             .features
             .is_fault_enabled("silent_offline", FaultKind::HalfOpenConnection)
         {
             return Probability::ZERO;
         }
-        self.scenario
-            .connectivity
-            .silent_probability
+        let class = self.classes.find_class(client);
+        (class.and_then(|class| class.silent_probability.as_ref()))
+            .unwrap_or(&self.scenario.connectivity.silent_probability)
             .sample(self.key.derive_named("silent_offline"))
     }
 
@@ -56,7 +57,7 @@ impl Generator<'_> {
     ) {
         let silent = key
             .derive_named("silent")
-            .draw_bool(self.get_silent_probability());
+            .draw_bool(self.get_silent_probability(client));
         self.add_step(
             at,
             Action::Offline(action::Offline {
@@ -70,22 +71,27 @@ impl Generator<'_> {
 
     /// Alternates each client between online and offline periods.
     fn add_offline_cycles(&mut self) {
-        let connectivity = &self.scenario.connectivity;
-        let (Some(online), Some(offline)) = (
-            &connectivity.online_duration,
-            &connectivity.offline_duration,
-        ) else {
-            return;
-        };
         if !self
             .features
             .is_fault_enabled("offline_cycles", FaultKind::Offline)
         {
             return;
         }
-        let samplers = [("online", online), ("offline", offline)]
-            .map(|(name, period)| (Sampler::new(period), self.features.draw_factor(name, 16)));
+        let connectivity = &self.scenario.connectivity;
         for client in self.list_clients() {
+            let class = self.classes.find_class(client);
+            let periods = match class.filter(|class| class.online_duration.is_some()) {
+                Some(class) => (&class.online_duration, &class.offline_duration),
+                None => (
+                    &connectivity.online_duration,
+                    &connectivity.offline_duration,
+                ),
+            };
+            let (Some(online), Some(offline)) = periods else {
+                continue;
+            };
+            let samplers = [("online", online), ("offline", offline)]
+                .map(|(name, period)| (Sampler::new(period), self.features.draw_factor(name, 16)));
             let key = self
                 .key
                 .derive_named("offline_cycles")

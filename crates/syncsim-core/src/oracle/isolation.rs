@@ -1,0 +1,166 @@
+//! The `isolation` oracle: no client receives a value of a notebook that it may not read.
+//!
+//! The harness does not know an engine's encoding. It searches the delivered bytes for the values that
+//! only one edit writes, such as `title-12`, and counts those that it finds for a member. So an
+//! encoding that hides them leaves the check untested.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::id::{ClientId, EditId, NotebookId};
+use crate::ledger::Ledger;
+use crate::membership::Memberships;
+use crate::plan::Plan;
+use crate::result::{Oracle, Violation, Witness};
+use crate::time::VirtualTime;
+
+/// A shorter value could occur in binary data by chance.
+const MIN_VALUE_BYTES: usize = 7;
+/// Only the end of a longer value is compared.
+pub(crate) const MAX_VALUE_BYTES: usize = 32;
+
+/// A hyphen and the digits that follow it.
+struct Suffix {
+    edit: EditId,
+    start: usize,
+    end: usize,
+}
+
+fn list_suffixes(bytes: &[u8]) -> impl Iterator<Item = Suffix> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let start = end + bytes[end..].iter().position(|&byte| byte == b'-')?;
+            end = start + 1;
+            let mut number = 0_u32;
+            while let Some(digit) = bytes.get(end).filter(|byte| byte.is_ascii_digit()) {
+                number = (number.saturating_mul(10)).saturating_add(u32::from(digit - b'0'));
+                end += 1;
+            }
+            if end > start + 1 {
+                let edit = EditId(number);
+                return Some(Suffix { edit, start, end });
+            }
+        }
+    })
+}
+
+/// The state against which a delivery is judged.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery<'a> {
+    pub receiver: ClientId,
+    pub time: VirtualTime,
+    pub ledger: &'a Ledger,
+    pub memberships: &'a Memberships,
+}
+
+pub(crate) struct IsolationOracle {
+    /// The notebooks that the plan lists for each client that lacks any, ascending.
+    partial_members: BTreeMap<ClientId, Vec<NotebookId>>,
+    /// By the ID of the edit that first wrote them.
+    values: Vec<Vec<Box<[u8]>>>,
+    /// The values of other authors that were found in deliveries.
+    pub found_value_count: u64,
+    /// The first one. It is reported after the oracles that judge the final state.
+    pub violation: Option<Box<Violation>>,
+}
+
+impl IsolationOracle {
+    pub fn new(plan: &Plan) -> Self {
+        let notebooks: BTreeSet<_> = (plan.clients.iter())
+            .flat_map(|client| &client.notebooks)
+            .collect();
+        let partial_members = (plan.clients.iter())
+            .filter(|client| client.notebooks.len() < notebooks.len())
+            .map(|client| (client.id, client.notebooks.clone()));
+        Self {
+            partial_members: partial_members.collect(),
+            values: Vec::new(),
+            found_value_count: 0,
+            violation: None,
+        }
+    }
+
+    /// Records the values in `json`, the encoding of `edit`, that end with its ID.
+    pub fn record_edit(&mut self, edit: EditId, json: &[u8]) {
+        for suffix in list_suffixes(json).filter(|suffix| suffix.edit == edit) {
+            let word = json[..suffix.start].iter().rev();
+            let word_length = word.take_while(|byte| byte.is_ascii_alphabetic()).count();
+            let length = (word_length + suffix.end - suffix.start).min(MAX_VALUE_BYTES);
+            if length >= MIN_VALUE_BYTES {
+                let index = edit.0 as usize;
+                (self.values).resize(self.values.len().max(index + 1), Vec::new());
+                self.values[index].push(json[suffix.end - length..suffix.end].into());
+            }
+        }
+    }
+
+    /// Judges `bytes`, which a client has received.
+    pub fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
+        if bytes.len() < MIN_VALUE_BYTES
+            || self.violation.is_some()
+            || !self.partial_members.contains_key(&delivery.receiver)
+                && !delivery.memberships.has_exclusion(delivery.receiver)
+        {
+            return;
+        }
+        for Suffix { edit, end, .. } in list_suffixes(bytes) {
+            let mut values = self.values.get(edit.0 as usize).into_iter().flatten();
+            let Some(value) = values.find(|value| bytes[..end].ends_with(value)) else {
+                continue;
+            };
+            self.found_value_count += 1;
+            if !self.is_readable(delivery, edit) && !self.is_ambiguous(delivery, value) {
+                self.violation = Some(create_violation(delivery, edit, value));
+                return;
+            }
+        }
+    }
+
+    /// Returns true if the receiver made `edit`, or has been a member of its notebook since.
+    fn is_readable(&self, delivery: Delivery<'_>, edit: EditId) -> bool {
+        let index = (delivery.ledger.find_index(edit)).expect("a recorded edit is in the ledger");
+        let record = &delivery.ledger.get_records()[index];
+        let notebooks = self.partial_members.get(&delivery.receiver);
+        let is_listed = notebooks.is_none_or(|list| list.binary_search(&record.notebook).is_ok());
+        let membership = (delivery.memberships).get_membership(delivery.receiver, record.notebook);
+        record.client == delivery.receiver
+            || is_listed
+                && (!membership.is_excluded() || index < membership.revoked_edit_count as usize)
+    }
+
+    /// Returns true if `value` may be a readable value that is cut off, or that a digit follows.
+    fn is_ambiguous(&self, delivery: Delivery<'_>, value: &[u8]) -> bool {
+        (0..).zip(&self.values).any(|(id, others)| {
+            (others.iter()).any(|other| other.starts_with(value) || value.starts_with(other))
+                && self.is_readable(delivery, EditId(id))
+        }) || self.may_extend_short_value(delivery, value)
+    }
+
+    /// Values below [`MIN_VALUE_BYTES`] are not recorded, so any readable edit may have written one.
+    fn may_extend_short_value(&self, delivery: Delivery<'_>, value: &[u8]) -> bool {
+        let mut suffixes = (1..MIN_VALUE_BYTES).flat_map(|length| list_suffixes(&value[..length]));
+        suffixes.any(|Suffix { edit, .. }| {
+            delivery.ledger.get_record(edit).is_some() && self.is_readable(delivery, edit)
+        })
+    }
+}
+
+fn create_violation(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {
+    let record = (delivery.ledger.get_record(edit)).expect("a recorded edit is in the ledger");
+    let message = format!(
+        "{} received the value {:?} of {edit} at {}, although it has been no member of {} since that edit",
+        delivery.receiver,
+        String::from_utf8_lossy(value),
+        delivery.time,
+        record.notebook
+    );
+    let mut violation = Violation::new(Oracle::Isolation, "leaked_value", message);
+    violation.witness = Witness {
+        edit: Some(edit),
+        notebook: Some(record.notebook),
+        item: None,
+        clients: vec![delivery.receiver, record.client],
+    };
+    violation.details.push(record.describe_history());
+    violation
+}

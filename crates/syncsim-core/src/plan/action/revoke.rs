@@ -1,0 +1,90 @@
+//! A client that loses its access to a notebook.
+
+use std::fmt::{self, Formatter};
+
+use serde::{Deserialize, Serialize};
+
+use super::Action;
+use super::environment::Environment;
+use super::kind::{ActionKind, Fields, WeakerFault};
+use crate::contract::FaultKind;
+use crate::id::{ClientId, NodeId, NotebookId, StepId};
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// The client stops being a member of one of its notebooks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "Action::revoke", deny_unknown_fields)]
+pub struct Revoke {
+    /// The former member.
+    pub client: ClientId,
+    /// One of the notebooks that the plan lists for `client`.
+    pub notebook: NotebookId,
+    /// The time until it is granted access again, unless the barrier is earlier. With `None` it is
+    /// no member at the barrier.
+    pub duration: Option<VirtualDuration>,
+}
+
+impl ActionKind for Revoke {
+    fn get_name(&self) -> &'static str {
+        "revoke"
+    }
+
+    fn find_node(&self) -> Option<NodeId> {
+        Some(self.client.into())
+    }
+
+    fn get_fields(&mut self) -> Fields<'_> {
+        Fields::new(Some(&mut self.client), self.duration.as_mut())
+    }
+
+    fn find_membership(&self) -> Option<(ClientId, NotebookId)> {
+        Some((self.client, self.notebook))
+    }
+
+    fn set_notebook(&mut self, notebook: NotebookId) {
+        self.notebook = notebook;
+    }
+
+    fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
+        write!(output, "{} loses access to {}", self.client, self.notebook)?;
+        match self.duration {
+            Some(duration) => write!(output, ", and is granted it again after {duration}"),
+            None => Ok(()),
+        }
+    }
+
+    fn begin(&self, environment: &mut dyn Environment) {
+        let has_changed = environment.revoke_access(self.notebook);
+        environment.count_fault(FaultKind::Revoke, has_changed.into());
+        if let Some(duration) = self.duration {
+            environment.schedule_end(duration);
+        }
+    }
+
+    fn end(&self, environment: &mut dyn Environment) {
+        let has_changed = environment.grant_access(self.notebook);
+        environment.count_fault(FaultKind::Grant, has_changed.into());
+    }
+
+    fn restarts_process(&self) -> bool {
+        false
+    }
+
+    fn list_simpler_actions(&self) -> Vec<Action> {
+        let duration = None;
+        let permanent = self.duration.map(|_| Self { duration, ..*self }.into());
+        permanent.into_iter().collect()
+    }
+
+    fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {
+        let weaker = super::Grant {
+            client: self.client,
+            notebook: self.notebook,
+        };
+        Some(WeakerFault {
+            kind: FaultKind::Grant,
+            at: at + self.duration?,
+            action: weaker.into(),
+        })
+    }
+}

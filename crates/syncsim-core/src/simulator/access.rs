@@ -1,0 +1,187 @@
+//! Telling the processes of grants and revocations.
+//!
+//! The backend learns of a change at once, and a client's device when it is next online. A running
+//! process then gets an input, and any other finds the result in the configuration of its next start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::context::Context;
+use super::pending::{Cause, Input};
+use super::simulation::{Abort, Simulation};
+use super::world::World;
+use crate::engine::{AccessChange, Engine};
+use crate::id::{ClientId, NodeId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::membership::Memberships;
+use crate::trace::{Handler, TraceEvent};
+
+#[derive(Default)]
+pub(super) struct AccessState {
+    pub(super) memberships: Memberships,
+    /// The changes of each offline client, in their order.
+    undelivered_changes: BTreeMap<ClientId, Vec<AccessChange>>,
+    /// The exclusions that the device of each client has learned of.
+    device_exclusions: BTreeSet<(ClientId, NotebookId)>,
+    /// The exclusions that the engine of each process has learned of since its start.
+    process_exclusions: BTreeSet<(ProcessIndex, NotebookId)>,
+    /// The changes that an [`Input::AccessChanged`] refers to.
+    delivered_changes: Vec<AccessChange>,
+}
+
+impl AccessState {
+    /// Returns false if the engine of `process` knows that it is no member of `notebook`.
+    #[inline]
+    pub(super) fn is_accessible(&self, process: ProcessIndex, notebook: NotebookId) -> bool {
+        !self.process_exclusions.contains(&(process, notebook))
+    }
+
+    /// Excludes `client` before any process has started.
+    pub(super) fn withhold_access(&mut self, client: ClientId, notebook: NotebookId) {
+        self.memberships.begin_exclusion(client, notebook, 0);
+        self.device_exclusions.insert((client, notebook));
+    }
+
+    /// Gives `process`, which is starting, the knowledge of its device about `notebooks`.
+    fn record_start(&mut self, process: ProcessIndex, client: ClientId, notebooks: &[NotebookId]) {
+        for &notebook in notebooks {
+            let is_excluded = self.device_exclusions.contains(&(client, notebook));
+            update_set(
+                &mut self.process_exclusions,
+                (process, notebook),
+                is_excluded,
+            );
+        }
+    }
+}
+
+fn update_set<T: Ord>(set: &mut BTreeSet<T>, element: T, is_contained: bool) {
+    if is_contained {
+        set.insert(element);
+    } else {
+        set.remove(&element);
+    }
+}
+
+impl World {
+    /// Begins or ends one exclusion. Returns true if that changes the members.
+    pub(super) fn change_access(&mut self, change: AccessChange, cause: Cause) -> bool {
+        let AccessChange {
+            client, notebook, ..
+        } = change;
+        let memberships = &mut self.access.memberships;
+        let has_changed = match change.is_member {
+            true => memberships.end_exclusion(client, notebook),
+            false => memberships.begin_exclusion(client, notebook, self.activity.get_edit_count()),
+        };
+        if has_changed {
+            self.notify_processes(NodeId::Backend, change, cause);
+            let changes = self.access.undelivered_changes.entry(client).or_default();
+            changes.push(change);
+            self.deliver_access_changes(self.table.get_main_process(client.into()), cause);
+        }
+        has_changed
+    }
+
+    /// Tells the device of `process` the changes that it has missed, if it is online.
+    pub(super) fn deliver_access_changes(&mut self, process: ProcessIndex, cause: Cause) {
+        let NodeId::Client(client) = self.get_node_id(process) else {
+            return;
+        };
+        if !self.get_device(process).is_online() {
+            return;
+        }
+        let access = &mut self.access;
+        let changes = access.undelivered_changes.remove(&client);
+        for (index, change) in (0..).zip(changes.unwrap_or_default()) {
+            let exclusion = (client, change.notebook);
+            let access = &mut self.access;
+            update_set(&mut access.device_exclusions, exclusion, !change.is_member);
+            if !change.is_member {
+                let edit_count = self.activity.get_edit_count();
+                (access.memberships).record_discard(client, change.notebook, edit_count);
+            }
+            self.notify_processes(client.into(), change, cause.derive(index));
+        }
+    }
+
+    /// Queues `change` for the running processes of `node`, ahead of whatever is sent from now on.
+    fn notify_processes(&mut self, node: NodeId, change: AccessChange, cause: Cause) {
+        let change_index = self.access.delivered_changes.len() as u32;
+        self.access.delivered_changes.push(change);
+        for &process in self.table.clone().list_node_processes(node) {
+            let state = &mut self.processes[process];
+            if state.is_running() {
+                let input = Input::AccessChanged {
+                    start_count: state.get_start_count(),
+                    change_index,
+                };
+                let key = cause.key.derive_named("access").derive(state.get_number());
+                self.schedule_input(self.now, process, Cause::from_key(key), input);
+            }
+        }
+    }
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Returns the current members of every notebook of the plan.
+    pub(super) fn list_members(&self) -> BTreeMap<NotebookId, Vec<ClientId>> {
+        let memberships = &self.world.access.memberships;
+        let mut members = self.groups.clone();
+        for (&notebook, clients) in &mut members {
+            clients.retain(|&client| !memberships.get_membership(client, notebook).is_excluded());
+        }
+        members
+    }
+
+    /// Returns the notebooks of which the running `process` takes itself for a member.
+    pub(super) fn list_accessible_notebooks(&self, process: ProcessIndex) -> Vec<NotebookId> {
+        let mut notebooks = self.list_notebooks(self.world.get_client_id(process));
+        notebooks.retain(|&notebook| self.world.access.is_accessible(process, notebook));
+        notebooks
+    }
+
+    /// Returns the notebooks with which `process` starts.
+    pub(super) fn load_accessible_notebooks(&mut self, process: ProcessIndex) -> Vec<NotebookId> {
+        let client = self.world.get_client_id(process);
+        let notebooks = self.list_notebooks(client);
+        self.world.access.record_start(process, client, &notebooks);
+        self.list_accessible_notebooks(process)
+    }
+
+    #[cold]
+    pub(super) fn handle_access_change(
+        &mut self,
+        process: ProcessIndex,
+        change_index: u32,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let change = world.access.delivered_changes[change_index as usize];
+        let AccessChange {
+            client,
+            notebook,
+            is_member,
+        } = change;
+        if world.get_node_id(process) != NodeId::Backend {
+            let access = &mut world.access;
+            update_set(
+                &mut access.process_exclusions,
+                (process, notebook),
+                !is_member,
+            );
+            if !is_member {
+                let edit_count = world.activity.get_edit_count();
+                (access.memberships).record_discard(client, notebook, edit_count);
+            }
+        }
+        let input = u64::from(client.0) << 33 | u64::from(notebook.0) << 1 | u64::from(is_member);
+        world.enter_handler(process, Handler::AccessChanged, cause, input);
+        world.record_trace(process, || TraceEvent::AccessChanged {
+            client,
+            notebook,
+            is_member,
+        });
+        let result = self.instances[process].handle_access_change(&mut Context { world }, change);
+        self.finish_handler(result)
+    }
+}

@@ -1,0 +1,103 @@
+//! Backing up and restoring all devices of the backend at once.
+
+use std::collections::BTreeMap;
+
+use super::context::Context;
+use super::pending::Cause;
+use super::storage::Disk;
+use super::world::World;
+use crate::contract::FaultKind;
+use crate::id::{NodeId, StepId};
+use crate::index::ProcessIndex;
+use crate::oracle::exemption::BackendRestore;
+use crate::plan::UnsyncedWrites;
+use crate::time::{VirtualDuration, VirtualTime};
+use crate::trace::TraceEvent;
+
+struct Backup {
+    time: VirtualTime,
+    /// In the order of [`World::list_backend_devices`].
+    disks: Vec<Disk>,
+}
+
+#[derive(Default)]
+pub(super) struct BackendBackups {
+    /// By the step that will restore them.
+    backups: BTreeMap<StepId, Backup>,
+    /// In their order.
+    pub(super) restores: Vec<BackendRestore>,
+}
+
+impl World {
+    /// Returns the first process of each device of the backend.
+    fn list_backend_devices(&self) -> Vec<ProcessIndex> {
+        let services = self.table.list_node_processes(NodeId::Backend).iter();
+        let is_first = |&service: &_| self.table.list_device_processes(service)[0] == service;
+        services.copied().filter(is_first).collect()
+    }
+
+    pub(super) fn back_up_backend(&mut self, step: StepId, cause: Cause) {
+        // A backend that need not survive a crash need not sync what it acknowledges.
+        let unsynced_writes =
+            match (self.contract.survived_faults).contains(&FaultKind::BackendCrash) {
+                true => UnsyncedWrites::Lose,
+                false => UnsyncedWrites::Keep,
+            };
+        let copy_disk = |service| {
+            let mut disk = self.get_device(service).disk.clone();
+            disk.crash(unsynced_writes, cause.key);
+            disk
+        };
+        let backup = Backup {
+            time: self.now,
+            disks: Vec::from_iter(self.list_backend_devices().into_iter().map(copy_disk)),
+        };
+        self.backend_backups.backups.insert(step, backup);
+    }
+
+    /// Stops every service. They start after `downtime` from the backup of `step`, or without one from
+    /// empty disks.
+    pub(super) fn restore_backend(
+        &mut self,
+        step: StepId,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
+        let backup = self.backend_backups.backups.remove(&step);
+        let backup_time = backup.as_ref().map(|backup| backup.time);
+        let mut disks = backup.into_iter().flat_map(|backup| backup.disks);
+        for (index, service) in (0..).zip(self.list_backend_devices()) {
+            let disk = disks.next().unwrap_or_else(Disk::new);
+            self.replace_disk(service, disk, downtime, cause.derive(index));
+            self.record_trace(service, || match backup_time {
+                Some(_) => TraceEvent::Restored,
+                None => TraceEvent::Wiped,
+            });
+        }
+        self.backend_backups.restores.push(BackendRestore {
+            backup_time,
+            edit_count: self.activity.get_edit_count(),
+        });
+    }
+
+    /// Returns the number of edits made before the latest restore, or 0.
+    #[inline]
+    pub(super) fn get_restored_edit_count(&self) -> u32 {
+        let latest = self.backend_backups.restores.last();
+        latest.map_or(0, |restore| restore.edit_count)
+    }
+}
+
+/// Restores of the backend.
+impl Context<'_> {
+    /// Returns how often the backend has been restored, and 0 on a client.
+    ///
+    /// It stands for an epoch that an operator raises with each restore. An engine whose backend gets
+    /// no such value must detect a restore from its data.
+    pub fn get_restore_count(&self) -> u32 {
+        match self.get_node_id() {
+            NodeId::Backend => self.world.backend_backups.restores.len() as u32,
+            NodeId::Client(_) => 0,
+        }
+    }
+}

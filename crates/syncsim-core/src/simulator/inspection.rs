@@ -1,0 +1,127 @@
+//! What sees a message or a segment just before its receiver does: the proxy, and the `isolation`
+//! oracle.
+
+use std::collections::BTreeMap;
+
+use super::context::Context;
+use super::network::EndState;
+use super::payloads::PayloadId;
+use super::pending::Cause;
+use super::simulation::{Abort, Simulation};
+use super::world::World;
+use crate::contract::Check;
+use crate::engine::stream::{StreamEvent, StreamId};
+use crate::engine::{ConnectionId, Engine, ErrorResponse, ErrorStatus};
+use crate::id::{MessageKey, NodeId};
+use crate::index::ProcessIndex;
+use crate::oracle::isolation::{Delivery, IsolationOracle, MAX_VALUE_BYTES};
+use crate::result::{Coverage, Violation};
+use crate::trace::{DropCause, Handler, TraceEvent};
+
+pub(super) struct IsolationState {
+    pub(super) oracle: IsolationOracle,
+    /// The last bytes that each end of a stream has received, because a segment may end within a value.
+    stream_tails: BTreeMap<(ConnectionId, ProcessIndex), Vec<u8>>,
+}
+
+impl From<IsolationOracle> for IsolationState {
+    fn from(oracle: IsolationOracle) -> Self {
+        Self {
+            oracle,
+            stream_tails: BTreeMap::new(),
+        }
+    }
+}
+
+impl World {
+    /// Returns false if `payload` has been dropped.
+    #[inline(always)]
+    pub(super) fn inspect_delivery(
+        &mut self,
+        receiver: ProcessIndex,
+        connection: ConnectionId,
+        payload: PayloadId,
+        cause: Cause,
+    ) -> bool {
+        if self.proxy.is_enabled && !self.pass_proxy(receiver, connection, payload, cause) {
+            let sender = self.get_ends(connection, receiver).1.process;
+            let message = MessageKey(cause.key.0);
+            self.drop_message(sender, receiver, message, payload, DropCause::Fault);
+            return false;
+        }
+        if self.isolation.is_some() {
+            self.check_isolation(receiver, connection, payload);
+        }
+        true
+    }
+
+    fn check_isolation(
+        &mut self,
+        receiver: ProcessIndex,
+        connection: ConnectionId,
+        payload: PayloadId,
+    ) {
+        let end = self.connections[connection].get_ends(receiver).0;
+        let (Some(state), NodeId::Client(client), EndState::Open) =
+            (&mut self.isolation, end.node, end.state)
+        else {
+            return;
+        };
+        let delivery = Delivery {
+            receiver: client,
+            time: self.now,
+            ledger: &self.ledger,
+            memberships: &self.access.memberships,
+        };
+        let bytes = self.payloads.get(&payload);
+        if end.stream.is_none() {
+            return state.oracle.check_delivery(delivery, bytes);
+        }
+        let tail = (state.stream_tails.entry((connection, receiver))).or_default();
+        let received = [tail, bytes].concat();
+        state.oracle.check_delivery(delivery, &received);
+        *tail = received[received.len().saturating_sub(MAX_VALUE_BYTES)..].to_vec();
+    }
+
+    /// Returns the result of the `isolation` oracle for all deliveries so far.
+    pub(super) fn finish_isolation(&mut self) -> Result<(), Box<Violation>> {
+        let Some(IsolationState { oracle, .. }) = self.isolation.take() else {
+            return Ok(());
+        };
+        let coverage: &mut Coverage = &mut self.counters.coverage;
+        coverage.count_check(&self.contract, Check::Isolation, oracle.found_value_count);
+        oracle.violation.map_or(Ok(()), Err)
+    }
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Gives a client the proxy's response: on a stream as bytes, and otherwise as an event.
+    #[cold]
+    pub(super) fn handle_error_response(
+        &mut self,
+        process: ProcessIndex,
+        connection: ConnectionId,
+        status: ErrorStatus,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let world = &mut self.world;
+        if world.get_ends(connection, process).0.state != EndState::Open {
+            return Ok(());
+        }
+        let input = u64::from(connection.0) << 16 | u64::from(status.get_code());
+        world.enter_handler(process, Handler::ErrorResponse, cause, input);
+        world.record_trace(process, || TraceEvent::ErrorResponse { connection, status });
+        let instance = &mut self.instances[process];
+        let result = if world.is_stream(connection) {
+            let bytes = world.proxy.encode_response(connection, status);
+            let end = world.get_ends(connection, process).0;
+            end.get_stream_mut().received.extend(bytes);
+            let stream = StreamId(connection);
+            instance.handle_stream_event(&mut Context { world }, StreamEvent::Readable { stream })
+        } else {
+            let response = ErrorResponse { connection, status };
+            instance.handle_error_response(&mut Context { world }, response)
+        };
+        self.finish_handler(result)
+    }
+}

@@ -1,0 +1,157 @@
+//! Grants and revocations.
+//!
+//! The author of a notebook's first edit is its owner and always a member. It also makes the edits
+//! that another client would make while it knows that it is none, so that no edit is skipped.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use syncsim_core::contract::FaultKind;
+use syncsim_core::id::{ClientId, NotebookId};
+use syncsim_core::plan::{Action, action};
+use syncsim_core::random::RandomKey;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
+
+use super::FaultGenerator;
+use crate::generator::Generator;
+use crate::generator::moments::EditMoment;
+
+pub(super) const GRANT: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| !scenario.access.grant_count.is_zero(),
+    add_initial_steps: Some(|generator| generator.add_grants()),
+    add_aimed_steps: None,
+};
+
+pub(super) const REVOKE: FaultGenerator = FaultGenerator {
+    is_stated: |scenario| !scenario.access.revoke_count.is_zero(),
+    add_initial_steps: Some(|generator| generator.add_revocations()),
+    add_aimed_steps: None,
+};
+
+type Owners = BTreeMap<NotebookId, ClientId>;
+/// The periods in which a client knows that it is no member of a notebook.
+type Exclusions = BTreeMap<(ClientId, NotebookId), Vec<RangeInclusive<VirtualTime>>>;
+
+impl Generator<'_> {
+    fn add_grants(&mut self) {
+        let count = &self.scenario.access.grant_count;
+        let mut owners = None;
+        let mut exclusions = Exclusions::new();
+        for key in self.draw_fault_keys("grants", FaultKind::Grant, count) {
+            let owners = owners.get_or_insert_with(|| self.find_owners());
+            let Some(edit) = self.draw_member_edit(owners, key) else {
+                continue;
+            };
+            let EditMoment {
+                client, notebook, ..
+            } = edit;
+            if exclusions.contains_key(&(client, notebook)) {
+                continue;
+            }
+            let at = self.draw_change_time(edit, key);
+            self.add_step(at, action::Grant { client, notebook }.into());
+            self.moments.record_return(at, client);
+            exclusions.insert((client, notebook), vec![VirtualTime::default()..=at]);
+        }
+        if let Some(owners) = owners {
+            self.reassign_edits(&owners, &exclusions);
+        }
+    }
+
+    fn add_revocations(&mut self) {
+        let count = &self.scenario.access.revoke_count;
+        let mut owners = None;
+        let mut exclusions = Exclusions::new();
+        for key in self.draw_fault_keys("revocations", FaultKind::Revoke, count) {
+            let owners = owners.get_or_insert_with(|| self.find_owners());
+            let Some(edit) = self.draw_member_edit(owners, key) else {
+                continue;
+            };
+            let (at, known_at) = self.add_unaware_period(edit, key).unwrap_or_else(|| {
+                let at = self.draw_change_time(edit, key);
+                (at, at)
+            });
+            let revoke = action::Revoke {
+                client: edit.client,
+                notebook: edit.notebook,
+                duration: self.draw_revocation_duration(key),
+            };
+            self.add_step(at, revoke.into());
+            let end = revoke.duration.map_or(self.end, |duration| at + duration);
+            self.moments.record_return(end, edit.client);
+            let periods = exclusions.entry((edit.client, edit.notebook)).or_default();
+            periods.push(known_at..=end);
+        }
+        if let Some(owners) = owners {
+            self.reassign_edits(&owners, &exclusions);
+        }
+    }
+
+    /// Half of the aimed revocations come just before `edit`, with its author offline, so that it
+    /// edits without access. Returns the time of such a revocation, and that of the author's return.
+    fn add_unaware_period(
+        &mut self,
+        edit: EditMoment,
+        key: RandomKey,
+    ) -> Option<(VirtualTime, VirtualTime)> {
+        let key = key.derive_named("unaware");
+        if !self.features.is_fault_allowed(FaultKind::Offline)
+            || !self.moments.draw_is_aimed(key)
+            || key.derive(0).draw_below(2) == 0
+        {
+            return None;
+        }
+        let lead_time = self.moments.draw_reaction_delay(key);
+        let start = VirtualTime(edit.time.0.saturating_sub(lead_time.0));
+        let end = edit.time + self.draw_outage_duration(key);
+        self.add_offline_period(start, edit.client, end - start, key);
+        Some((edit.time, end))
+    }
+
+    fn draw_revocation_duration(&self, key: RandomKey) -> Option<VirtualDuration> {
+        let access = &self.scenario.access;
+        let probability = (access.regrant_probability).sample(self.key.derive_named("regrants"));
+        let is_temporary = self.features.is_fault_allowed(FaultKind::Grant)
+            && key.derive_named("regrant").draw_bool(probability);
+        is_temporary.then(|| (access.revocation_duration).sample(key.derive_named("duration")))
+    }
+
+    /// An aimed change happens while `edit` is on its way.
+    fn draw_change_time(&self, edit: EditMoment, key: RandomKey) -> VirtualTime {
+        match self.moments.draw_is_aimed(key.derive_named("aimed")) {
+            true => (edit.time + self.moments.draw_reaction_delay(key)).min(self.end),
+            false => self.draw_time(key),
+        }
+    }
+
+    /// Returns an edit, with another member in place of an author that owns the notebook.
+    fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> Option<EditMoment> {
+        let edit = self.moments.draw_edit(key);
+        let owner = owners[&edit.notebook];
+        let client = match edit.client == owner {
+            true => self.moments.draw_peer(owner, edit.notebook, key),
+            false => edit.client,
+        };
+        (client != owner).then_some(EditMoment { client, ..edit })
+    }
+
+    fn find_owners(&self) -> Owners {
+        let mut owners = Owners::new();
+        for edit in self.steps.iter().filter_map(|step| step.action.get_edit()) {
+            owners.entry(edit.notebook).or_insert(edit.client);
+        }
+        owners
+    }
+
+    fn reassign_edits(&mut self, owners: &Owners, exclusions: &Exclusions) {
+        for step in &mut self.steps {
+            if let Action::Edit(edit) = &mut step.action
+                && let Some(periods) = exclusions.get(&(edit.client, edit.notebook))
+                && periods.iter().any(|period| period.contains(&step.at))
+            {
+                edit.client = owners[&edit.notebook];
+                step.process = None;
+            }
+        }
+    }
+}
