@@ -4,11 +4,13 @@ use std::marker::PhantomData;
 use std::rc::Rc;
 
 use syncsim::{
-    BackendConfig, Client, ClientConfig, Context, Contract, EditId, EditKind, Engine, EngineError,
-    EngineOptions, EngineResult, Event, ItemId, Node, NotebookId, SyncScope,
+    AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, EditId, EditKind, Engine,
+    EngineError, EngineOptions, EngineResult, Event, FaultKind, ItemId, Node, NotebookId,
+    SyncScope,
 };
 
 use crate::background_client::BackgroundClient;
+use crate::delta_sync::{DeltaBackend, DeltaClient};
 use crate::designs::{DESIGNS, Design, Protocol};
 use crate::gossip::GossipNode;
 use crate::log_sync::{LogBackend, LogClient, LogOptions};
@@ -69,10 +71,15 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
     }
 
     fn get_contract(&self) -> Contract {
-        Contract {
+        let mut contract = Contract {
             edit_kinds: EditKind::list_model_kinds(M::NAME),
             ..self.design.contract.clone()
+        };
+        // To a design that ignores the status, an error response is a closed connection.
+        if (contract.survived_faults).contains(&FaultKind::ConnectionReset) {
+            contract.survived_faults.insert(FaultKind::ErrorResponse);
         }
+        contract
     }
 
     fn start_client(
@@ -93,6 +100,7 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 Box::new(BackgroundClient::start(context, config, traffic))
             }
             Protocol::CachedRecords => Box::new(CachingClient::start(context, config)),
+            Protocol::Delta => Box::new(DeltaClient::start(context, config, &self.design.contract)),
             Protocol::Gossip(role) => Box::new(GossipNode::start_client(
                 context,
                 config,
@@ -123,6 +131,7 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 LogOptions::default(),
                 deletion,
             )),
+            Protocol::Delta => Box::new(DeltaBackend::start(config)),
             Protocol::Gossip(role) => {
                 Box::new(GossipNode::start_backend(context, config, role, deletion))
             }
@@ -131,12 +140,28 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
 }
 
 impl Node for BoxedBackend {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.0.handle_access_change(context, change)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.0.handle_event(context, event)
     }
 }
 
 impl Node for BoxedClient {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.0.handle_access_change(context, change)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.0.handle_event(context, event)
     }

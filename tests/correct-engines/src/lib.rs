@@ -6,6 +6,7 @@
 //! notes and rows.
 
 mod background_client;
+mod delta_sync;
 mod designs;
 mod encoding;
 mod engine;

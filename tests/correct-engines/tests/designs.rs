@@ -70,6 +70,7 @@ macro_rules! test_designs {
 
 test_designs! {
     adaptive_polling,
+    client_reset,
     coalescing,
     compaction,
     connection_pool,
@@ -91,6 +92,7 @@ test_designs! {
     server_wins,
     silent_server_wins,
     slow_start,
+    state_reupload,
     truncation,
     update_wins,
     validating,

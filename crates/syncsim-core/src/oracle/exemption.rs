@@ -58,10 +58,18 @@ pub(crate) fn apply_restore(
     policy: RestorePolicy,
     is_kept: impl Fn(u32, &EditRecord) -> bool,
 ) {
+    // A client that is itself restored from a backup must sync again.
+    let identify_replica = |record: &EditRecord| {
+        (
+            record.process,
+            record.notebook,
+            record.disk_replacement_count,
+        )
+    };
     let mut sync_times = BTreeMap::new();
     for record in &records[restore.edit_count as usize..] {
         if let Some(time) = record.acknowledged_backend_at {
-            let first_time = (sync_times.entry((record.process, record.notebook))).or_insert(time);
+            let first_time = (sync_times.entry(identify_replica(record))).or_insert(time);
             *first_time = time.min(*first_time);
         }
     }
@@ -70,7 +78,7 @@ pub(crate) fn apply_restore(
             !restore.has_backed_up(record)
                 && (policy == RestorePolicy::Reset || !is_kept(index, record))
         } else {
-            let sync_time = sync_times.get(&(record.process, record.notebook));
+            let sync_time = sync_times.get(&identify_replica(record));
             let has_synced = sync_time.is_some_and(|&time| time < record.time);
             let generation = match has_synced {
                 true => restore.edit_count,

@@ -1,6 +1,7 @@
 //! The designs: each is a contract and a configured protocol.
 
 mod adaptive_polling;
+mod client_reset;
 mod coalescing;
 mod compaction;
 mod connection_pool;
@@ -22,6 +23,7 @@ mod rebase;
 mod server_wins;
 mod silent_server_wins;
 mod slow_start;
+mod state_reupload;
 mod truncation;
 mod update_wins;
 mod validating;
@@ -50,6 +52,7 @@ pub enum Protocol {
     Background(BackgroundTraffic),
     StoredRecords,
     CachedRecords,
+    Delta,
     Gossip(BackendRole),
 }
 
@@ -75,6 +78,7 @@ macro_rules! list_designs {
 
 pub const DESIGNS: &[DesignEntry] = list_designs! {
     adaptive_polling: ALL_MODELS,
+    client_reset: ALL_MODELS,
     coalescing: ALL_MODELS,
     compaction: ALL_MODELS,
     connection_pool: ALL_MODELS,
@@ -96,6 +100,7 @@ pub const DESIGNS: &[DesignEntry] = list_designs! {
     server_wins: ALL_MODELS,
     silent_server_wins: ALL_MODELS,
     slow_start: ROW_MODEL,
+    state_reupload: ALL_MODELS,
     truncation: ALL_MODELS,
     update_wins: ALL_MODELS,
     validating: ALL_MODELS,

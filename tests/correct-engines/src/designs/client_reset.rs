@@ -1,0 +1,11 @@
+//! A client whose cursor a restored backend does not know discards its replica, with its pending edits.
+
+use syncsim::RestorePolicy;
+
+use super::{Design, state_reupload};
+
+pub fn build_design() -> Design {
+    let mut design = state_reupload::build_design();
+    design.contract.restore_policy = RestorePolicy::Reset;
+    design
+}
