@@ -121,6 +121,11 @@ fn generate_types() -> String {
             "UpgradeOrder",
             "Whether a client may get a version before the backend.",
         ),
+        (
+            "RestorePolicy",
+            "RestorePolicy",
+            "What clients do when the backend has lost edits in a restore.",
+        ),
         ("CloseReason", "CloseReason", "Why a connection ended."),
     ] {
         text += &format_union(name, comment, quote_names(layout.list_members(rust_name)));

@@ -8,6 +8,7 @@ import {
   type DeletionPolicy,
   type FaultKind,
   type RegisterPolicy,
+  type RestorePolicy,
   type TransportMode,
   type UpgradeOrder,
 } from "./generated.js";
@@ -93,6 +94,10 @@ export interface Contract<EditKind extends string = string> {
    * it had acknowledged `local`. The default is false.
    */
   resumesAcknowledgements?: boolean;
+  /** Which edits survive the fault `backend_restore`. The default is `reupload`. */
+  restorePolicy?: RestorePolicy;
+  /** Whether a client receives values only from notebooks that it may read. The default is false. */
+  isolatesNotebooks?: boolean;
   /** The checks that are switched off. Every output lists them. The default is none. */
   disabledChecks?: readonly CheckName[];
 }

@@ -14,7 +14,7 @@ import type {
   RowEditKind,
   Violation,
 } from "./models.js";
-import type { BackendNode, ClientNode, EngineOptions } from "./node.js";
+import type { AccessChange, BackendNode, ClientNode, EngineOptions } from "./node.js";
 
 type Awaitable<Value> = Value | Promise<Value>;
 
@@ -28,6 +28,11 @@ interface ClientBase {
    * resolves. Otherwise it must be visible before `applyEdit` first waits.
    */
   editsMayWait?: boolean;
+  /**
+   * Joins or leaves a notebook, under the faults `grant` and `revoke`. A notebook that the client joins
+   * may be read and edited as soon as this first waits.
+   */
+  changeAccess?(change: AccessChange): Awaitable<void>;
 }
 
 /** A running client of a built-in model. */

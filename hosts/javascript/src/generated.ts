@@ -40,7 +40,11 @@ export type FaultKind =
   | "restore"
   | "clock_offset"
   | "clock_drift"
-  | "clock_jump";
+  | "clock_jump"
+  | "grant"
+  | "revoke"
+  | "backend_restore"
+  | "error_response";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =
@@ -56,7 +60,8 @@ export type CheckName =
   | "late_acknowledgement"
   | "impossible_acknowledgement"
   | "endless_activity"
-  | "resumed_acknowledgement";
+  | "resumed_acknowledgement"
+  | "isolation";
 
 /** Whether a connection delivers in order. */
 export type TransportMode =
@@ -84,6 +89,11 @@ export type DeletionPolicy =
 export type UpgradeOrder =
   | "backend_first"
   | "any";
+
+/** What clients do when the backend has lost edits in a restore. */
+export type RestorePolicy =
+  | "reupload"
+  | "reset";
 
 /** Why a connection ended. */
 export type CloseReason =

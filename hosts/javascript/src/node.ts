@@ -55,9 +55,18 @@ export interface Connection {
   onMessage?: (payload: Uint8Array) => void;
   /** Called when the connection ends or cannot be opened, but not after this end's `close`. */
   onClose?: (reason: CloseReason) => void;
+  /** Called when a proxy has answered a message with the HTTP status `status`. `onClose` follows. */
+  onErrorResponse?: (status: number) => void;
   /** Throws before `onOpen`, and does nothing after the connection has closed. */
   send(payload: Bytes): void;
   close(): void;
+}
+
+/** A grant or a revocation. */
+export interface AccessChange {
+  client: ClientId;
+  notebook: NotebookId;
+  isMember: boolean;
 }
 
 export interface SimulatedNode<OptionName extends string = string> {
@@ -77,7 +86,7 @@ export interface SimulatedNode<OptionName extends string = string> {
 
 export interface ClientNode<OptionName extends string = string> extends SimulatedNode<OptionName> {
   readonly id: ClientId;
-  /** The notebooks that the client must sync, ascending. */
+  /** The notebooks that the client must sync at its start, ascending. */
   readonly notebooks: readonly NotebookId[];
   acknowledgeEdit(edit: EditId, level: AcknowledgementLevel): void;
   rejectEdit(edit: EditId): void;
@@ -86,8 +95,12 @@ export interface ClientNode<OptionName extends string = string> extends Simulate
 }
 
 export interface BackendNode<OptionName extends string = string> extends SimulatedNode<OptionName> {
-  /** The members of each notebook, ascending, including clients that join later. */
+  /** The current members of each notebook, ascending, including clients that start later. */
   readonly members: ReadonlyMap<NotebookId, readonly ClientId[]>;
+  /** How often the backend has been restored: an epoch that an operator raises with each restore. */
+  readonly restoreCount: number;
+  /** Called after `members` has changed. */
+  onAccessChange?: (change: AccessChange) => void;
   /** Answers every `fetch` of the clients. An exception fails the `engine_error` oracle. */
   serveHttp(handleRequest: (request: Request) => Response | Promise<Response>): void;
 }

@@ -58,8 +58,10 @@ impl<M: Model> Engine for ChildEngine<M> {
         config: &BackendConfig,
     ) -> EngineResult<ChildNode> {
         let members = &config.members;
+        let restore_count = context.get_restore_count();
         ChildNode::start(&self.session, context, |data| Request::StartBackend {
             members,
+            restore_count,
             data,
         })
     }

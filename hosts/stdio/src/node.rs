@@ -7,7 +7,8 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
-    Client, ConnectionId, Context, EngineResult, Event, Node, SyncId, SyncScope, TimerId,
+    AccessChange, Client, ConnectionId, Context, EngineResult, ErrorResponse, Event, Node, SyncId,
+    SyncScope, TimerId,
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
@@ -260,6 +261,34 @@ impl Node for ChildNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         if let Some(request) = self.convert_event(event) {
             self.run_handler::<IgnoredAny>(context, &request)?;
+        }
+        Ok(())
+    }
+
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        let request = Request::AccessChanged {
+            client: change.client,
+            notebook: change.notebook,
+            is_member: change.is_member,
+        };
+        self.run_handler::<IgnoredAny>(context, &request).map(drop)
+    }
+
+    fn handle_error_response(
+        &mut self,
+        context: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        if let Some(&connection) = self.connection_numbers.get(&response.connection) {
+            let status = response.status.get_code();
+            self.run_handler::<IgnoredAny>(
+                context,
+                &Request::ErrorResponse { connection, status },
+            )?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 import type { Client, CustomClient, Engine } from "../engine.js";
 import type { NotebookId } from "../models.js";
+import type { AccessChange } from "../node.js";
 import { ObjectEntries } from "./channel.js";
 import type { EditRequest, ReadRequest } from "./protocol.js";
 import type { Realm } from "./realm.js";
@@ -48,7 +49,7 @@ export class ClientDriver {
   #client: AnyClient | undefined;
   #isCustom = false;
   #lastMethod: "applyEdit" | "listItems" | "readItem" | "readState" = "listItems";
-  readonly #queuedEdits: EditRequest[] = [];
+  readonly #queuedCalls: (() => unknown)[] = [];
 
   constructor(realm: Realm) {
     this.#realm = realm;
@@ -66,7 +67,7 @@ export class ClientDriver {
       }
     }
     this.#client = client as AnyClient;
-    for (const request of this.#queuedEdits.splice(0)) void this.applyEdit(request);
+    for (const call of this.#queuedCalls.splice(0)) call();
   }
 
   /** Returns a promise only if the runner must wait for it. */
@@ -74,7 +75,7 @@ export class ClientDriver {
     const client = this.#client;
     if (!client) {
       this.#realm.runtime.emitEffect({ type: "report_queued_edit", edit: request.edit });
-      this.#queuedEdits.push(request);
+      this.#queuedCalls.push(() => this.applyEdit(request));
       return undefined;
     }
     const edit = this.#realm.importJson(convertEdit(request));
@@ -84,6 +85,20 @@ export class ClientDriver {
       (error: unknown) => this.#realm.runtime.fail(error),
     );
     return client.editsMayWait ? completion : undefined;
+  }
+
+  changeAccess(change: AccessChange): void {
+    const client = this.#client;
+    if (!client) {
+      this.#queuedCalls.push(() => this.changeAccess(change));
+      return;
+    }
+    if (!client.changeAccess) {
+      throw new TypeError("with the fault `grant` or `revoke`, a client needs `changeAccess`");
+    }
+    Promise.resolve(client.changeAccess(change)).catch((error: unknown) =>
+      this.#realm.runtime.fail(error),
+    );
   }
 
   async read(request: ReadRequest): Promise<unknown> {

@@ -19,10 +19,12 @@ export type StoredData = { services: string[]; values: Record<string, Base64>; f
 export type Request =
   | { type: "configure"; protocol_version: number; options: Record<string, string> }
   | { type: "start_client"; notebooks: number[] } & StoredData
-  | { type: "start_backend"; members: Record<string, number[]> } & StoredData
+  | { type: "start_backend"; members: Record<string, number[]>; restore_count: number } & StoredData
   | { type: "connection_opened"; connection: number; peer: NodeName }
   | { type: "connection_closed"; connection: number; reason: Core.CloseReason }
   | { type: "message"; connection: number; peer: NodeName; payload: Base64 }
+  | { type: "error_response"; connection: number; status: number }
+  | { type: "access_changed"; client: number; notebook: number; is_member: boolean }
   | { type: "stream_accepted"; stream: number; peer: NodeName; port: number }
   | { type: "stream_connected"; stream: number }
   | { type: "stream_data"; stream: number } & StreamData

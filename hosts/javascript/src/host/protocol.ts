@@ -7,8 +7,11 @@ export * from "./messages.js";
 type RequestOf<Type> = Extract<Messages.Request, { type: Type }>;
 
 export type StartRequest = RequestOf<"start_client" | "start_backend">;
-export type ConnectionEvent = RequestOf<"connection_opened" | "connection_closed" | "message">;
+export type ConnectionEvent = RequestOf<
+  "connection_opened" | "connection_closed" | "message" | "error_response"
+>;
 export type StreamEvent = RequestOf<`stream_${string}`>;
+export type AccessRequest = RequestOf<"access_changed">;
 export type EditRequest = RequestOf<"apply_edit">;
 export type ReadRequest = RequestOf<"list_items" | "read_item" | "read_notebook">;
 export type ConfigureRequest = RequestOf<"configure">;

@@ -5,6 +5,7 @@ import { ClientDriver, copyAsJson } from "./client-driver.js";
 import { serveHttp } from "./network/http-server.js";
 import { OperationRunner } from "./operations.js";
 import type {
+  AccessRequest,
   EditRequest,
   Frame,
   NodeRequest,
@@ -21,12 +22,15 @@ export interface Configuration {
   isOrdered: boolean;
 }
 
+type MutableBackendNode = BackendNode & { members: Map<number, readonly number[]> };
+
 export class RunningNode {
   readonly #runtime: Runtime;
   readonly #realm: Realm;
   readonly #driver: ClientDriver;
   readonly #operations: OperationRunner;
   readonly #options: EngineOptions;
+  #backend: MutableBackendNode | undefined;
 
   constructor(request: Frame & StartRequest, { options, isOrdered }: Configuration) {
     this.#runtime = new Runtime(request.node === "backend" ? "backend" : "client");
@@ -45,6 +49,7 @@ export class RunningNode {
       case "message":
       case "connection_opened":
       case "connection_closed":
+      case "error_response":
         return runtime.runHandler(id, () => network.connections.handleEvent(request));
       case "timer":
         return runtime.runHandler(id, () => timers.fireTimer(request.timer));
@@ -54,6 +59,8 @@ export class RunningNode {
         return runtime.runHandler(id, () => {
           runtime.globalEvents.dispatchEvent(new Event(request.is_online ? "online" : "offline"));
         });
+      case "access_changed":
+        return runtime.runHandler(id, () => this.#changeAccess(request));
       case "apply_edit":
         return this.#applyEdit(id, request);
       case "list_items":
@@ -68,6 +75,17 @@ export class RunningNode {
       default:
         throw new Error(`the request ${request.type} needs an effect that this host does not emit`);
     }
+  }
+
+  #changeAccess({ client, notebook, is_member: isMember }: AccessRequest): void {
+    const change = this.#realm.importJson({ client, notebook, isMember });
+    const backend = this.#backend;
+    if (!backend) return this.#driver.changeAccess(change);
+    const members = (backend.members.get(notebook) ?? []).filter((member) => member !== client);
+    if (isMember) members.push(client);
+    members.sort((first, second) => first - second);
+    backend.members.set(notebook, this.#realm.importJson(members));
+    backend.onAccessChange?.(change);
   }
 
   #read(id: number, request: ReadRequest): Promise<Response> {
@@ -88,10 +106,12 @@ export class RunningNode {
   }
 
   async #start(request: Frame & StartRequest): Promise<void> {
-    const engine = await this.#realm.loadEngine();
     if (request.type === "start_backend") {
-      await engine.startBackend(this.#createBackendNode(request.members));
+      // Members may change while the engine's modules load.
+      this.#backend = this.#createBackendNode(request.members, request.restore_count);
+      await (await this.#realm.loadEngine()).startBackend(this.#backend);
     } else {
+      const engine = await this.#realm.loadEngine();
       const node = this.#createClientNode(Number(request.node), request.notebooks);
       this.#runtime.emitEffect({ type: "report_loading", is_loading: true });
       this.#driver.attachClient(engine.model, await engine.startClient(node));
@@ -131,11 +151,12 @@ export class RunningNode {
     };
   }
 
-  #createBackendNode(members: Record<string, number[]>): BackendNode {
+  #createBackendNode(members: Record<string, number[]>, restoreCount: number): MutableBackendNode {
     const entries = Object.entries(this.#realm.importJson(members));
     return {
       ...this.#createNode(),
       members: new this.#realm.global.Map(entries.map(([id, clients]) => [Number(id), clients])),
+      restoreCount,
       serveHttp: (handleRequest) => {
         loadSharedGlobal("Request");
         serveHttp(this.#realm.network, handleRequest);

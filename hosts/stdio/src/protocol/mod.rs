@@ -94,6 +94,7 @@ pub enum Request<'a> {
     },
     StartBackend {
         members: &'a BTreeMap<NotebookId, Vec<ClientId>>,
+        restore_count: u32,
         #[serde(flatten)]
         data: StoredData,
     },
@@ -109,6 +110,15 @@ pub enum Request<'a> {
         connection: u64,
         peer: NodeName,
         payload: Bytes<'a>,
+    },
+    ErrorResponse {
+        connection: u64,
+        status: u16,
+    },
+    AccessChanged {
+        client: ClientId,
+        notebook: NotebookId,
+        is_member: bool,
     },
     StreamAccepted {
         stream: u64,

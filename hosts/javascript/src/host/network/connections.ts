@@ -10,6 +10,7 @@ class SimulatedConnection implements Connection {
   onOpen?: () => void;
   onMessage?: (payload: Uint8Array) => void;
   onClose?: (reason: CloseReason) => void;
+  onErrorResponse?: (status: number) => void;
   isConnecting = true;
   readonly runInContext = captureAsyncContext();
   readonly #id: number;
@@ -82,6 +83,9 @@ export class Connections {
       }
       case "message":
         known?.onMessage?.(copyBytes(Buffer.from(event.payload, "base64")));
+        break;
+      case "error_response":
+        known?.onErrorResponse?.(event.status);
         break;
       case "connection_closed":
         this.#table.delete(id);
