@@ -283,7 +283,7 @@ proptest! {
     fn plans_stay_within_the_contract(
         seed: u64,
         is_ordered: bool,
-        faults in proptest::sample::subsequence(FaultKind::ALL.to_vec(), 0..=16),
+        faults in proptest::sample::subsequence(FaultKind::KNOWN, 0..=FaultKind::KNOWN.len()),
         edit_kinds in proptest::sample::subsequence(EditKind::NOTEBOOK_KINDS.to_vec(), 1..=8),
     ) {
         let contract = Contract {
@@ -303,7 +303,7 @@ proptest! {
         prop_assert_eq!(has_latency, is_ordered || contract.survived_faults.contains(&FaultKind::MessageReordering));
         prop_assert!(generated.is_subset(&contract.survived_faults));
         prop_assert!(generated.is_disjoint(&disabled.fault_kinds));
-        prop_assert_eq!(contract.survived_faults.union(&disabled.fault_kinds).count(), FaultKind::ALL.len());
+        prop_assert_eq!(contract.survived_faults.union(&disabled.fault_kinds).count(), FaultKind::KNOWN.len());
     }
 
     #[test]

@@ -133,6 +133,14 @@ impl WaitingClient {
 }
 
 impl Node for WaitingClient {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.inner.handle_access_change(context, change)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         match event {
             Event::Message {

@@ -283,6 +283,7 @@ mod tests {
     fn lists_only_what_the_contract_switches_off() {
         let scenario = Scenario::get_preset("release").unwrap();
         let mut contract = Contract::default();
+        contract.survived_faults.extend(FaultKind::KNOWN);
         assert!(list_contract_exclusions(&scenario, &contract).is_empty());
         contract.survived_faults.remove(&FaultKind::Wipe);
         contract.edit_kinds.remove(&EditKind::MoveNote);
