@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | A mismatch while shrinking, or two different results from any campaign with the same input | `nondeterminism` |
 //! | Two counted attempts ended by the handler timeout | `handler_timeout` |
+//! | Two counted attempts in which a child process exceeded the memory limit | `memory_limit` |
 //! | Three counted failed attempts | `attempts_exhausted` |
 //! | Two of this campaign's results are a harness error | that error |
 //! | Two of this campaign's results are a failure | `fail` |
@@ -22,8 +23,9 @@ use crate::encoding::core_value;
 use crate::limits::MAX_ATTEMPT_COUNT;
 use crate::record::ResultRecord;
 
-/// The second of these attempts has twice the timeout of the first.
-const MAX_HANDLER_TIMEOUT_COUNT: usize = 2;
+/// This many handler timeouts, or this many attempts above the memory limit, end a seed. The second
+/// handler timeout has twice the limit of the first.
+const MAX_SAME_CAUSE_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -36,6 +38,7 @@ pub enum Verdict {
 impl Verdict {
     pub const NONDETERMINISM: Self = Self::HarnessError(HarnessErrorReason::Nondeterminism);
     pub const ATTEMPTS_EXHAUSTED: Self = Self::HarnessError(HarnessErrorReason::AttemptsExhausted);
+    pub const MEMORY_LIMIT: Self = Self::HarnessError(HarnessErrorReason::MemoryLimit);
     pub const HANDLER_TIMEOUT: Self = Self::HarnessError(HarnessErrorReason::HandlerTimeout);
 
     /// Returns the verdict that enough results with this outcome give.
@@ -83,6 +86,8 @@ pub struct Evidence<'a> {
     pub attempt_count: usize,
     /// Those of them that the handler timeout ended.
     pub handler_timeout_count: usize,
+    /// Those of them in which a child process exceeded the memory limit.
+    pub memory_limit_count: usize,
     /// Whether a mismatch is known from elsewhere: from shrinking, or from a deleted campaign.
     pub has_known_mismatch: bool,
 }
@@ -96,8 +101,11 @@ pub fn decide_verdict(execution_count: u8, evidence: Evidence<'_>) -> Option<Ver
     if has_mismatch || evidence.has_known_mismatch {
         return Some(Verdict::NONDETERMINISM);
     }
-    if evidence.handler_timeout_count >= MAX_HANDLER_TIMEOUT_COUNT {
+    if evidence.handler_timeout_count >= MAX_SAME_CAUSE_COUNT {
         return Some(Verdict::HANDLER_TIMEOUT);
+    }
+    if evidence.memory_limit_count >= MAX_SAME_CAUSE_COUNT {
+        return Some(Verdict::MEMORY_LIMIT);
     }
     if evidence.attempt_count >= MAX_ATTEMPT_COUNT {
         return Some(Verdict::ATTEMPTS_EXHAUSTED);
@@ -129,12 +137,11 @@ mod tests {
         }
     }
 
-    const MEMORY_LIMIT: Verdict = Verdict::HarnessError(HarnessErrorReason::MemoryLimit);
     const PASS: Fingerprint = create_result(Verdict::Pass, 1);
     const OTHER_PASS: Fingerprint = create_result(Verdict::Pass, 2);
     const FAIL: Fingerprint = create_result(Verdict::Fail(Oracle::Model), 1);
     const OTHER_FAIL: Fingerprint = create_result(Verdict::Fail(Oracle::Durability), 1);
-    const LIMIT: Fingerprint = create_result(MEMORY_LIMIT, 1);
+    const LIMIT: Fingerprint = create_result(Verdict::MEMORY_LIMIT, 1);
     const TRAP: Fingerprint = create_result(Verdict::NONDETERMINISM, 1);
 
     #[test]
@@ -159,7 +166,7 @@ mod tests {
             (1, &[FAIL], &[], 0, None),
             (1, &[FAIL, FAIL], &[], 0, Some(FAIL.outcome)),
             (1, &[LIMIT], &[], 0, None),
-            (2, &[LIMIT, LIMIT], &[], 0, Some(MEMORY_LIMIT)),
+            (2, &[LIMIT, LIMIT], &[], 0, Some(Verdict::MEMORY_LIMIT)),
             (2, &[TRAP], &[], 0, mismatch),
             (1, &[PASS], &[TRAP], 0, mismatch),
             (2, &[PASS, OTHER_PASS], &[], 0, mismatch),
@@ -212,6 +219,23 @@ mod tests {
         assert_eq!(decide(&[FAIL, FAIL], 1), Some(FAIL.outcome));
         for results in [&[][..], &[PASS], &[PASS, PASS], &[FAIL, FAIL]] {
             assert_eq!(decide(results, 2), Some(Verdict::HANDLER_TIMEOUT));
+        }
+    }
+
+    #[test]
+    fn second_attempt_above_the_memory_limit_decides_before_the_attempts_are_exhausted() {
+        for (attempt_count, memory_limit_count, expected) in [
+            (2, 1, None),
+            (2, 2, Some(Verdict::MEMORY_LIMIT)),
+            (3, 2, Some(Verdict::MEMORY_LIMIT)),
+            (3, 1, Some(Verdict::ATTEMPTS_EXHAUSTED)),
+        ] {
+            let evidence = Evidence {
+                attempt_count,
+                memory_limit_count,
+                ..Evidence::default()
+            };
+            assert_eq!(decide_verdict(2, evidence), expected);
         }
     }
 

@@ -149,6 +149,7 @@ impl From<FailedAttempt> for HarnessError {
     fn from(attempt: FailedAttempt) -> Self {
         let reason = match attempt.cause {
             AttemptFailureCause::HandlerTimeout => HarnessErrorReason::HandlerTimeout,
+            AttemptFailureCause::MemoryLimit => HarnessErrorReason::MemoryLimit,
             _ => HarnessErrorReason::AttemptsExhausted,
         };
         let message = attempt.message;
@@ -163,6 +164,8 @@ pub enum AttemptFailureCause {
     Killed,
     WorkerLost,
     HandlerTimeout,
+    /// A child process exceeded the memory limit. In the runner's own process, that is a result.
+    MemoryLimit,
 }
 
 impl AttemptFailureCause {

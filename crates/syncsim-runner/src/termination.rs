@@ -66,6 +66,8 @@ pub enum TerminationCause {
     HandlerTimeout(Box<Hang>),
     /// A task's answer to the server's request for the stack of its child process.
     ChildStack(Vec<SourceFrame>),
+    /// A child process used too much memory, as the text describes.
+    ChildMemoryLimit(String),
 }
 
 impl TerminationCause {
@@ -96,6 +98,7 @@ impl TerminationCause {
                 | Self::Hang
                 | Self::HandlerTimeout(_)
                 | Self::ChildStack(_)
+                | Self::ChildMemoryLimit(_)
         )
     }
 
@@ -234,6 +237,9 @@ impl Termination {
                 fail_attempt(AttemptFailureCause::CpuTimeout, detail)
             }
             TerminationCause::Killed(detail) => fail_attempt(AttemptFailureCause::Killed, detail),
+            TerminationCause::ChildMemoryLimit(detail) => {
+                fail_attempt(AttemptFailureCause::MemoryLimit, detail)
+            }
             TerminationCause::Finished
             | TerminationCause::Hang
             | TerminationCause::ChildStack(_) => {

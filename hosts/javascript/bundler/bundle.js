@@ -126,8 +126,8 @@ async function bundleEngine(projectDirectory, outputDirectory) {
   }
 }
 
-/** @param {string} outputDirectory */
-async function bundleHost(outputDirectory) {
+/** @param {string} projectDirectory @param {string} outputDirectory */
+async function bundleHost(projectDirectory, outputDirectory) {
   await esbuild.build({
     absWorkingDir: SDK_DIRECTORY,
     entryPoints: { host: "src/host/main.ts", watchdog: "src/host/watchdog.ts" },
@@ -136,6 +136,7 @@ async function bundleHost(outputDirectory) {
     bundle: true,
     platform: "node",
     target: NODE_TARGET,
+    define: { SYNCSIM_PLATFORM: JSON.stringify(readSettings(projectDirectory).platform) },
     tsconfigRaw: { compilerOptions: { strict: true } },
     logLevel: "error",
   });
@@ -144,7 +145,7 @@ async function bundleHost(outputDirectory) {
 try {
   const [projectDirectory = ".", outputDirectory = "."] = process.argv.slice(2);
   await bundleEngine(path.resolve(projectDirectory), path.resolve(outputDirectory));
-  await bundleHost(path.resolve(outputDirectory));
+  await bundleHost(path.resolve(projectDirectory), path.resolve(outputDirectory));
 } catch (error) {
   // esbuild has printed its own errors, with their source lines.
   if (error instanceof Error && !("errors" in error)) console.error(error.message);

@@ -78,6 +78,10 @@ impl ChildNode {
             for effect in std::mem::take(&mut response.effects) {
                 self.apply_effect(context, effect)?;
             }
+            if response.is_partial {
+                response = self.session.borrow_mut().receive_next_part(&response)?;
+                continue;
+            }
             if let Some(call) = response.call.take() {
                 let target = CallTarget {
                     handles: &mut self.handles,
@@ -168,6 +172,7 @@ impl ChildNode {
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
             Effect::ReportLoading { is_loading } => context.report_loading(is_loading),
+            Effect::ReportMissingApi { message } => context.report_missing_api(&message),
             Effect::ReportQueuedEdit { edit } => context.report_queued_edit(edit),
             Effect::DeferOperation { description } => {
                 self.is_request_deferred = true;

@@ -12,8 +12,12 @@ use syncsim::runner::{Task, is_stack_requested};
 
 use crate::usage::{find_innermost_process, read_usage};
 
-/// The longest line that the child may write.
-pub const MAX_LINE_BYTES: usize = 256 << 20;
+/// A line may have this length under any memory limit.
+const MIN_LINE_LIMIT_BYTES: u64 = 256 << 20;
+/// A line and its parsed form take up to this multiple of its length in memory.
+const LINE_MEMORY_FACTOR: u64 = 4;
+/// A longer line that does not begin as a JSON object is not read to its end.
+const MAX_TEXT_BYTES: usize = 1 << 20;
 /// How long the child may sleep without using CPU time before it has answered `configure`.
 pub const BLOCKED_TIMEOUT_SECONDS: u32 = 10;
 const POLLS_PER_SECOND: u32 = 10;
@@ -31,8 +35,13 @@ pub enum ProcessError {
     Exited(i32),
     #[error("died of signal {0}")]
     Signaled(i32),
-    #[error("wrote a line of more than {MAX_LINE_BYTES} bytes to stdout")]
-    LineTooLong,
+    #[error("wrote a line of more than {MAX_TEXT_BYTES} bytes to stdout that is no JSON object")]
+    EndlessText,
+    #[error(
+        "wrote a response of more than {limit_bytes} bytes, the most that the memory limit admits; \
+         send the effects in parts, with `is_partial`"
+    )]
+    LineTooLong { limit_bytes: u64 },
     #[error(
         "was blocked for {BLOCKED_TIMEOUT_SECONDS} s without answering; it must not sleep or wait \
          for real I/O, and must flush stdout after each line"
@@ -161,13 +170,12 @@ impl ChildProcess {
             }
             self.write_input(&mut input)?;
             let unscanned = &self.output[scanned_length..];
-            if let Some(index) = unscanned.iter().position(|&byte| byte == b'\n') {
-                self.returned_length = scanned_length + index + 1;
-                return Ok(&self.output[..scanned_length + index]);
-            }
-            scanned_length = self.output.len();
-            if scanned_length > MAX_LINE_BYTES {
-                return Err(ProcessError::LineTooLong);
+            let newline_index = unscanned.iter().position(|&byte| byte == b'\n');
+            scanned_length += newline_index.unwrap_or(unscanned.len());
+            self.check_line_length(scanned_length)?;
+            if newline_index.is_some() {
+                self.returned_length = scanned_length + 1;
+                return Ok(&self.output[..scanned_length]);
             }
             match self.wait_for_pipes(!input.is_empty())? {
                 Readiness::Stdout => self.read_stdout()?,
@@ -181,6 +189,21 @@ impl ChildProcess {
     /// Returns the last lines that the child wrote to stderr.
     pub fn get_stderr_tail(&self) -> String {
         String::from_utf8_lossy(&self.stderr_tail).trim().to_owned()
+    }
+
+    /// `length` is that of the line at the start of `output`, or of its part that has arrived.
+    fn check_line_length(&self, length: usize) -> Result<(), ProcessError> {
+        if length <= MAX_TEXT_BYTES {
+            return Ok(());
+        }
+        if self.output[..MAX_TEXT_BYTES].trim_ascii_start().first() != Some(&b'{') {
+            return Err(ProcessError::EndlessText);
+        }
+        let limit_bytes = MIN_LINE_LIMIT_BYTES.max(self.memory_limit_bytes / LINE_MEMORY_FACTOR);
+        if length as u64 > limit_bytes {
+            return Err(ProcessError::LineTooLong { limit_bytes });
+        }
+        Ok(())
     }
 
     fn write_input(&mut self, input: &mut &[u8]) -> Result<(), ProcessError> {

@@ -8,7 +8,9 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use syncsim::runner::{abandon_execution, report_child_stack, report_unsupported_call};
+use syncsim::runner::{
+    abandon_execution, report_child_memory_limit, report_child_stack, report_unsupported_call,
+};
 use syncsim_core::engine::{EngineError, EngineResult};
 use syncsim_core::id::EditId;
 
@@ -70,7 +72,10 @@ impl Session {
     /// Sends a request that is addressed to no node, and returns its result.
     pub fn send_query<T: DeserializeOwned>(&mut self, request: &Request<'_>) -> EngineResult<T> {
         let response = self.send_request(request, None)?;
-        if !response.effects.is_empty() || response.fault_point.is_some() || response.call.is_some()
+        if !response.effects.is_empty()
+            || response.fault_point.is_some()
+            || response.call.is_some()
+            || response.is_partial
         {
             return Err(create_protocol_error(
                 "a response to `configure` or `check` has effects, but there is no node",
@@ -84,6 +89,25 @@ impl Session {
         self.line.clear();
         serde_json::to_writer(&mut self.line, message)?;
         self.line.push(b'\n');
+        self.exchange_line()
+    }
+
+    /// Returns the response that follows `part`, which has `is_partial`.
+    pub fn receive_next_part(&mut self, part: &Response) -> EngineResult<Response> {
+        if part.result.is_some()
+            || part.error.is_some()
+            || part.fault_point.is_some()
+            || part.call.is_some()
+        {
+            return Err(create_protocol_error(
+                "a response with `is_partial` may have only `id` and `effects`",
+            ));
+        }
+        self.line.clear();
+        self.exchange_line()
+    }
+
+    fn exchange_line(&mut self) -> EngineResult<Response> {
         let line = match self.process.exchange_line(&self.line) {
             Ok(line) => line,
             Err(error) => return Err(self.convert_process_error(error)),
@@ -136,20 +160,24 @@ impl Session {
             "" => kind.clone(),
             _ => format!("{kind}; its stderr ends with:\n{stderr_tail}"),
         };
-        let is_result = match error {
-            ProcessError::Exited(_) | ProcessError::LineTooLong => true,
-            ProcessError::Signaled(signal) => {
-                is_crash_signal(signal) && !stderr_tail.contains("out of memory")
+        match error {
+            ProcessError::MemoryLimit { .. } | ProcessError::LineTooLong { .. } => {
+                report_child_memory_limit(&message)
             }
-            ProcessError::Blocked
-            | ProcessError::Hung
-            | ProcessError::MemoryLimit { .. }
-            | ProcessError::Io(_) => false,
-        };
-        if !is_result {
-            abandon_execution(&message);
+            ProcessError::Signaled(signal) if !is_crash_signal(signal) => {
+                abandon_execution(&message)
+            }
+            // The heap limit of a runtime depends on the machine.
+            ProcessError::Signaled(_) if stderr_tail.contains("out of memory") => {
+                report_child_memory_limit(&message)
+            }
+            ProcessError::Blocked | ProcessError::Hung | ProcessError::Io(_) => {
+                abandon_execution(&message)
+            }
+            ProcessError::Exited(_) | ProcessError::Signaled(_) | ProcessError::EndlessText => {
+                EngineError::with_kind(kind, message)
+            }
         }
-        EngineError::with_kind(kind, message)
     }
 }
 

@@ -38,7 +38,10 @@ def misbehave(misbehavior: str, request_id: int) -> None:
             message = "`os.mkdir` at child.py:1 cannot be simulated"
             error = {"kind": "mkdir", "message": message, "is_unsupported": True}
             print(json.dumps({"id": request_id, "error": error}))
-        case "endless_line":
+        case "partial_result":
+            print(json.dumps({"id": request_id, "is_partial": True, "result": 1}))
+        case "endless_line" | "endless_response":
+            sys.stdout.write('{"result": "' if misbehavior == "endless_response" else "")
             while True:
                 sys.stdout.write("x" * 65536)
         case "sleep":

@@ -94,7 +94,10 @@ fn explain_harness_error(
     {
         return (HarnessErrorCause::FailedAttempts, attempt.message.clone());
     }
-    if reason == HarnessErrorReason::AttemptsExhausted {
+    if matches!(
+        reason,
+        HarnessErrorReason::AttemptsExhausted | HarnessErrorReason::MemoryLimit
+    ) {
         let lines = entry
             .attempts
             .iter()

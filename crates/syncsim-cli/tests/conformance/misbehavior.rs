@@ -45,6 +45,7 @@ fn exit_or_garbage_is_a_repeatable_engine_error() {
             "protocol violation",
             "odd connection number",
         ),
+        ("partial_result", "protocol violation", "`is_partial`"),
         ("invalid_result", "protocol violation", "): `\"no list\"`"),
     ] {
         let mut executor = CHILD
@@ -143,10 +144,20 @@ fn memory_limit_applies_to_the_child() {
         memory_limit_bytes: 256 << 20,
         ..ExecutionLimits::default()
     };
-    assert_contains(
-        &expect_failed_attempt("allocate", limits).message,
-        "bytes of memory",
-    );
+    let attempt = expect_failed_attempt("allocate", limits);
+    assert_eq!(attempt.cause, AttemptFailureCause::MemoryLimit);
+    assert_contains(&attempt.message, "bytes of memory");
+}
+
+#[test]
+fn response_that_does_not_fit_in_the_memory_limit_is_no_engine_error() {
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 1_100 << 20,
+        ..ExecutionLimits::default()
+    };
+    let attempt = expect_failed_attempt("endless_response", limits);
+    assert_eq!(attempt.cause, AttemptFailureCause::MemoryLimit);
+    assert_contains(&attempt.message, "more than 288358400 bytes");
 }
 
 #[test]

@@ -134,6 +134,9 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         ("worker_of_self", "`Worker`"),
         ("memory_usage", "`process.memoryUsage`"),
         ("locks", "`navigator.locks`"),
+        ("caught_global", "`indexedDB` cannot be simulated"),
+        ("caught_window_member", "`Worker` cannot be simulated"),
+        ("caught_member", "`navigator.locks` cannot be simulated"),
         ("zlib_stream", "`createGzip` of node:zlib"),
         ("no_server", "the option `noServer`"),
         ("deflate", "the option `perMessageDeflate`"),
@@ -152,6 +155,37 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         assert_contains(&error.message, expected);
         assert_contains(&error.message, &find_location(misuse));
     }
+}
+
+#[test]
+fn missing_api_changes_no_verdict_if_it_is_detected_harmless_or_absent_from_the_platform() {
+    assert_eq!(execute_misuse("harmless_caught_global"), Outcome::Pass);
+    for option in [
+        ("misuse", "detected_global"),
+        ("misuse", "detected_member"),
+        ("backend_misuse", "caught_global"),
+    ] {
+        let mut executor = SDK_TEST.start_executor(&[option]).unwrap();
+        let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
+        assert_contains(&violation.kind, "SyntaxError");
+    }
+}
+
+#[test]
+fn handler_may_have_more_effects_than_fit_in_one_line() {
+    let mut executor = SDK_TEST
+        .start_executor(&[("misuse", "large_effects")])
+        .unwrap();
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 1 << 30,
+        ..ExecutionLimits::default()
+    };
+    let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
+    let attempt = executor.execute(source, limits).unwrap();
+    let syncsim_runner::Attempt::Completed(report) = attempt else {
+        panic!("expected a result: {attempt:?}");
+    };
+    assert_eq!(report.result.outcome, Outcome::Pass);
 }
 
 #[test]

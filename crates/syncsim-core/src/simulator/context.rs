@@ -227,6 +227,12 @@ impl Context<'_> {
         }
     }
 
+    /// Tells the oracles that the engine has tried to use something that its real platform has and
+    /// the simulation lacks. A failure is then the harness error `unsupported`, with `message`.
+    pub fn report_missing_api(&mut self, message: &str) {
+        (self.world.missing_api).get_or_insert_with(|| message.to_owned());
+    }
+
     /// Promises that the edit will be absent. The contract must set `rejects_edits`.
     pub fn reject_edit(&mut self, edit: EditId) {
         self.world

@@ -99,7 +99,16 @@ fn execute_and_dispose<'a, E: Engine>(
     let mut simulation = Simulation::new(engine, plan, observer);
     let outcome = match simulation.execute() {
         Ok(()) => Outcome::Pass,
-        Err(Abort::Violation(violation)) => Outcome::Fail(violation),
+        Err(Abort::Violation(violation)) => match &simulation.world.missing_api {
+            None => Outcome::Fail(violation),
+            Some(message) => Outcome::HarnessError(HarnessError {
+                reason: HarnessErrorReason::Unsupported,
+                message: format!(
+                    "{message}\nThe engine continued without it, and failed {}: {}",
+                    violation.oracle, violation.message
+                ),
+            }),
+        },
         Err(Abort::HarnessError(error)) => Outcome::HarnessError(*error),
     };
     let result = ExecutionResult {

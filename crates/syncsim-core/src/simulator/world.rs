@@ -71,6 +71,8 @@ pub(super) struct World {
     pub(super) counters: Counters,
     /// The first failed assertion or misuse of the context.
     violation: Option<Box<Violation>>,
+    /// The first message of `Context::report_missing_api`.
+    pub(super) missing_api: Option<String>,
     pub(super) tracer: Tracer,
     pub(super) scratch_buffer: Vec<u8>,
 }
@@ -106,6 +108,7 @@ impl World {
             activity: ActivityLog::new(table.clone()),
             counters: Counters::new(contract),
             violation: None,
+            missing_api: None,
             tracer: Tracer::new(observer),
             table,
             scratch_buffer: Vec::new(),

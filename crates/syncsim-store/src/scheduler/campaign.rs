@@ -120,13 +120,14 @@ impl Campaign {
             return true;
         }
         self.machines.record_failure(machine);
-        // Repeating a timeout on every machine would delay the report of a hang by minutes.
-        self.executions.count_attempt(index, |failed_machines| {
-            !attempt.cause.is_timeout()
-                && self
-                    .machines
-                    .has_untried_healthy_machine(failed_machines, has_build)
-        })
+        self.executions
+            .count_attempt(index, attempt.cause, |failed_machines| {
+                (self.machines).has_untried_healthy_machine(
+                    attempt.cause,
+                    failed_machines,
+                    has_build,
+                )
+            })
     }
 
     /// Returns how many of `job_count` slots may shrink the first failures of each kind although

@@ -5,6 +5,8 @@ use syncsim_core::result::Oracle;
 use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{BuildManifest, CampaignSpec};
+use syncsim_farm::verdict::{Evidence, decide_verdict};
+use syncsim_runner::AttemptFailureCause;
 
 /// A change of the committed state. Events state absolute values, so repeating one has no effect.
 ///
@@ -74,4 +76,44 @@ pub struct PendingShrink {
 pub struct AttemptCounts {
     pub total_count: u8,
     pub cpu_timeout_count: u8,
+    pub handler_timeout_count: u8,
+    pub memory_limit_count: u8,
+}
+
+impl AttemptCounts {
+    pub fn add_attempt(&mut self, cause: AttemptFailureCause) {
+        let increment =
+            |count: &mut u8, is_match: bool| *count = count.saturating_add(is_match.into());
+        increment(&mut self.total_count, true);
+        increment(&mut self.cpu_timeout_count, cause.is_timeout());
+        increment(
+            &mut self.handler_timeout_count,
+            cause == AttemptFailureCause::HandlerTimeout,
+        );
+        increment(
+            &mut self.memory_limit_count,
+            cause == AttemptFailureCause::MemoryLimit,
+        );
+    }
+
+    /// Returns the greater of each two counts.
+    pub(super) fn merge_counts(self, other: Self) -> Self {
+        Self {
+            total_count: self.total_count.max(other.total_count),
+            cpu_timeout_count: self.cpu_timeout_count.max(other.cpu_timeout_count),
+            handler_timeout_count: self.handler_timeout_count.max(other.handler_timeout_count),
+            memory_limit_count: self.memory_limit_count.max(other.memory_limit_count),
+        }
+    }
+
+    /// Returns whether these attempts give a seed its verdict.
+    pub(super) fn is_final(self) -> bool {
+        let evidence = Evidence {
+            attempt_count: self.total_count.into(),
+            handler_timeout_count: self.handler_timeout_count.into(),
+            memory_limit_count: self.memory_limit_count.into(),
+            ..Evidence::default()
+        };
+        decide_verdict(1, evidence).is_some()
+    }
 }

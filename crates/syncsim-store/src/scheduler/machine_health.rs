@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_farm::id::MachineId;
+use syncsim_runner::AttemptFailureCause;
 
 /// The score of a machine whose first lease has not ended. A result sets it to 0.
 const INITIAL_SCORE: u8 = 2;
@@ -24,6 +25,8 @@ const MAX_SCORE: u8 = 8;
 const REPETITION_PENALTY: u8 = 2;
 /// A seed that has failed on this many machines is at fault, however many others are healthy.
 const MAX_FAILED_MACHINE_COUNT: usize = 32;
+/// The same for every cause but `Killed`, because each further attempt takes long or costs a worker.
+const MAX_COSTLY_FAILURE_MACHINE_COUNT: usize = 6;
 
 /// The machines that have held a lease of one campaign.
 #[derive(Default)]
@@ -88,10 +91,15 @@ impl MachineTable {
     /// whose latest execution has not failed, and that holds a lease or `has_build`.
     pub fn has_untried_healthy_machine(
         &self,
+        cause: AttemptFailureCause,
         failed_machines: &[MachineId],
         has_build: impl Fn(MachineId) -> bool,
     ) -> bool {
-        failed_machines.len() < MAX_FAILED_MACHINE_COUNT
+        let max_machine_count = match cause {
+            AttemptFailureCause::Killed => MAX_FAILED_MACHINE_COUNT,
+            _ => MAX_COSTLY_FAILURE_MACHINE_COUNT,
+        };
+        failed_machines.len() < max_machine_count
             && (self.ranking.iter())
                 .take_while(|&&(score, _)| score < FAILURE_SCORE)
                 .filter(|(_, machine)| !failed_machines.contains(machine))

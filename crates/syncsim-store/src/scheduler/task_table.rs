@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use syncsim_farm::id::{MachineId, WorkerId};
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
+use syncsim_runner::AttemptFailureCause;
 use tokio::time::Instant;
 
 use super::build_holders::BuildHolders;
@@ -112,7 +113,7 @@ struct Failures {
     machines: Vec<MachineId>,
     last_reported_at: Instant,
     /// The counted attempts, also those that are not committed yet.
-    attempt_count: usize,
+    attempts: AttemptCounts,
 }
 
 /// A worker that asks for a lease.
@@ -146,7 +147,8 @@ impl Requester<'_> {
         let failed_at = failures.map_or(entry.queued_at, |it| it.last_reported_at);
         // A second handler timeout decides the verdict, too.
         let may_be_last = usize::from(class.attempts.total_count) + 1 >= MAX_ATTEMPT_COUNT
-            || class.attempts.cpu_timeout_count > 0;
+            || class.attempts.cpu_timeout_count > 0
+            || class.attempts.memory_limit_count > 0;
         let may_wait = may_be_last || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
         let is_awaited = |machine| may_wait && self.holders.has_machine(machine);
         !machines.has_healthier_machine(self.machine, failed_machines, is_awaited)
@@ -205,7 +207,7 @@ impl TaskTable {
         let failures = self.failures.entry(index).or_insert(Failures {
             machines: Vec::new(),
             last_reported_at: reported_at,
-            attempt_count: 0,
+            attempts: AttemptCounts::default(),
         });
         failures.last_reported_at = reported_at;
         if !failures.machines.contains(&machine) {
@@ -218,17 +220,19 @@ impl TaskTable {
     pub fn count_attempt(
         &mut self,
         index: u64,
+        cause: AttemptFailureCause,
         needs_rerun: impl FnOnce(&[MachineId]) -> bool,
     ) -> bool {
         let (Some(task), Some(failures)) = (self.tasks.get(&index), self.failures.get_mut(&index))
         else {
             return true;
         };
-        let count = (failures.attempt_count).max(task.class.attempts.total_count.into()) + 1;
-        if count >= MAX_ATTEMPT_COUNT && needs_rerun(&failures.machines) {
+        let mut attempts = failures.attempts.merge_counts(task.class.attempts);
+        attempts.add_attempt(cause);
+        if attempts.is_final() && needs_rerun(&failures.machines) {
             return false;
         }
-        failures.attempt_count = count;
+        failures.attempts = attempts;
         true
     }
 

@@ -40,10 +40,14 @@ impl Scheduler {
         }
         self.waiting_workers
             .retain(|&(id, sequence)| is_waiting(&self.workers, id, sequence));
-        let attempts = lost_workers
+        let mut attempts: Vec<_> = lost_workers
             .into_iter()
             .flat_map(|id| self.expire_worker(id, now))
             .collect();
+        for batch in &mut attempts {
+            self.observe_batch(batch, now);
+        }
+        attempts.retain(|batch| !batch.attempts.is_empty());
         self.hedge_stragglers(now);
         attempts
     }

@@ -12,7 +12,6 @@ use syncsim_farm::record::{
 use syncsim_farm::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
 };
-use syncsim_runner::AttemptFailureCause;
 
 use super::block::{FirstResult, Slot};
 use super::key::{self, CampaignData};
@@ -56,8 +55,7 @@ impl SeedDetail {
     fn count_attempts(&self, task: TaskKind) -> AttemptCounts {
         let mut counts = AttemptCounts::default();
         for attempt in self.attempts.iter().filter(|attempt| attempt.task == task) {
-            counts.total_count += 1;
-            counts.cpu_timeout_count += u8::from(attempt.cause.is_timeout());
+            counts.add_attempt(attempt.cause);
         }
         counts
     }
@@ -250,18 +248,13 @@ impl SeedState {
 
     pub fn update_verdict(&mut self, execution_count: u8) {
         let distinct: Vec<Fingerprint> = self.detail.results.iter().map(Into::into).collect();
+        let attempts = self.detail.count_attempts(TaskKind::Execute);
         let evidence = Evidence {
             results: &self.list_own_fingerprints(),
             other_results: &distinct,
-            attempt_count: self
-                .detail
-                .count_attempts(TaskKind::Execute)
-                .total_count
-                .into(),
-            handler_timeout_count: (self.detail.attempts.iter())
-                .filter(|it| it.task == TaskKind::Execute)
-                .filter(|it| it.cause == AttemptFailureCause::HandlerTimeout)
-                .count(),
+            attempt_count: attempts.total_count.into(),
+            handler_timeout_count: attempts.handler_timeout_count.into(),
+            memory_limit_count: attempts.memory_limit_count.into(),
             has_known_mismatch: matches!(
                 self.detail.shrink,
                 ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })

@@ -40,7 +40,10 @@ pub(super) fn downgrade_outcome(outcome: &mut TaskOutcome, version: ProtocolVers
             });
         }
         TaskOutcome::Attempt(Attempt::Failed(attempt)) if !is_known_in(&attempt.cause, version) => {
-            attempt.cause = AttemptFailureCause::CpuTimeout;
+            attempt.cause = match attempt.cause.is_timeout() {
+                true => AttemptFailureCause::CpuTimeout,
+                false => AttemptFailureCause::Killed,
+            };
         }
         // A shrunk failure has the oracle of a result that the campaign has saved.
         TaskOutcome::Shrink(ShrinkResult::Shrunk { shrunk_failure, .. })

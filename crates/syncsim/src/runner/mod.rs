@@ -154,6 +154,12 @@ pub fn abandon_execution(message: &str) -> ! {
     terminate_task(|| TerminationCause::Killed(format!("{message:.4000}")))
 }
 
+/// Ends the execution as a failed attempt, for a child process that uses too much memory. That
+/// depends on its garbage collector, so only a repetition is the harness error `memory_limit`.
+pub fn report_child_memory_limit(message: &str) -> ! {
+    terminate_task(|| TerminationCause::ChildMemoryLimit(format!("{message:.4000}")))
+}
+
 /// Ends the execution with the harness error `unsupported`, for a call in a child process that
 /// cannot be simulated. The lines of `text` after the first are that process's stack.
 pub fn report_unsupported_call(text: &str) -> ! {

@@ -47,7 +47,7 @@ export type EditSummary = { id: number; kind: string; client: number; requiremen
 
 export type FaultDecision = { inject: boolean };
 
-export type Response = { id: number; effects?: Effect[]; result?: unknown; error?: Failure | null; fault_point?: string | null; call?: Call | null };
+export type Response = { id: number; effects?: Effect[]; result?: unknown; error?: Failure | null; fault_point?: string | null; call?: Call | null; is_partial?: boolean };
 
 export type Failure = { kind: string; message: string; details?: string[]; is_unsupported?: boolean };
 
@@ -81,6 +81,7 @@ export type Effect =
   | { type: "acknowledge_edit"; edit: number; level: Core.AcknowledgementLevel }
   | { type: "reject_edit"; edit: number }
   | { type: "report_loading"; is_loading: boolean }
+  | { type: "report_missing_api"; message: string }
   | { type: "report_queued_edit"; edit: number }
   | { type: "defer_operation"; description: string }
   | { type: "complete_operation" }

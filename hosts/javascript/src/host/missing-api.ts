@@ -41,13 +41,13 @@ const MISSING_NAVIGATOR_MEMBERS =
 /** Matches `owner.member`, also where the bundler has renamed an imported `owner`. */
 const MEMBER_PATTERN = String.raw`(?:\b|_)([a-zA-Z]+)\d*(?:\.default)?\.(\w+)`;
 
-function findMissingGlobal(name: string): MissingApi | undefined {
+export function findMissingGlobal(name: string): MissingApi | undefined {
   const advice = MISSING_GLOBALS.find(([names]) => names.test(name))?.[1];
   if (advice) return { name, advice };
   return Object.hasOwn(globalThis, name) ? { name, advice: DEFAULT_ADVICE } : undefined;
 }
 
-function findMissingMember(owner = "", member = ""): MissingApi | undefined {
+export function findMissingMember(owner = "", member = ""): MissingApi | undefined {
   if (/^(window|self|global|globalThis)$/.test(owner)) return findMissingGlobal(member);
   const realOwners: Partial<Record<string, object>> = {
     process,

@@ -1,6 +1,7 @@
 /** One start of a client or of the backend. */
 
 import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
+import { watchMissingApis } from "./caught-missing-api.js";
 import { ClientDriver, copyAsJson } from "./client-driver.js";
 import { serveHttp } from "./network/http-server.js";
 import { OperationRunner } from "./operations.js";
@@ -36,6 +37,7 @@ export class RunningNode {
     this.#runtime = new Runtime(request.node === "backend" ? "backend" : "client");
     this.#runtime.setFrame(request);
     this.#realm = new Realm(this.#runtime, request, isOrdered);
+    watchMissingApis(this.#realm.global, this.#runtime, request.node !== "backend");
     this.#driver = new ClientDriver(this.#realm);
     this.#operations = new OperationRunner(this.#runtime);
     this.#options = this.#realm.importJson(options);

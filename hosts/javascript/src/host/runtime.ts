@@ -22,6 +22,16 @@ export interface Query {
 /** The effects whose answer comes in a later handler. */
 const WAITING_EFFECTS = new Set(["set_timer", "start_sync", "connect", "send"]);
 
+/** The effects of a handler are sent in parts of about this many characters. */
+const MAX_PENDING_CHARACTER_COUNT = 8 << 20;
+
+/** Returns about the length of `value` as JSON. */
+function estimateLength(value: unknown): number {
+  if (typeof value === "string") return value.length + 16;
+  if (typeof value !== "object" || value === null) return 16;
+  return Object.values(value).reduce<number>((sum, member) => sum + estimateLength(member), 0);
+}
+
 let activeRuntime: Runtime | undefined;
 
 /** Returns the runtime whose handler is running, for the code that all nodes share. */
@@ -55,6 +65,7 @@ export class Runtime {
   readonly #role: "client" | "backend";
   #requestId = 0;
   #effects: Effect[] = [];
+  #pendingCharacterCount = 0;
   #failure: Failure | undefined;
   #query: Query | undefined;
   /** Has the stack of the first call that the current query may be waiting for. */
@@ -115,6 +126,10 @@ export class Runtime {
       this.#waitError ??= createWaitError(this.#query);
     }
     this.#effects.push(effect);
+    this.#pendingCharacterCount += estimateLength(effect);
+    if (this.#pendingCharacterCount > MAX_PENDING_CHARACTER_COUNT) {
+      writeResponse({ id: this.#requestId, effects: this.#takeEffects(), is_partial: true });
+    }
   }
 
   /** Writes `values` to the trace as `console.log` formats them. */
@@ -196,6 +211,7 @@ export class Runtime {
   #takeEffects(): Effect[] {
     const effects = this.#effects;
     this.#effects = [];
+    this.#pendingCharacterCount = 0;
     return effects;
   }
 }

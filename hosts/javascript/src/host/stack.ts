@@ -40,6 +40,11 @@ function mapFrame(text: string): SourceFrame | undefined {
   return line ? createFrame(functionName, Number(line), Number(column)) : undefined;
 }
 
+/** Returns the line of the bundle of the innermost frame, or 0. It does not load the source map. */
+export function findBundleLine(stack: string): number {
+  return Number(FRAME_PATTERN.exec(stack.split("\n", 2)[1] ?? "")?.[2] ?? 0);
+}
+
 /** By the text of the function, because a search reads the whole bundle. */
 const definitions = new Map<string, SourceFrame | undefined>();
 

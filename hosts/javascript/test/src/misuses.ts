@@ -15,6 +15,21 @@ async function ignoreError(operation: () => unknown): Promise<void> {
   await Promise.allSettled([Promise.resolve().then(operation)]);
 }
 
+function failAfter(operation: () => unknown): void {
+  try {
+    operation();
+  } catch {
+    // The failure below stands for the data that such an engine loses.
+  }
+  setTimeout(() => JSON.parse("[") as unknown, 5);
+}
+
+/** Emits 320 MiB of effects in one handler. */
+function writeLargeValues(): void {
+  const value = "x".repeat(1 << 20);
+  for (let index = 0; index < 320; index++) console.log(value);
+}
+
 function spin(): void {
   for (;;);
 }
@@ -35,6 +50,13 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   worker_of_self: () => new self.Worker("worker.js"),
   memory_usage: () => process.memoryUsage(),
   locks: () => navigator.locks.query(),
+  caught_global: () => failAfter(() => indexedDB.open("notes")),
+  caught_window_member: () => failAfter(() => new window.Worker("worker.js")),
+  caught_member: () => failAfter(() => navigator.locks.query()),
+  harmless_caught_global: () => ignoreError(() => document.title),
+  detected_global: () => failAfter(() => typeof indexedDB === "undefined" || indexedDB.cmp(1, 2)),
+  detected_member: () => failAfter(() => "locks" in navigator || Boolean(window.indexedDB)),
+  large_effects: writeLargeValues,
   zlib_stream: () => createGzip(),
   no_server: () => new WebSocketServer({ noServer: true }),
   deflate: () => new WebSocketServer({ port: 443, perMessageDeflate: true }),

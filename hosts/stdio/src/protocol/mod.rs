@@ -207,6 +207,9 @@ pub struct Response {
     pub error: Option<Failure>,
     pub fault_point: Option<String>,
     pub call: Option<Call>,
+    /// Whether another response to the same request follows, without an answer to this one.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 #[derive(Deserialize)]
@@ -320,6 +323,9 @@ pub enum Effect {
     },
     ReportLoading {
         is_loading: bool,
+    },
+    ReportMissingApi {
+        message: String,
     },
     ReportQueuedEdit {
         edit: EditId,

@@ -70,6 +70,14 @@ fn lost_worker_counts_as_an_attempt_only_once_the_seed_runs_alone() {
 
 /// Fails each lease of `worker`, in the order in which the leader handles such an exchange.
 fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
+    fail_leases_with_cause(fixture, worker, AttemptFailureCause::Killed);
+}
+
+fn fail_leases_with_cause(
+    fixture: &mut Fixture,
+    worker: &mut WorkerState,
+    cause: AttemptFailureCause,
+) {
     for HeldLease { lease, .. } in std::mem::take(&mut worker.leases) {
         let mut batch = RecordBatch::new(lease.campaign, worker.machine);
         batch.attempts = Vec::from_iter(lease.seeds.iter().map(|seed| AttemptRecord {
@@ -77,7 +85,7 @@ fn fail_leases(fixture: &mut Fixture, worker: &mut WorkerState) {
             seed,
             execution_id: ExecutionId(lease.attempt_count.into()),
             task: TaskKind::Execute,
-            cause: AttemptFailureCause::Killed,
+            cause,
             message: String::new(),
         }));
         fixture.scheduler.observe_batch(&mut batch, fixture.now);
@@ -155,24 +163,79 @@ proptest! {
     }
 }
 
-#[test]
-fn machines_that_fail_after_a_result_exhaust_no_seed_beside_a_healthy_one() {
+/// Returns the most attempts of one seed after `faulty_count` machines have begun to fail with `cause`.
+fn count_attempts_beside_a_healthy_machine(cause: AttemptFailureCause, faulty_count: u64) -> usize {
     let mut fixture = Fixture::new();
     fixture.add_seeds(100);
-    let mut workers = [0, 1, 2, 3, 4, 5].map(create_worker);
+    let mut workers: Vec<_> = (0..=faulty_count).map(create_worker).collect();
     fixture.run_round(&mut workers);
-    let [healthy_worker, faulty_workers @ ..] = &mut workers;
-    fixture.take_leases(healthy_worker);
-    for worker in faulty_workers {
+    fixture.take_leases(&mut workers[0]);
+    for worker in &mut workers[1..] {
         fixture.take_leases(worker);
-        fail_leases(&mut fixture, worker);
+        fail_leases_with_cause(&mut fixture, worker, cause);
+        // This request releases the failed lease.
+        fixture.send_request(worker);
     }
-    let attempt_counts = fixture.saved_attempts.values().map(BTreeSet::len);
-    assert_eq!(attempt_counts.max(), Some(MAX_ATTEMPT_COUNT - 1));
     for _ in 0..400 {
         fixture.run_round(&mut workers[..1]);
     }
     assert_eq!(fixture.count_pending_seeds(), 0);
+    fixture
+        .saved_attempts
+        .values()
+        .map(BTreeSet::len)
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn machines_that_fail_after_a_result_exhaust_no_seed_beside_a_healthy_one() {
+    for (cause, expected_count) in [
+        (AttemptFailureCause::Killed, MAX_ATTEMPT_COUNT - 1),
+        (AttemptFailureCause::CpuTimeout, MAX_ATTEMPT_COUNT - 1),
+        (AttemptFailureCause::HandlerTimeout, 1),
+        (AttemptFailureCause::MemoryLimit, 1),
+    ] {
+        // The first failed lease has 4 seeds, so each fails on 4 or 5 machines.
+        let attempt_count = count_attempts_beside_a_healthy_machine(cause, 16);
+        assert_eq!(attempt_count, expected_count, "{cause:?}");
+    }
+}
+
+#[test]
+fn hang_on_many_machines_is_decided_without_trying_the_others() {
+    let cause = AttemptFailureCause::HandlerTimeout;
+    assert_eq!(count_attempts_beside_a_healthy_machine(cause, 24), 2);
+}
+
+#[test]
+fn lost_worker_is_not_the_last_attempt_beside_a_healthy_machine() {
+    let mut fixture = Fixture::new();
+    let campaign = fixture.add_seeds(1);
+    for number in 0..8 {
+        if number == 5 {
+            // A machine with a lease of another seed.
+            let machines = &mut fixture
+                .scheduler
+                .campaigns
+                .get_mut(&campaign)
+                .unwrap()
+                .machines;
+            machines.add_lease(create_worker(100).machine);
+        }
+        let mut worker = create_worker(number);
+        let machines = &mut fixture
+            .scheduler
+            .campaigns
+            .get_mut(&campaign)
+            .unwrap()
+            .machines;
+        machines.record_result(worker.machine);
+        assert_eq!(fixture.take_leases(&mut worker).len(), 1);
+        fixture.send_request(&mut worker);
+        fixture.advance_time(LEASE_TIMEOUT);
+    }
+    assert_eq!(fixture.attempts.len(), MAX_ATTEMPT_COUNT - 1);
 }
 
 #[test]

@@ -244,7 +244,7 @@ impl Fixture {
                     result_machine: machines.first().copied(),
                     attempts: AttemptCounts {
                         total_count: self.saved_attempts.get(&key).map_or(0, BTreeSet::len) as u8,
-                        cpu_timeout_count: 0,
+                        ..AttemptCounts::default()
                     },
                 };
                 SchedulerEvent::SeedProgressed {

@@ -259,6 +259,7 @@ fn seed_that_timed_out_is_leased_alone_with_a_doubled_limit() {
         attempts: AttemptCounts {
             total_count: 1,
             cpu_timeout_count: 1,
+            ..AttemptCounts::default()
         },
     };
     fixture.apply_event(SchedulerEvent::SeedProgressed {

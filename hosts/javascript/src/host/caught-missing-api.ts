@@ -1,0 +1,76 @@
+/**
+ * Reports each use of a missing global or member, also if the engine catches the exception.
+ *
+ * A lookup that finds nothing reaches the prototype, which is a proxy here. The proxy cannot tell a
+ * use from feature detection, so the line of the bundle decides.
+ */
+
+import { readBundleLine } from "./bundle.js";
+import { UnsupportedError } from "./failure.js";
+import { findMissingGlobal, findMissingMember, type MissingApi } from "./missing-api.js";
+import type { Runtime } from "./runtime.js";
+import { findBundleLine, mapStack } from "./stack.js";
+
+/** The bundler defines it as the project's `syncsim.platform`. */
+declare const SYNCSIM_PLATFORM: "browser" | "node";
+
+const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
+
+/** Whether a lookup throws, by its name and its line. All nodes run the same bundle. */
+const throwingLookups = new Map<string, boolean>();
+
+/** Returns true if `line` evaluates the identifier `name` without a `typeof` test. */
+function isUnguardedIdentifier(line: string, name: string): boolean {
+  const isEvaluated = new RegExp(String.raw`(?<![\w$."'])${name}\b(?!["'])`).test(line);
+  return isEvaluated && !new RegExp(String.raw`typeof \(?${name}\b`).test(line);
+}
+
+/** Returns true if each access of the member `name` in `line` is called or dereferenced. */
+function isUnguardedMember(line: string, name: string): boolean {
+  const accesses = [...line.matchAll(new RegExp(String.raw`\.${name}\b([.([])?`, "g"))];
+  return accesses.length > 0 && accesses.every(([, operator]) => operator !== undefined);
+}
+
+/** Call it after the simulated globals of a node are installed. */
+export function watchMissingApis(global: object, runtime: Runtime, isClient: boolean): void {
+  const isBrowser = isClient && SYNCSIM_PLATFORM === "browser";
+  let hasReported = false;
+
+  function checkLookup(name: string, api: MissingApi, isUnguarded: typeof isUnguardedMember): void {
+    const stack = new Error().stack ?? "";
+    const line = findBundleLine(stack);
+    const key = `${isUnguarded.name} ${name} ${line}`;
+    const isThrowing = throwingLookups.get(key) ?? isUnguarded(readBundleLine(line), name);
+    throwingLookups.set(key, isThrowing);
+    if (!isThrowing) return;
+    hasReported = true;
+    const { message } = new UnsupportedError(`\`${api.name}\``, api.advice);
+    const location = mapStack(stack)[0]?.location ?? "an unknown location";
+    runtime.emitEffect({ type: "report_missing_api", message: `${location}: ${message}` });
+  }
+
+  function watchObject(owner: object, findApi: (name: string) => MissingApi | undefined): void {
+    const createTrap =
+      (forward: typeof Reflect.has | typeof Reflect.get, isUnguarded: typeof isUnguardedMember) =>
+      (prototype: object, name: string | symbol, receiver?: unknown): boolean => {
+        if (!hasReported && typeof name === "string" && !(name in prototype)) {
+          const api = findApi(name);
+          if (api) checkLookup(name, api, isUnguarded);
+        }
+        return forward(prototype, name, receiver) as boolean;
+      };
+    const handler = {
+      has: createTrap(Reflect.has, isUnguardedIdentifier),
+      get: createTrap(Reflect.get, isUnguardedMember),
+    };
+    Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, handler));
+  }
+
+  for (const owner of MEMBER_OWNERS) {
+    if (owner === "navigator" && !isBrowser) continue;
+    watchObject(Reflect.get(global, owner) as object, (name) => findMissingMember(owner, name));
+  }
+  watchObject(global, (name) =>
+    isBrowser || Object.hasOwn(globalThis, name) ? findMissingGlobal(name) : undefined,
+  );
+}
