@@ -205,7 +205,9 @@ fn machines_that_fail_after_a_result_exhaust_no_seed_beside_a_healthy_one() {
 #[test]
 fn hang_on_many_machines_is_decided_without_trying_the_others() {
     let cause = AttemptFailureCause::HandlerTimeout;
-    assert_eq!(count_attempts_beside_a_healthy_machine(cause, 24), 2);
+    // The 18th faulty machine is the sixth on which one of the 4 seeds fails.
+    assert_eq!(count_attempts_beside_a_healthy_machine(cause, 17), 1);
+    assert_eq!(count_attempts_beside_a_healthy_machine(cause, 18), 2);
 }
 
 #[test]
