@@ -86,6 +86,12 @@ impl ProcessTable {
         self.list_node_processes(node)[0]
     }
 
+    /// Returns the backend's process `name`.
+    pub fn find_service(&self, name: &str) -> Option<ProcessIndex> {
+        let mut services = self.list_node_processes(NodeId::Backend).iter().copied();
+        services.find(|&service| self.rows[service].plan.name == name)
+    }
+
     /// Returns the processes that share a device with `process`, itself included.
     pub fn list_device_processes(&self, process: ProcessIndex) -> &[ProcessIndex] {
         &self.device_processes[self.get_device(process)]

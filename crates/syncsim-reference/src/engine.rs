@@ -8,10 +8,11 @@ use syncsim::{
     FaultKind,
 };
 
-use crate::backend::ReferenceBackend;
 use crate::client::InjectingClient;
 use crate::defects::Defects;
 use crate::probes::{fault_point, sometimes};
+use crate::services::{ReferenceService, list_services};
+use crate::versions::list_previous_versions;
 
 /// The reference engine. It takes the options `bug=NAME[,NAME]` and `leak=NAME[,NAME]`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,7 +23,7 @@ pub struct ReferenceEngine {
 impl Engine for ReferenceEngine {
     type Model = NotebookModel;
     type Client = InjectingClient;
-    type Backend = ReferenceBackend;
+    type Backend = ReferenceService;
 
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         let defects = Defects::parse_options(options)?;
@@ -38,6 +39,8 @@ impl Engine for ReferenceEngine {
             fault_points: fault_point::ALL.map(String::from).into(),
             survived_faults: FaultKind::KNOWN.iter().copied().collect(),
             isolates_notebooks: true,
+            services: list_services(),
+            previous_versions: list_previous_versions(),
             ..Contract::default()
         }
     }
@@ -54,8 +57,8 @@ impl Engine for ReferenceEngine {
         &self,
         context: &mut Context<'_>,
         config: &BackendConfig,
-    ) -> EngineResult<ReferenceBackend> {
-        ReferenceBackend::start(context, config, self.defects)
+    ) -> EngineResult<ReferenceService> {
+        ReferenceService::start(context, config, self.defects)
     }
 }
 

@@ -9,6 +9,7 @@
 //! | `engine` | The [`syncsim::Engine`] implementation and its contract. Start here. |
 //! | `client`, `backend` | The two kinds of node. |
 //! | `protocol`, `operation` | What they send to each other. |
+//! | `services`, `versions` | The backend as several processes, and the previous version. |
 //! | `document` | The CRDT. |
 //! | `log_file` | Crash-safe storage with compaction. |
 //! | `defects` | The [`Bug`]s and [`Leak`]s that engine options inject. |
@@ -23,8 +24,10 @@ mod log_file;
 mod operation;
 mod probes;
 mod protocol;
+mod services;
+mod versions;
 
-pub use self::backend::ReferenceBackend;
 pub use self::client::InjectingClient;
 pub use self::defects::{Bug, Leak};
 pub use self::engine::{ReferenceEngine, run_task};
+pub use self::services::ReferenceService as ReferenceBackend;

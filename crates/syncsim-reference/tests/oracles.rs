@@ -43,6 +43,8 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
             Oracle::Convergence
         }
         Bug::ArrivalOrderTiebreak
+        | Bug::CursorPassesOpenCommit
+        | Bug::UpgradeSkipsBackfill
         | Bug::PendingUpdateStuck
         | Bug::SkippedBatchItem
         | Bug::StaleConnectionState

@@ -125,6 +125,7 @@ fn shrinking_and_failure_files_keep_a_topology() {
     let scenario = Scenario::get_preset("quick").unwrap();
     let is_large_failure = |plan: &Plan| {
         plan.clients.len() >= 4
+            && plan.topology.is_none()
             && matches!(
                 execute_plan(&engine, plan, Box::new(NullObserver)).outcome,
                 Outcome::Fail(_)

@@ -284,6 +284,8 @@ mod tests {
         let scenario = Scenario::get_preset("release").unwrap();
         let mut contract = Contract::default();
         contract.survived_faults.extend(FaultKind::KNOWN);
+        contract.services.resize_with(2, Default::default);
+        contract.previous_versions.push(Default::default());
         assert!(list_contract_exclusions(&scenario, &contract).is_empty());
         contract.survived_faults.remove(&FaultKind::Wipe);
         contract.edit_kinds.remove(&EditKind::MoveNote);

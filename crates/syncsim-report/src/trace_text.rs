@@ -89,6 +89,18 @@ impl EventText<'_> {
             TraceEvent::ErrorResponse { connection, status } => {
                 write!(formatter, "got {status} on connection {}", connection.0)
             }
+            TraceEvent::Upgraded { version_age: 0 } => {
+                formatter.write_str("upgraded to the newest version")
+            }
+            TraceEvent::Upgraded { version_age } => {
+                write!(formatter, "upgraded to previous version {version_age}")
+            }
+            TraceEvent::PartitionChanged {
+                is_partitioned: true,
+            } => formatter.write_str("partitioned from the other services"),
+            TraceEvent::PartitionChanged {
+                is_partitioned: false,
+            } => formatter.write_str("partition ended"),
             TraceEvent::Suspended => formatter.write_str("suspended"),
             TraceEvent::Resumed => formatter.write_str("resumed"),
             TraceEvent::ConnectivityChanged { is_online: true } => formatter.write_str("online"),

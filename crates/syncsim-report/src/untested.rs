@@ -167,7 +167,9 @@ fn list_levels(engine: &EngineDescription) -> Entries {
 fn list_faults(scenario: &Scenario, engine: &EngineDescription, coverage: &Coverage) -> Entries {
     let disabled_kinds = list_disabled_features(scenario, &engine.contract).fault_kinds;
     let get_reason = |kind| {
-        if !engine.contract.survived_faults.contains(&kind) {
+        if let Some(reason) = engine.contract.find_missing_declaration(kind) {
+            reason
+        } else if !engine.contract.survived_faults.contains(&kind) {
             NOT_DECLARED
         } else if disabled_kinds.contains(&kind) {
             "impossible on the contract's transport"

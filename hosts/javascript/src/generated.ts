@@ -44,7 +44,9 @@ export type FaultKind =
   | "grant"
   | "revoke"
   | "backend_restore"
-  | "error_response";
+  | "error_response"
+  | "upgrade"
+  | "service_crash";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

@@ -4,6 +4,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind};
+use crate::plan::{MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES};
+
+/// The limit of a contract's `previous_versions`.
+pub const MAX_PREVIOUS_VERSION_COUNT: usize = 8;
+/// The creation of a note writes this field, so every version has it.
+const CREATED_FIELD: &str = "title";
+
 /// A process of the backend, on a device of its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -21,6 +29,22 @@ impl Service {
             name: name.into(),
             is_optional: false,
         }
+    }
+
+    /// Checks that `services` have distinct host names, and are within their limit.
+    pub fn check_names(services: &[Self]) -> Result<(), DeploymentError> {
+        let mut names = BTreeSet::new();
+        for (index, Self { name, .. }) in services.iter().enumerate() {
+            let is_valid = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' | b'.');
+            if !(1..=MAX_PROCESS_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_valid) {
+                return Err(DeploymentError::ServiceName(index, name.clone()));
+            } else if !names.insert(name) {
+                return Err(DeploymentError::RepeatedService(index, name.clone()));
+            } else if index == MAX_NODE_PROCESS_COUNT {
+                return Err(DeploymentError::ServiceCount(services.len()));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -41,6 +65,52 @@ impl PreviousVersion {
     pub fn is_complete(&self) -> bool {
         self.missing_fields.is_empty() && self.missing_edit_kinds.is_empty()
     }
+
+    /// Returns whether a client of this version may get an edit of `kind`.
+    pub fn has_edit_kind(&self, kind: &EditKind) -> bool {
+        let properties = kind.get_properties();
+        // An optional kind may write any field.
+        (self.is_complete() || OptionalEditKind::from_edit_kind(kind).is_none())
+            && !self.missing_edit_kinds.contains(properties.name)
+            && !(properties.field).is_some_and(|field| self.missing_fields.contains(field))
+    }
+
+    /// Returns the kind of `contract` that a client gets in place of one that it lacks.
+    pub fn find_substitute_kind<'a>(&self, contract: &'a Contract) -> Option<&'a EditKind> {
+        let kinds = contract.edit_kinds.iter();
+        kinds
+            .filter(|kind| self.has_edit_kind(kind))
+            .min_by_key(|kind| match kind.get_properties().effect {
+                ItemEffect::Update => 0,
+                ItemEffect::Create => 1,
+                ItemEffect::Delete => 2,
+            })
+    }
+
+    fn check_names(&self, index: usize, contract: &Contract) -> Result<(), DeploymentError> {
+        let kinds = || contract.edit_kinds.iter().map(EditKind::get_properties);
+        let fields = kinds().filter_map(|kind| kind.field);
+        let fields: BTreeSet<_> = fields
+            .filter(|&field| field != CREATED_FIELD && field != "columns")
+            .collect();
+        let names = kinds().filter(|kind| kind.effect != ItemEffect::Create);
+        let names: BTreeSet<_> = names.map(|kind| kind.name).collect();
+        for (key, declared_names, known_names) in [
+            ("missing_fields", &self.missing_fields, fields),
+            ("missing_edit_kinds", &self.missing_edit_kinds, names),
+        ] {
+            let mut declared_names = declared_names.iter();
+            if let Some(name) = declared_names.find(|name| !known_names.contains(name.as_str())) {
+                return Err(DeploymentError::UnknownName {
+                    index,
+                    key,
+                    name: name.clone(),
+                    known_names: known_names.into_iter().map(Into::into).collect(),
+                });
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The order in which devices get a new version.
@@ -52,4 +122,66 @@ pub enum UpgradeOrder {
     BackendFirst,
     /// A client may be newer than the backend, as with servers that their users host.
     Any,
+}
+
+/// Why the services or versions of a contract are impossible. Indexes count from 0.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message documents its variant")]
+pub enum DeploymentError {
+    #[error(
+        "`services[{0}]` has the name {1:?}, expected a host name: 1 to {MAX_PROCESS_NAME_BYTES} \
+         lowercase letters, digits, `-`, `_` and `.`"
+    )]
+    ServiceName(usize, String),
+    #[error("`services[{0}]` repeats the name {1:?}")]
+    RepeatedService(usize, String),
+    #[error("`services` has {0} entries; the limit is {MAX_NODE_PROCESS_COUNT}")]
+    ServiceCount(usize),
+    #[error("`previous_versions` has {0} entries; the limit is {MAX_PREVIOUS_VERSION_COUNT}")]
+    VersionCount(usize),
+    #[error("`previous_versions[{index}].{key}` has {name:?}, expected one of {known_names:?}")]
+    UnknownName {
+        index: usize,
+        key: &'static str,
+        name: String,
+        known_names: Vec<String>,
+    },
+    #[error("`previous_versions[{0}]` lacks every edit kind of the contract")]
+    NoEditKind(usize),
+    #[error(
+        "`previous_versions[{0}]` lacks a field or an edit kind, so its clients must restart with a \
+         newer version, but `survived_faults` lacks `client_crash`"
+    )]
+    ImpossibleUpgrade(usize),
+}
+
+impl Contract {
+    /// Checks `services` and `previous_versions`.
+    pub fn check_deployment(&self) -> Result<(), DeploymentError> {
+        Service::check_names(&self.services)?;
+        if self.previous_versions.len() > MAX_PREVIOUS_VERSION_COUNT {
+            return Err(DeploymentError::VersionCount(self.previous_versions.len()));
+        }
+        let can_restart = self.survived_faults.contains(&FaultKind::ClientCrash);
+        for (index, version) in self.previous_versions.iter().enumerate() {
+            version.check_names(index, self)?;
+            if version.find_substitute_kind(self).is_none() {
+                return Err(DeploymentError::NoEditKind(index));
+            } else if !version.is_complete() && !can_restart {
+                return Err(DeploymentError::ImpossibleUpgrade(index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what faults of `kind` need besides `survived_faults`, if this contract lacks it.
+    pub fn find_missing_declaration(&self, kind: FaultKind) -> Option<&'static str> {
+        if kind == FaultKind::Upgrade && self.previous_versions.is_empty() {
+            Some("needs --previous-engine, or `previous_versions` in the contract")
+        } else if kind == FaultKind::ServiceCrash && self.services.len() < 2 {
+            Some("needs several services")
+        } else {
+            None
+        }
+    }
 }

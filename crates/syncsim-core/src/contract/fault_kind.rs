@@ -72,6 +72,10 @@ define_fault_kinds! {
         BackendRestore,
         /// A proxy answers a request with an error, before or after the backend has handled it.
         ErrorResponse,
+        /// A device runs a previous version, and restarts on its disk with the next one.
+        Upgrade,
+        /// One of several services crashes, or is partitioned from the others.
+        ServiceCrash,
     }
 }
 

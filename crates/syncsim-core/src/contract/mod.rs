@@ -10,7 +10,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::deployment::{PreviousVersion, Service, UpgradeOrder};
+pub use self::deployment::{
+    DeploymentError, MAX_PREVIOUS_VERSION_COUNT, PreviousVersion, Service, UpgradeOrder,
+};
 pub use self::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
 pub use self::fault_kind::FaultKind;
 pub use self::optional_edit_kind::OptionalEditKind;
@@ -295,6 +297,7 @@ impl fmt::Display for EditKind {
 pub fn is_fault_allowed(contract: &Contract, kind: FaultKind) -> bool {
     let is_survived = |kind| contract.survived_faults.contains(&kind);
     is_survived(kind)
+        && contract.find_missing_declaration(kind).is_none()
         && (contract.transport_mode == TransportMode::Unordered
 // An ordered connection has no duplicates, and a loss resets it.
 || kind != FaultKind::MessageDuplication && (kind != FaultKind::MessageLoss || is_survived(FaultKind::ConnectionReset)))

@@ -32,6 +32,10 @@ pub trait StateReader<M: Model> {
     fn list_items(&mut self) -> EngineResult<Vec<ItemId>>;
     /// Returns `None` for an item that is unknown or deleted.
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>>;
+    /// Returns false if the author's version lacks `kind`, which then cannot stand in for another.
+    fn has_edit_kind(&self, _kind: &EditKind) -> bool {
+        true
+    }
 }
 
 /// Makes the edits of an execution, and judges the state that they lead to.

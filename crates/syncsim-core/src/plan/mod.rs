@@ -7,6 +7,7 @@
 #![warn(missing_docs)]
 
 pub mod action;
+mod deployment;
 mod limits;
 mod parameters;
 mod step;
@@ -25,6 +26,7 @@ pub use self::topology::{
 };
 pub use self::validation::{PlanDefect, PlanError};
 use crate::id::{ClientId, NodeId, NotebookId, Seed, StepId};
+use crate::index::DeviceIndex;
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The version of generated plans. A plan of version 1 has one more member in every notebook than
@@ -78,14 +80,20 @@ impl Plan {
     /// Removes the devices of the clients that have left `clients`, with their processes and the
     /// steps that select those, and renumbers the rest.
     pub fn remove_unused_devices(&mut self) {
-        let Some(mut topology) = self.topology.take() else {
+        let clients = std::mem::take(&mut self.clients);
+        self.retain_devices(|_, node| match node {
+            NodeId::Backend => true,
+            NodeId::Client(id) => clients.binary_search_by_key(&id, |plan| plan.id).is_ok(),
+        });
+        self.clients = clients;
+    }
+
+    /// Removes the other devices with their processes and the steps that select those.
+    fn retain_devices(&mut self, is_retained: impl Fn(DeviceIndex, NodeId) -> bool) {
+        let Some(topology) = &mut self.topology else {
             return;
         };
-        let new_indexes = topology.retain_nodes(|node| match node {
-            NodeId::Backend => true,
-            NodeId::Client(client) => self.find_client(client).is_some(),
-        });
-        self.topology = Some(topology);
+        let new_indexes = topology.retain_devices(is_retained);
         self.steps.retain_mut(|step| {
             let Some(process) = step.process else {
                 return true;

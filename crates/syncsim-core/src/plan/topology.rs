@@ -41,8 +41,6 @@ pub struct ProcessPlan {
     pub device: DeviceIndex,
     /// The name of a backend service or of a client's process. It is unique within its node.
     pub name: String,
-    /// By how many versions the process is behind the engine under test when the plan begins.
-    pub version_age: u32,
 }
 
 /// Why a topology does not fit its plan.
@@ -72,6 +70,14 @@ impl Topology {
     pub fn find_node(&self, process: ProcessIndex) -> Option<NodeId> {
         let device = self.processes.get(process.to_usize())?.device;
         Some(self.devices.get(device.to_usize())?.node)
+    }
+
+    /// Returns the names of the backend's processes, the main one first.
+    pub fn list_services(&self) -> impl Iterator<Item = &str> {
+        let processes = (0..).map(ProcessIndex).zip(&self.processes);
+        processes
+            .filter(|&(process, _)| self.find_node(process) == Some(NodeId::Backend))
+            .map(|(_, plan)| plan.name.as_str())
     }
 
     /// Checks that the table has the backend and exactly the `clients` of a plan.
@@ -113,18 +119,18 @@ impl Topology {
         (empty_devices.first()).map_or(Ok(()), |&device| Err(TopologyError::EmptyDevice(device)))
     }
 
-    /// Removes the devices and processes of the other nodes. Returns the new index of each process
-    /// that remains.
-    pub(super) fn retain_nodes(
+    /// Removes the other devices and their processes. Returns the new index of each process that
+    /// remains.
+    pub(super) fn retain_devices(
         &mut self,
-        is_retained: impl Fn(NodeId) -> bool,
+        is_retained: impl Fn(DeviceIndex, NodeId) -> bool,
     ) -> BTreeMap<ProcessIndex, ProcessIndex> {
         let mut device_indexes = BTreeMap::new();
         for (index, plan) in (0..)
             .map(DeviceIndex)
             .zip(std::mem::take(&mut self.devices))
         {
-            if is_retained(plan.node) {
+            if is_retained(index, plan.node) {
                 device_indexes.insert(index, DeviceIndex::from_usize(self.devices.len()));
                 self.devices.push(plan);
             }

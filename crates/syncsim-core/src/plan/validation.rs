@@ -6,7 +6,7 @@ use super::limits::{
 use super::step::Step;
 use super::topology::TopologyError;
 use super::{PLAN_VERSION, Plan};
-use crate::id::{ClientId, NotebookId, StepId};
+use crate::id::{ClientId, NodeId, NotebookId, StepId};
 use crate::index::ProcessIndex;
 use crate::time::VirtualTime;
 
@@ -45,6 +45,8 @@ pub enum PlanDefect {
     StepAfterBarrier(StepId, VirtualTime, VirtualTime),
     #[error("{0}: `topology` has no {1} of the node that the action names")]
     UnknownProcess(StepId, ProcessIndex),
+    #[error("{0}: `topology` has no service {1:?} of the node that the action names")]
+    UnknownService(StepId, String),
     #[error("{0}: {1} is not in the plan")]
     UnknownClient(StepId, ClientId),
     #[error("{0}: {1} is not a member of {2}")]
@@ -149,6 +151,12 @@ impl Plan {
                 node.is_some() && node == step.action.find_node(),
                 PlanDefect::UnknownProcess(step.id, process),
             )?;
+        }
+        if let Some(service) = step.action.as_kind().find_service()
+            && (step.action.find_node() != Some(NodeId::Backend)
+                || !self.list_services().any(|name| name == service))
+        {
+            return Err(PlanDefect::UnknownService(step.id, service.into()));
         }
         for client in step.action.list_clients() {
             require(

@@ -134,10 +134,16 @@ impl Context<'_> {
 
     /// Like [`Context::connect`], for the backend's service `name` in the plan's topology.
     pub fn connect_to_service(&mut self, name: &str) -> ConnectionId {
-        let table = &self.world.table;
-        let mut services = table.list_node_processes(NodeId::Backend).iter().copied();
-        let service = services.find(|&service| table.rows[service].plan.name == name);
+        let service = self.world.table.find_service(name);
         self.connect_to_process(service, format_args!("the service {name:?}"))
+    }
+
+    /// Returns the names of the backend's services in this execution, the main one first.
+    pub fn list_services(&self) -> Vec<String> {
+        let table = &self.world.table;
+        let services = table.list_node_processes(NodeId::Backend).iter();
+        let names = services.map(|&service| table.rows[service].plan.name.clone());
+        names.filter(|name| !name.is_empty()).collect()
     }
 
     fn connect_to_process(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::clock::WallClock;
 use super::storage::Disk;
+use super::versions::DeviceVersion;
 use crate::id::StepId;
 use crate::index::ProcessIndex;
 use crate::plan::UnsyncedWrites;
@@ -22,6 +23,9 @@ pub(super) struct Device {
     /// because no other process of the device runs until that sync completes.
     blocking_process: Option<ProcessIndex>,
     pub(super) disk: Disk,
+    pub(super) version: DeviceVersion,
+    /// The number of reasons for which this device of the backend does not reach the others.
+    pub(super) partition_count: u32,
     /// By the step that will restore them.
     backups: BTreeMap<StepId, Disk>,
 }
@@ -36,6 +40,8 @@ impl Device {
             serial_number_count: 0,
             blocking_process: None,
             disk: Disk::new(),
+            version: DeviceVersion::default(),
+            partition_count: 0,
             backups: BTreeMap::new(),
         }
     }

@@ -48,6 +48,11 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
         Ok(ids)
     }
 
+    fn has_edit_kind(&self, kind: &EditKind) -> bool {
+        let version = (self.reader.world).find_previous_version(self.reader.process);
+        version.is_none_or(|version| version.has_edit_kind(kind))
+    }
+
     fn read_item(&mut self, id: ItemId) -> EngineResult<Option<M::Item>> {
         let item = match self.snapshot {
             Some(state) => state.get(&id).cloned(),
@@ -79,7 +84,9 @@ impl<E: Engine> Simulation<'_, E> {
         snapshot: Option<&NotebookState<E::Model>>,
     ) -> Result<(), Abort> {
         let step = &self.plan.steps[step_index as usize];
-        let intent = get_intent(step);
+        let planned_intent = get_intent(step);
+        let substitute = self.world.find_substitute_intent(process, planned_intent);
+        let intent = substitute.as_ref().unwrap_or(planned_intent);
         let id = EditId(step.id.0);
         let notebook = intent.notebook;
         // No user can edit a notebook that the app does not show.
@@ -110,7 +117,8 @@ impl<E: Engine> Simulation<'_, E> {
             return Ok(());
         };
 
-        let kind = (!E::Model::is_substitute(&edit, &intent.kind)).then_some(&intent.kind);
+        let is_substitute = substitute.is_some() || E::Model::is_substitute(&edit, &intent.kind);
+        let kind = (!is_substitute).then_some(&planned_intent.kind);
         self.edit_kinds.push(kind);
         let world = &mut self.world;
         let index = world.insert_edit_record(id, process, notebook);

@@ -21,6 +21,9 @@ const MIN_CONCLUSIVE_EDIT_COUNT: usize = 20;
 impl<E: Engine> Simulation<'_, E> {
     /// Executes the plan. `Ok` is a pass.
     pub(super) fn execute(&mut self) -> Result<(), Abort> {
+        (self.plan.check_deployment(&self.contract)).map_err(|mismatch| {
+            Abort::from_reason(HarnessErrorReason::InvalidPlan, mismatch.to_string())
+        })?;
         self.world.schedule_plan(self.plan);
         // A fault of the last step must still apply to what that step causes at the same time.
         self.run_until(self.plan.barrier + VirtualDuration(1))?;

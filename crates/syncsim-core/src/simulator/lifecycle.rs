@@ -60,7 +60,14 @@ impl World {
         };
         self.counters
             .count_fault(FaultKind::TornWrite, is_torn.into());
-        self.counters.count_fault(fault, 1);
+        let is_main = self.table.get_main_process(NodeId::Backend) == process;
+        let service_count = self.table.list_node_processes(NodeId::Backend).len();
+        if fault == FaultKind::BackendCrash && service_count > 1 {
+            self.counters.count_fault(FaultKind::ServiceCrash, 1);
+        }
+        if fault == FaultKind::ClientCrash || is_main {
+            self.counters.count_fault(fault, 1);
+        }
     }
 
     /// Crashes `process` without counting a fault. Returns whether its disk had unsynced writes.

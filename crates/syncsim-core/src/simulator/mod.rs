@@ -46,6 +46,7 @@ mod stream_calls;
 mod stream_events;
 mod timers;
 mod tracer;
+mod versions;
 mod world;
 
 pub use self::context::Context;

@@ -36,6 +36,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Stops the faults and settles. Returns the final state of all clients.
     pub(super) fn settle(&mut self) -> Result<Observation<E::Model>, Abort> {
         self.begin_phase("barrier");
+        self.world.upgrade_incomplete_versions();
         let timeout = self.end_faults()?;
         self.run_until(timeout)?;
         let all_clients: Vec<_> = self.plan.clients.iter().map(|client| client.id).collect();

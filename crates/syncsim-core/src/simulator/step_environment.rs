@@ -230,6 +230,23 @@ impl Environment for StepEnvironment<'_> {
         rules.retain(|rule| rule.step != self.step.id);
     }
 
+    fn add_pending_upgrade(&mut self) {
+        let device = self.world.get_device_mut(self.get_process());
+        device.version.pending_upgrade_count += 1;
+    }
+
+    fn upgrade_device(&mut self, downtime: VirtualDuration) {
+        (self.world).apply_pending_upgrade(self.get_process(), downtime, self.cause);
+    }
+
+    fn begin_partition(&mut self, is_silent: bool) {
+        (self.world).begin_partition(self.get_process(), self.cause, is_silent);
+    }
+
+    fn end_partition(&mut self) {
+        self.world.end_partition(self.get_process());
+    }
+
     fn has_device_started(&self) -> bool {
         self.world.get_device(self.get_process()).has_started()
     }

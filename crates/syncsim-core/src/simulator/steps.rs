@@ -18,6 +18,7 @@ impl World {
             let mut environment = self.create_environment(step, index, Cause::default());
             step.action.as_kind().prepare(&mut environment);
         }
+        self.assign_initial_versions(plan);
         let clients = plan.clients.iter().map(|client| client.id.into());
         let table = self.table.clone();
         for node in std::iter::once(NodeId::Backend).chain(clients) {
@@ -31,6 +32,9 @@ impl World {
 
     /// Returns the process whose state or device `step` changes.
     fn find_step_process(&self, step: &Step) -> Option<ProcessIndex> {
+        if let Some(name) = step.action.as_kind().find_service() {
+            return self.table.find_service(name);
+        }
         let main_process = || Some(self.table.get_main_process(step.action.find_node()?));
         step.process.or_else(main_process)
     }

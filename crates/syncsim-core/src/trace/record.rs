@@ -140,6 +140,14 @@ pub enum TraceEvent<'a> {
         connection: ConnectionId,
         status: ErrorStatus,
     },
+    /// The device's next start has this version: 0 is the engine under test.
+    Upgraded {
+        version_age: u32,
+    },
+    /// Whether the service is now partitioned from the other services.
+    PartitionChanged {
+        is_partitioned: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

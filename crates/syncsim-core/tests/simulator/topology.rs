@@ -36,7 +36,6 @@ fn create_topology() -> Topology {
     let create_process = |(device, name): (u32, &str)| ProcessPlan {
         device: DeviceIndex(device),
         name: name.to_owned(),
-        version_age: (name == "second").into(),
     };
     Topology {
         devices: nodes.map(|node| DevicePlan { node }).into(),
@@ -164,20 +163,16 @@ fn processes_of_a_device_share_its_clock_and_link_but_not_their_version() {
     let plan = create_topology_plan([(0, SECOND_TAB, shift), (1_000, FIRST_TAB, offline)]);
     let log = collect_values(&plan, |context, _| {
         let clock_error = (context.get_wall_clock() - context.get_monotonic_time()).as_secs() % 60;
-        Some((
-            clock_error,
-            context.is_online(),
-            context.get_process_plan().version_age,
-        ))
+        Some((clock_error, context.is_online()))
     });
-    for (name, version) in [("first", 0), ("second", 1)] {
+    for name in ["first", "second"] {
         let expected = [(0, true), (1_000, false), (1_500, true)];
         assert_eq!(
             log[name],
-            expected.map(|(time, is_online)| (time, (7, is_online, version)))
+            expected.map(|(time, is_online)| (time, (7, is_online)))
         );
     }
-    assert_eq!(log["reader"], [(0, (0, true, 0))]);
+    assert_eq!(log["reader"], [(0, (0, true))]);
 }
 
 #[test]

@@ -165,6 +165,32 @@ impl<'a> FaultTargeting<'a> {
         Moment { time, ..moment }
     }
 
+    /// Returns a time from `earliest_time` on for a fault of `client`. An aimed one follows an edit of
+    /// that client, which is then unsynced or unsent.
+    pub fn draw_client_time(
+        &self,
+        client: ClientId,
+        earliest_time: VirtualTime,
+        key: RandomKey,
+    ) -> VirtualTime {
+        let key = key.derive_named("client time");
+        let edits = &self.edits[self.edits.partition_point(|edit| edit.time < earliest_time)..];
+        let (earlier_edits, later_edits) =
+            edits.split_at(key.derive(0).draw_below(edits.len() as u64) as usize);
+        let mut candidates = later_edits.iter().chain(earlier_edits);
+        let edit = self
+            .draw_is_aimed(key)
+            .then(|| candidates.find(|edit| edit.client == client));
+        let time = match edit.flatten() {
+            Some(edit) => edit.time + self.reaction_delays.sample(key.derive(1)),
+            None => {
+                earliest_time
+                    + VirtualDuration(key.derive(2).draw_below((self.end - earliest_time).0))
+            }
+        };
+        time.min(self.end)
+    }
+
     /// Returns a member of `notebook` other than `author`, if there is one.
     pub fn draw_peer(&self, author: ClientId, notebook: NotebookId, key: RandomKey) -> ClientId {
         let members = self.notebooks.get_members(notebook);

@@ -1,14 +1,15 @@
 //! The table of a plan's devices and processes.
 //!
-//! It begins with one process for each node and the contract's services. Faults then add processes
-//! and choose versions. Rows are only appended, so an index stays valid.
+//! It begins with one process for each node and the contract's services. Faults then add
+//! processes. Rows are only appended, so an index stays valid.
 
-use syncsim_core::contract::Service;
+use syncsim_core::contract::{Contract, Service};
 use syncsim_core::id::{ClientId, NodeId};
 use syncsim_core::index::{DeviceIndex, ProcessIndex};
 use syncsim_core::plan::{DevicePlan, ProcessPlan, Topology};
+use syncsim_core::random::RandomKey;
 
-use super::features::FeatureSelection;
+use crate::scenario::Scenario;
 
 pub(super) struct TopologyBuilder {
     topology: Topology,
@@ -16,14 +17,21 @@ pub(super) struct TopologyBuilder {
 }
 
 impl TopologyBuilder {
-    pub fn new(features: &FeatureSelection<'_>, client_count: u32) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        contract: &Contract,
+        client_count: u32,
+        key: RandomKey,
+    ) -> Self {
         let mut builder = Self {
             topology: Topology::create_default((0..client_count).map(ClientId)),
             client_count,
         };
-        let has_optional_services = features.is_selected("optional_services");
+        let key = key.derive_named("optional_services");
+        let probability = scenario.services.optional_probability.sample(key);
+        let has_optional_services = key.derive(0).draw_bool(probability);
         let is_present = |service: &&Service| has_optional_services || !service.is_optional;
-        let mut services = features.contract.services.iter().filter(is_present);
+        let mut services = contract.services.iter().filter(is_present);
         if let Some(main_service) = services.next() {
             builder.topology.processes[0].name = main_service.name.clone();
         }
@@ -44,21 +52,21 @@ impl TopologyBuilder {
         self.add_process(DeviceIndex(client.0 + 1), name)
     }
 
+    /// Returns the names of the backend's processes, the main one first.
+    pub fn list_services(&self) -> Vec<String> {
+        let services = self.topology.list_services();
+        services.map(str::to_owned).collect()
+    }
+
     /// Returns `None` for the topology that a plan has by default.
     pub fn finish(self) -> Option<Topology> {
         let default = Topology::create_default((0..self.client_count).map(ClientId));
         (self.topology != default).then_some(self.topology)
     }
 
-    /// The new process has the version of its device.
     fn add_process(&mut self, device: DeviceIndex, name: String) -> ProcessIndex {
         let processes = &mut self.topology.processes;
-        let neighbor = processes.iter().find(|process| process.device == device);
-        processes.push(ProcessPlan {
-            version_age: neighbor.map_or(0, |process| process.version_age),
-            device,
-            name,
-        });
+        processes.push(ProcessPlan { device, name });
         ProcessIndex(processes.len() as u32 - 1)
     }
 }

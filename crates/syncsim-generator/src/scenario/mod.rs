@@ -14,7 +14,8 @@ pub use self::keys::{
 };
 pub use self::sections::{
     Access, ClientClass, Clocks, Connectivity, Crashes, Devices, FaultPoints, Network,
-    NetworkOverride, NotebookTier, Phase, Scenario, Sessions, Settlement, Storage, Workload,
+    NetworkOverride, NotebookTier, Phase, Scenario, Services, Sessions, Settlement, Storage,
+    Upgrades, Workload,
 };
 
 pub const SCENARIO_VERSION: u32 = 1;

@@ -64,6 +64,8 @@ define_section! {
         connectivity: Connectivity = Connectivity::default() => Table,
         network: Network = Network::default() => Table,
         crashes: Crashes = Crashes::default() => Table,
+        services: Services = Services::default() => Table,
+        upgrades: Upgrades = Upgrades::default() => Table,
         devices: Devices = Devices::default() => Table,
         storage: Storage = Storage::default() => Table,
         clocks: Clocks = Clocks::default() => Table,
@@ -200,6 +202,29 @@ define_section! {
         backend_crash_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
         downtime: Period = span_seconds(1, 60) => ZERO..=MAX_DURATION,
         torn_write_probability: Rate = Rate::default() => NoRange,
+    }
+}
+
+define_section! {
+    /// The backend's services, if the engine has several.
+    Services {
+        /// The fraction of the plans that have the contract's optional services.
+        optional_probability: Rate = Rate::default() => NoRange,
+        crash_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        /// The fraction of those in which the service runs on, partitioned from the others.
+        partition_probability: Rate = Constant(Probability::from_percent(40)) => NoRange,
+    }
+}
+
+define_section! {
+    /// The devices that run a previous version, if the engine has one.
+    Upgrades {
+        /// `None` means one half with `--previous-engine`, and otherwise no old device.
+        old_client_probability: Option<Rate> = None => NoRange,
+        /// Under the order `backend_first`, every client of an old backend is old.
+        old_backend_probability: Rate = Constant(Probability::from_percent(30)) => NoRange,
+        /// The fraction of the old clients that is upgraded before the barrier.
+        upgrade_probability: Rate = Constant(Probability::from_percent(70)) => NoRange,
     }
 }
 

@@ -64,6 +64,8 @@ pub struct ReferenceBackend {
     /// Oldest first.
     pending_commits: VecDeque<PendingCommit>,
     epoch: u32,
+    /// See [`Bug::CursorPassesOpenCommit`].
+    pub(crate) reads_assigned_positions: bool,
     encoder: Encoder,
     defects: Defects,
 }
@@ -79,6 +81,7 @@ impl ReferenceBackend {
             sessions: Vec::new(),
             pending_commits: VecDeque::new(),
             epoch: context.get_restore_count(),
+            reads_assigned_positions: false,
             encoder: Encoder::default(),
             defects,
         };
@@ -148,7 +151,7 @@ impl ReferenceBackend {
         let log = &mut self.notebooks[notebook_index].log;
         context.assert_always(
             "no cursor exceeds the head",
-            request.cursor <= log.get_head(),
+            request.cursor <= log.get_head() || self.reads_assigned_positions,
         );
         let requester = Requester {
             client,
@@ -216,6 +219,15 @@ impl ReferenceBackend {
         }
         let is_short = context.should_inject_fault(fault_point::SHORT_PAGE);
         let max_length = if is_short { 1 } else { MAX_PAGE_LENGTH as u64 };
+        let mut content = (notebook.log).read_content(context, requester.cursor, max_length)?;
+        let padded_operations;
+        if self.reads_assigned_positions
+            && let Content::Page(page) = &mut content
+            && page.end == notebook.log.get_head()
+        {
+            (padded_operations, page.end) = notebook.log.skip_open_commits(*page)?;
+            page.operations = &padded_operations;
+        }
         let response = self
             .encoder
             .encode_message(&BackendMessage::Update(Update {
@@ -223,7 +235,7 @@ impl ReferenceBackend {
                 request_id: Some(requester.request_id),
                 epoch: self.epoch,
                 head: notebook.log.get_head(),
-                content: (notebook.log).read_content(context, requester.cursor, max_length)?,
+                content,
             }))?;
         context.send(requester.connection, response);
         Ok(())

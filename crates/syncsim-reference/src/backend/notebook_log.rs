@@ -6,7 +6,7 @@ use syncsim::{Context, EngineError, EngineResult, NotebookId, SyncId};
 use super::history::History;
 use crate::defects::{Bug, Defects};
 use crate::log_file::LogFile;
-use crate::operation::OperationReader;
+use crate::operation::{Change, OperationReader};
 use crate::probes::sometimes;
 use crate::protocol::{Content, Page, Snapshot, VersionVector};
 
@@ -115,6 +115,19 @@ impl NotebookLog {
         }
         let snapshot = self.read_snapshot(context)?.map(Content::Snapshot);
         snapshot.ok_or_else(|| EngineError::new(format!("no snapshot covers position {cursor}")))
+    }
+
+    /// Extends `page`, which ends at the head, to the latest assigned position, and returns its
+    /// operations and its end. Those of open commits are not visible, so they have no effect.
+    pub fn skip_open_commits(&self, page: Page<'_>) -> EngineResult<(Vec<u8>, u64)> {
+        let open_page = self.history.get_page(page.end, self.history.get_end());
+        let mut operations = page.operations.to_vec();
+        let mut reader = OperationReader::new(open_page.operations);
+        while let Some((mut operation, _)) = reader.read_operation()? {
+            operation.change = Change::Increment(0);
+            operations.extend(operation.encode());
+        }
+        Ok((operations, open_page.end))
     }
 
     /// Merges the log into the snapshot, if the file is large and all of it is synced.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use syncsim::{ConnectionId, Context, EngineResult, NodeId, TimerId};
+use syncsim::{ConnectionId, Context, EngineResult, TimerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::probes::sometimes;
 use crate::protocol::{ClientMessage, Encoder, HEARTBEAT_TAG};
+use crate::services::connect_to_backend;
 
 pub const HEARTBEAT_TIMER: &str = "heartbeat";
 pub const RECONNECT_TIMER: &str = "reconnect";
@@ -66,7 +67,7 @@ impl Connection {
             State::Offline => {}
         }
         self.state = if context.is_online() {
-            State::Connecting(context.connect(NodeId::Backend))
+            State::Connecting(connect_to_backend(context))
         } else {
             State::Offline
         };

@@ -1,5 +1,5 @@
 //! Wraps the correct client and injects the enabled client bugs around its handlers. With no bug
-//! enabled it only forwards calls. An engine of your own needs nothing like it.
+//! enabled it only forwards calls, and hides what its version lacks. An engine of your own needs nothing like it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,14 +14,16 @@ use super::replica::Replica;
 use crate::defects::{Bug, Defects};
 use crate::operation::{Change, Operation, OperationReader};
 use crate::protocol::{BackendMessage, Content, MAX_PAGE_LENGTH, Page, Snapshot, Update};
+use crate::versions::Version;
 
 /// The bugs that inspect every page, which slows the client down.
-const PAGE_BUGS: [Bug; 5] = [
+const PAGE_BUGS: [Bug; 6] = [
     Bug::ArrivalOrderTiebreak,
     Bug::EchoResurrectsNote,
     Bug::RetryLoop,
     Bug::SkippedBatchItem,
     Bug::TimestampCursor,
+    Bug::UpgradeSkipsBackfill,
 ];
 
 /// The longest insertion that survives [`Bug::LongInsertionDropped`].
@@ -31,6 +33,7 @@ const INSERTION_BUFFER_BYTES: usize = 128;
 pub struct InjectingClient {
     client: ReferenceClient,
     defects: Defects,
+    version: Version,
     /// The notebooks that [`Bug::RetryLoop`] affects until the connection ends.
     looping_notebooks: BTreeSet<NotebookId>,
     /// The granted notebooks that [`Bug::GrantSkipsBackfill`] affects at their first update.
@@ -47,6 +50,7 @@ impl InjectingClient {
         Ok(Self {
             client: ReferenceClient::start(context, config, seed, defects)?,
             defects,
+            version: Version::from_context(context),
             looping_notebooks: BTreeSet::new(),
             granted_notebooks: BTreeSet::new(),
         })
@@ -240,6 +244,7 @@ impl Client<NotebookModel> for InjectingClient {
         id: EditId,
         edit: &NoteEdit,
     ) -> EngineResult<()> {
+        self.version.check_edit(context, edit);
         match edit {
             NoteEdit::InsertText { note, offset, text }
                 if self.defects.has_bug(Bug::Utf16Index) =>
@@ -293,6 +298,7 @@ impl Client<NotebookModel> for InjectingClient {
                 .read_document(context, notebook)?
                 .get_stored_parent(item);
         }
+        self.version.hide_unknown_fields(&mut note);
         Ok(note)
     }
 
@@ -308,6 +314,7 @@ impl Client<NotebookModel> for InjectingClient {
                 note.parent = document.get_stored_parent(id);
             }
         }
+        self.version.hide_unknown_fields(notes.values_mut());
         Ok(notes)
     }
 }
@@ -345,6 +352,7 @@ fn rewrite_operations(
 ) -> EngineResult<Vec<u8>> {
     let cursor = replica.get_cursor();
     let known_timestamp = replica.read_document(context)?.get_timestamp();
+    let version = Version::from_context(context);
     let mut latest_timestamp = known_timestamp;
     let mut operations = Vec::new();
     let mut position = page.start;
@@ -352,7 +360,9 @@ fn rewrite_operations(
     while let Some((mut operation, _)) = reader.read_operation()? {
         let is_old = is_response && operation.id.timestamp < known_timestamp;
         let follows_overlap = position == cursor && page.start < cursor;
-        if (is_old && defects.has_bug(Bug::TimestampCursor))
+        let is_unknown = matches!(operation.change, Change::Increment(_)) && !version.has_counter;
+        if (is_unknown && defects.has_bug(Bug::UpgradeSkipsBackfill))
+            || (is_old && defects.has_bug(Bug::TimestampCursor))
             || (follows_overlap && defects.has_bug(Bug::SkippedBatchItem))
         {
             operation.change = Change::Increment(0);

@@ -51,6 +51,12 @@ pub enum Bug {
     /// A client takes an insertion's offset in UTF-16 code units for an offset in characters.
     #[strum(serialize = "utf16_index")]
     Utf16Index,
+    /// With API instances, a pull reports the latest assigned position as its end, although the
+    /// commit of another connection's push is still open. The cursor passes those operations.
+    CursorPassesOpenCommit,
+    /// The previous version skips the operations of the counter, which it does not know, and the
+    /// newer one does not fetch them again.
+    UpgradeSkipsBackfill,
 }
 
 impl Bug {

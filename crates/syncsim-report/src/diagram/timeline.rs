@@ -273,6 +273,10 @@ impl Timeline {
             TraceEvent::Started if record.time == VirtualTime(0) && self.is_first_start(node) => {
                 None
             }
+            TraceEvent::Upgraded { .. } => note("fault", format!("▲ {}", EventText(&record.event))),
+            TraceEvent::PartitionChanged { .. } => {
+                note("fault", format!("∥ {}", EventText(&record.event)))
+            }
             TraceEvent::Crashed
             | TraceEvent::Wiped
             | TraceEvent::Restored

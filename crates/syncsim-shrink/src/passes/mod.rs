@@ -16,6 +16,7 @@ mod message_selectors;
 mod notebooks;
 mod renumbering;
 mod sampling;
+mod services;
 mod single_fault;
 mod single_item;
 mod startup;
@@ -114,6 +115,7 @@ fn reduce_coarsely(search: &mut Search<'_, '_>, max_chunk_count: usize) -> Searc
     truncation::truncate_end(search)?;
     notebooks::remove_notebooks(search, max_chunk_count)?;
     clients::remove_clients(search, max_chunk_count)?;
+    services::remove_optional_services(search)?;
     time_gaps::cap_gaps(search)?;
     fault_kinds::remove_fault_kinds(search, max_chunk_count)?;
     steps::remove_edits_by_target(search, max_chunk_count)?;

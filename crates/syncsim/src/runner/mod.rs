@@ -96,6 +96,11 @@ impl Task {
     /// Runs the task on `engine`. The engine's nodes are not dropped, as the process is reset or exits next.
     pub fn run<E: Engine>(self, engine: &E, engine_name: &str) -> Result<TaskOutput, RunnerError> {
         let Some(plan) = self.plan else {
+            engine.get_contract().check_deployment().map_err(|error| {
+                RunnerError::InvalidInput(format!(
+                    "the contract of {engine_name} is invalid: {error}"
+                ))
+            })?;
             return Ok(TaskOutput::Description {
                 engine_name: engine_name.into(),
                 model_name: E::Model::NAME.into(),

@@ -49,7 +49,9 @@ impl NotebookModel {
                 seen: &seen,
             };
             let mut update = self.prepare_update(&intent.kind, &request, reader)?;
-            if let (None, Some(kind)) = (&update, self.fallback_kind.clone()) {
+            if let (None, Some(kind)) = (&update, self.fallback_kind.clone())
+                && reader.has_edit_kind(&kind)
+            {
                 update = self.prepare_update(&kind, &request, reader)?;
             }
             if let Some(update) = update {

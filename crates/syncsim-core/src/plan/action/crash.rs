@@ -28,6 +28,38 @@ pub struct Crash {
     pub downtime: VirtualDuration,
 }
 
+impl Crash {
+    /// Writes the description with `subject` for the process that crashes.
+    pub(super) fn write_crash(&self, output: &mut Formatter<'_>, subject: &str) -> fmt::Result {
+        write!(
+            output,
+            "{subject} crashes{}, {} and restarts after {}",
+            self.trigger.map(describe_trigger).unwrap_or_default(),
+            describe_unsynced_writes(self.unsynced_writes),
+            self.downtime
+        )
+    }
+
+    pub(super) fn list_simpler_crashes(&self) -> Vec<Self> {
+        let triggers = list_simpler_triggers(self.trigger).into_iter();
+        let modes = [
+            UnsyncedWrites::Keep,
+            UnsyncedWrites::Lose,
+            UnsyncedWrites::KeepPrefix,
+        ];
+        let modes = modes
+            .into_iter()
+            .take_while(|&mode| mode != self.unsynced_writes);
+        triggers
+            .map(|trigger| Self { trigger, ..*self })
+            .chain(modes.map(|unsynced_writes| Self {
+                unsynced_writes,
+                ..*self
+            }))
+            .collect()
+    }
+}
+
 impl ActionKind for Crash {
     fn get_name(&self) -> &'static str {
         match self.node {
@@ -45,14 +77,7 @@ impl ActionKind for Crash {
     }
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
-        write!(
-            output,
-            "{} crashes{}, {} and restarts after {}",
-            describe_node(self.node),
-            self.trigger.map(describe_trigger).unwrap_or_default(),
-            describe_unsynced_writes(self.unsynced_writes),
-            self.downtime
-        )
+        self.write_crash(output, &describe_node(self.node))
     }
 
     fn check_values(&self) -> Result<(), LimitError> {
@@ -71,23 +96,8 @@ impl ActionKind for Crash {
     }
 
     fn list_simpler_actions(&self) -> Vec<Action> {
-        let triggers = list_simpler_triggers(self.trigger).into_iter();
-        let modes = [
-            UnsyncedWrites::Keep,
-            UnsyncedWrites::Lose,
-            UnsyncedWrites::KeepPrefix,
-        ];
-        let modes = modes
-            .into_iter()
-            .take_while(|&mode| mode != self.unsynced_writes);
-        triggers
-            .map(|trigger| Self { trigger, ..*self })
-            .chain(modes.map(|unsynced_writes| Self {
-                unsynced_writes,
-                ..*self
-            }))
-            .map(Action::from)
-            .collect()
+        let crashes = self.list_simpler_crashes().into_iter();
+        crashes.map(Action::from).collect()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

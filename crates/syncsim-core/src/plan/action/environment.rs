@@ -94,6 +94,18 @@ pub trait Environment {
     /// Ends the error responses of this step.
     fn end_error_responses(&mut self);
 
+    /// Makes the device start one version older. Call it before the execution starts.
+    fn add_pending_upgrade(&mut self);
+
+    /// Stops the processes of the device. They start after `downtime` with the next version.
+    fn upgrade_device(&mut self, downtime: VirtualDuration);
+
+    /// Breaks and prevents the connections between the device and the backend's other devices.
+    fn begin_partition(&mut self, is_silent: bool);
+
+    /// Ends one partition. The services reach each other after the last one.
+    fn end_partition(&mut self);
+
     /// Returns whether a process has ever started on the device.
     fn has_device_started(&self) -> bool;
 

@@ -50,6 +50,11 @@ pub trait ActionKind {
     /// conditions of the whole world, which an idle probe lifts and then restores.
     fn find_node(&self) -> Option<NodeId>;
 
+    /// Returns the name of the backend's service that the action changes, unless that is the main one.
+    fn find_service(&self) -> Option<&str> {
+        None
+    }
+
     /// Returns the fields that hold clients and periods.
     fn get_fields(&mut self) -> Fields<'_>;
 

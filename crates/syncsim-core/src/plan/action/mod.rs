@@ -23,8 +23,10 @@ mod offline;
 mod read;
 mod restore;
 mod revoke;
+mod service_crash;
 mod suspension;
 mod sync_latency;
+mod upgrade;
 mod values;
 mod wipe;
 
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::environment::Environment;
 pub use self::kind::{ActionKind, Fields, WeakerFault};
+pub use self::service_crash::ServiceFailure;
 use super::limits::{LimitError, check_duration};
 use crate::id::{ClientId, NodeId};
 use crate::time::VirtualDuration;
@@ -97,6 +100,8 @@ define_actions! {
     Revoke(revoke::Revoke),
     RestoreBackend(backend_restore::RestoreBackend),
     FailRequests(error_response::FailRequests),
+    Upgrade(upgrade::Upgrade),
+    ServiceCrash(service_crash::ServiceCrash),
 }
 
 impl Action {

@@ -16,6 +16,10 @@ pub(super) fn describe_node(node: NodeId) -> String {
     }
 }
 
+pub(super) fn describe_service(name: &str) -> String {
+    format!("the service {name}")
+}
+
 /// Counts occurrences from the step's time on: `next`, `2nd subsequent` and so on.
 pub(super) fn format_ordinal(number: u64) -> String {
     let suffix = match (number % 100, number % 10) {

@@ -74,6 +74,7 @@ impl World {
     ) {
         let can_accept = self.is_reachable(process)
             && !self.connections[connection].is_broken
+            && !self.is_partitioned(connection)
             && !self.refuse_stream(process, connection);
         let open_time = self.now + PROMPT_LATENCY;
         let (end, peer_end) = self.get_ends(connection, process);
@@ -174,19 +175,25 @@ impl World {
     ) -> u64 {
         let mut broken_count = 0;
         self.visit_device_processes(process, |world, process| {
-            broken_count += world.break_process_connections(process, cause, &is_notified);
+            broken_count +=
+                world.break_process_connections(process, cause, |_, _| true, &is_notified);
         });
         broken_count
     }
 
-    fn break_process_connections(
+    /// Like [`World::break_connections`], for the connections of one process that `is_selected`.
+    pub(super) fn break_process_connections(
         &mut self,
         process: ProcessIndex,
         cause: Cause,
+        is_selected: fn(&Self, ConnectionId) -> bool,
         is_notified: impl Fn(NodeId, bool) -> bool,
     ) -> u64 {
         let mut broken_count = 0;
         for (connection, cause) in self.list_connection_causes(process, cause) {
+            if !is_selected(self, connection) {
+                continue;
+            }
             let state = &mut self.connections[connection];
             broken_count += u64::from(!std::mem::replace(&mut state.is_broken, true));
             let [first, second] = state.ends.each_ref().map(|end| end.process);

@@ -5,6 +5,7 @@ mod conditions;
 mod connection;
 mod http_framing;
 mod message;
+mod partition;
 mod proxy;
 mod stream;
 mod stream_end;

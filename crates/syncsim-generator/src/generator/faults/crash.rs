@@ -4,9 +4,10 @@ use syncsim_core::contract::FaultKind;
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites, action};
 use syncsim_core::random::{Probability, RandomKey};
-use syncsim_core::time::VirtualDuration;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
+use crate::generator::moments::Moment;
 use crate::generator::{Generator, choose_value};
 
 pub(super) const BACKEND_CRASH: FaultGenerator = FaultGenerator {
@@ -54,8 +55,40 @@ impl Generator<'_> {
         probabilities.sample(self.key.derive_named("torn_writes"))
     }
 
-    fn add_crashes(&mut self, kind: FaultKind, keys: &[RandomKey]) {
+    /// Returns a crash of `node` at `moment`, and the time of its step.
+    pub(super) fn draw_crash(
+        &self,
+        node: NodeId,
+        moment: Moment,
+        downtime: VirtualDuration,
+        key: RandomKey,
+    ) -> (VirtualTime, action::Crash) {
         let torn_probability = self.draw_torn_probability();
+        let trigger = draw_trigger(node, key.derive_named("trigger")).filter(|_| moment.is_aimed);
+        // Only tearing keeps a rename or a deletion and loses the writes before it.
+        let follows_deletion =
+            trigger.is_some_and(|trigger| trigger.after_effect == EffectKind::Delete);
+        let unsynced_writes = if follows_deletion && torn_probability > Probability::ZERO {
+            UnsyncedWrites::Tear
+        } else {
+            draw_unsynced_writes(torn_probability, key.derive_named("writes"))
+        };
+
+        let at = if trigger.is_some() {
+            moment.start
+        } else {
+            moment.time
+        };
+        let crash = action::Crash {
+            node,
+            trigger,
+            unsynced_writes,
+            downtime,
+        };
+        (at, crash)
+    }
+
+    fn add_crashes(&mut self, kind: FaultKind, keys: &[RandomKey]) {
         for &key in keys {
             let downtime = self.draw_downtime(key);
             let moment = self.moments.draw_period(downtime, key);
@@ -64,31 +97,8 @@ impl Generator<'_> {
             } else {
                 moment.client.into()
             };
-            let trigger =
-                draw_trigger(node, key.derive_named("trigger")).filter(|_| moment.is_aimed);
-            // Only tearing keeps a rename or a deletion and loses the writes before it.
-            let follows_deletion =
-                trigger.is_some_and(|trigger| trigger.after_effect == EffectKind::Delete);
-            let unsynced_writes = if follows_deletion && torn_probability > Probability::ZERO {
-                UnsyncedWrites::Tear
-            } else {
-                draw_unsynced_writes(torn_probability, key.derive_named("writes"))
-            };
-
-            let at = if trigger.is_some() {
-                moment.start
-            } else {
-                moment.time
-            };
-            self.add_step(
-                at,
-                Action::Crash(action::Crash {
-                    node,
-                    trigger,
-                    unsynced_writes,
-                    downtime,
-                }),
-            );
+            let (at, crash) = self.draw_crash(node, moment, downtime, key);
+            self.add_step(at, Action::Crash(crash));
             self.moments.record_return(at + downtime, moment.client);
         }
     }

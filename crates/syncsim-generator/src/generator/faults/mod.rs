@@ -13,7 +13,9 @@ mod late_join;
 mod message;
 mod offline;
 mod restore;
+mod service_crash;
 mod suspension;
+mod upgrade;
 mod wipe;
 
 use syncsim_core::contract::FaultKind;
@@ -69,6 +71,8 @@ register_faults! {
     MessageReordering => message::MESSAGE_REORDERING,
     ClockJump => clock::CLOCK_JUMP,
     ErrorResponse => error_response::ERROR_RESPONSE,
+    Upgrade => upgrade::UPGRADE,
+    ServiceCrash => service_crash::SERVICE_CRASH,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.
