@@ -5,6 +5,7 @@
 mod error;
 mod generator;
 pub mod scenario;
+pub mod schema_file;
 
 pub use self::error::GenerationError;
 pub use self::generator::{

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
 use syncsim_core::result::Coverage;
 use syncsim_generator::scenario::Scenario;
@@ -112,11 +113,18 @@ pub fn has_checked_nothing(engine: &EngineDescription, coverage: &Coverage) -> b
         return false;
     }
     // Another model need not count its checked edits.
-    let is_built_in_model = !EditKind::list_model_kinds(&engine.model_name).is_empty();
+    let is_built_in_model = !list_model_kinds(engine).is_empty();
     match is_built_in_model && !engine.checks_convergence_only {
         true => coverage.checked_edit_count == 0,
         false => coverage.required_edit_count == 0,
     }
+}
+
+/// Returns every edit kind that the engine's model offers, unless that model is its own.
+fn list_model_kinds(engine: &EngineDescription) -> BTreeSet<EditKind> {
+    let mut kinds = EditKind::list_model_kinds(&engine.model_name);
+    kinds.extend(engine.contract.schema.iter().flat_map(Schema::list_edit_kinds));
+    kinds
 }
 
 fn is_counted(counts: &BTreeMap<String, u64>, name: &str) -> bool {
@@ -147,6 +155,9 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
             }
             None if check == Check::Isolation && !engine.contract.isolates_notebooks => {
                 "needs `isolates_notebooks` in the contract"
+            }
+            None if check == Check::InterleavedText && !engine.contract.forbids_interleaving => {
+                "needs `forbids_interleaving` in the contract"
             }
             Some(0) => "had nothing to judge",
             None => "not applicable to this model or contract, or never reached",
@@ -195,7 +206,7 @@ fn list_fault_points(engine: &EngineDescription, coverage: &Coverage) -> Entries
 fn list_edit_kinds(engine: &EngineDescription, coverage: &Coverage) -> Entries {
     let declared_kinds = &engine.contract.edit_kinds;
     let counts_edits = !engine.unknown_members.contains("Coverage", "edit_counts");
-    let kinds: BTreeSet<_> = &EditKind::list_model_kinds(&engine.model_name) | declared_kinds;
+    let kinds: BTreeSet<_> = &list_model_kinds(engine) | declared_kinds;
     let find_reason = |kind: &EditKind| {
         if !declared_kinds.contains(kind) {
             return Some(NOT_DECLARED);

@@ -1,5 +1,6 @@
 //! What the generator, the shrinker and the reports know about each edit kind.
 
+use crate::contract::schema::SchemaEditKind;
 use crate::contract::{EditKind, OptionalEditKind};
 
 /// What an edit kind does to the set of items.
@@ -30,6 +31,8 @@ pub enum SizeMeaning {
 pub struct EditKindProperties<'a> {
     /// The name in contracts, scenarios and plans.
     pub name: &'a str,
+    /// The collection of its item, for an edit kind of a schema.
+    pub collection: Option<&'a str>,
     /// The field that it changes, if that is always the same one.
     pub field: Option<&'a str>,
     /// What it does to the set of items.
@@ -37,7 +40,7 @@ pub struct EditKindProperties<'a> {
     /// What its `size_bytes` measures.
     pub size: SizeMeaning,
     /// What its author does. `{item}` is a created item, and `{encoding}` is empty or ` non-ASCII`.
-    /// `{target}`, `{size}` and `{name}` are those of the edit.
+    /// `{target}`, `{size}`, `{collection}`, `{field}` and `{name}` are those of the edit.
     pub description: &'a str,
 }
 
@@ -62,12 +65,13 @@ impl EditKind {
             Self::InsertRow => ("insert_row", None, Create, InsertedBytes, "inserts a row ({item})"),
             Self::UpdateRow => ("update_row", Some("columns"), Update, InsertedBytes, "updates {target}"),
             Self::DeleteRow => ("delete_row", None, Delete, Ignored, "deletes {target}"),
-            Self::Custom(name) => match OptionalEditKind::from_edit_kind(self) {
-                Some(_) => (name.as_str(), None, Update, Ignored, CUSTOM_DESCRIPTION),
+            Self::Custom(name) => match SchemaEditKind::from_edit_kind(self) {
+                Some(kind) => return kind.get_properties(name),
+                None if OptionalEditKind::from_edit_kind(self).is_some() => (name.as_str(), None, Update, Ignored, CUSTOM_DESCRIPTION),
                 None => (name.as_str(), None, Update, InsertedBytes, CUSTOM_DESCRIPTION),
             },
         };
-        EditKindProperties { name, field, effect, size, description }
+        EditKindProperties { name, collection: None, field, effect, size, description }
     }
 }
 

@@ -4,6 +4,7 @@ mod deployment;
 mod edit_kind_table;
 mod fault_kind;
 mod optional_edit_kind;
+pub mod schema;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -16,6 +17,7 @@ pub use self::deployment::{
 pub use self::edit_kind_table::{EditKindProperties, ItemEffect, SizeMeaning, get_item_effect};
 pub use self::fault_kind::FaultKind;
 pub use self::optional_edit_kind::OptionalEditKind;
+use self::schema::Schema;
 use crate::time::VirtualDuration;
 
 /// The guarantees that an engine gives and the environment that it needs.
@@ -33,8 +35,12 @@ pub struct Contract {
     pub acknowledgement_levels: BTreeSet<AcknowledgementLevel>,
     /// Whether the engine may reject edits.
     pub rejects_edits: bool,
-    /// Which outcomes of concurrent edits are right.
+    /// Which outcomes of concurrent edits are right. A schema declares it for each collection instead.
     pub conflict_policy: ConflictPolicy,
+    /// The collections of the schema model. Every other model needs `None`.
+    pub schema: Option<Schema>,
+    /// Whether two runs of text that are typed concurrently at one position each stay in one piece.
+    pub forbids_interleaving: bool,
     /// The longest time from the last fault until all clients agree.
     pub max_convergence_time: VirtualDuration,
     /// How often a minute one timer may send or write once the engine has converged, for each
@@ -72,6 +78,15 @@ pub struct Contract {
 }
 
 impl Contract {
+    /// Returns the default contract for the schema model, with every edit kind of `schema`.
+    pub fn from_schema(schema: Schema) -> Self {
+        Self {
+            edit_kinds: schema.list_edit_kinds(),
+            schema: Some(schema),
+            ..Self::default()
+        }
+    }
+
     /// Returns false if `check` is one of `disabled_checks`.
     pub fn is_check_enabled(&self, check: Check) -> bool {
         !self.disabled_checks.contains(&check)
@@ -89,6 +104,8 @@ impl Default for Contract {
                 .into(),
             rejects_edits: false,
             conflict_policy: ConflictPolicy::default(),
+            schema: None,
+            forbids_interleaving: false,
             max_convergence_time: VirtualDuration::from_secs(600),
             idle_budget: 90,
             survived_faults: FaultKind::ALL.into(),
@@ -168,6 +185,8 @@ pub enum Check {
     ResumedAcknowledgement,
     /// A client receives no value that it may not read, if the contract says so.
     Isolation,
+    /// Concurrent runs of text do not interleave, if the contract says so.
+    InterleavedText,
 }
 
 impl Check {
@@ -182,6 +201,7 @@ impl Check {
         Self::EndlessActivity,
         Self::ResumedAcknowledgement,
         Self::Isolation,
+        Self::InterleavedText,
     ];
 }
 
@@ -201,6 +221,20 @@ pub struct ConflictPolicy {
     pub scope: ConflictScope,
     /// What wins between a deletion and a concurrent update.
     pub deletion: DeletionPolicy,
+}
+
+impl ConflictPolicy {
+    pub(crate) fn uses_wall_clock(self) -> bool {
+        self.registers == RegisterPolicy::WallClock
+    }
+
+    /// Says why a write wins under the register policy.
+    pub(crate) fn describe_order(self) -> &'static str {
+        match self.registers {
+            RegisterPolicy::Causal => "causally later",
+            RegisterPolicy::WallClock => "at a later wall-clock time",
+        }
+    }
 }
 
 /// Which of several writes of a register must win.
@@ -267,7 +301,7 @@ pub enum EditKind {
     UpdateRow,
     /// Deletes a row.
     DeleteRow,
-    /// An edit kind of an engine's own model, or an [`OptionalEditKind`] of a built-in one.
+    /// An edit kind of a [`Schema`] or of an engine's own model, or an [`OptionalEditKind`].
     Custom(String),
 }
 

@@ -1,4 +1,4 @@
-//! The edit kinds of the built-in models that an engine gets only if its contract declares them.
+//! The edit kinds of the notebook, row and schema models that an engine gets only if its contract declares them.
 
 use super::EditKind;
 
@@ -26,24 +26,28 @@ pub enum OptionalEditKind {
     RepeatIncrement,
     /// Writes a title or column value that contains U+0000, which ends a C string.
     WriteNul,
+    /// Creates an item with the ID of one that was deleted.
+    RecreateItem,
 }
 
 impl OptionalEditKind {
-    /// Those of the notebook model.
-    pub const NOTEBOOK_KINDS: [Self; 6] = [
+    /// Those of the notebook model, and of a schema.
+    pub const NOTEBOOK_KINDS: [Self; 7] = [
         Self::ReaddTag,
         Self::RewriteValue,
         Self::DeleteAbsent,
         Self::WriteEdgeCase,
         Self::RepeatIncrement,
         Self::WriteNul,
+        Self::RecreateItem,
     ];
     /// Those of the row model.
-    pub const ROW_KINDS: [Self; 4] = [
+    pub const ROW_KINDS: [Self; 5] = [
         Self::RewriteValue,
         Self::DeleteAbsent,
         Self::WriteEdgeCase,
         Self::WriteNul,
+        Self::RecreateItem,
     ];
 
     /// Returns the name in contracts, plans and a scenario's `custom_edit_weights`.
@@ -55,6 +59,7 @@ impl OptionalEditKind {
             Self::WriteEdgeCase => "write_edge_case",
             Self::RepeatIncrement => "repeat_increment",
             Self::WriteNul => "write_nul",
+            Self::RecreateItem => "recreate_item",
         }
     }
 
@@ -66,7 +71,7 @@ impl OptionalEditKind {
                 &[EditKind::SetTitle, EditKind::MoveNote, EditKind::UpdateRow],
                 8,
             ),
-            Self::DeleteAbsent => (&[EditKind::DeleteNote, EditKind::DeleteRow], 2),
+            Self::DeleteAbsent | Self::RecreateItem => (&[EditKind::DeleteNote, EditKind::DeleteRow], 2),
             Self::WriteEdgeCase => (
                 &[
                     EditKind::SetTitle,

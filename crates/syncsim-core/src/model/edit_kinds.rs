@@ -5,15 +5,17 @@ use std::collections::BTreeSet;
 use super::Model;
 use super::notebook::NotebookModel;
 use super::rows::RowModel;
+use super::schema::SchemaModel;
 use crate::contract::{EditKind, OptionalEditKind};
 
 impl EditKind {
     /// Returns every edit kind, default or optional, of the model whose [`Model::NAME`] is
-    /// `model_name`. It is empty for a model that is not built in.
+    /// `model_name`. It is empty for a model that is not built in, and lacks the kinds of a schema.
     pub fn list_model_kinds(model_name: &str) -> BTreeSet<Self> {
         let (default_kinds, optional_kinds): (&[Self], &[OptionalEditKind]) = match model_name {
             NotebookModel::NAME => (&Self::NOTEBOOK_KINDS, &OptionalEditKind::NOTEBOOK_KINDS),
             RowModel::NAME => (&Self::ROW_KINDS, &OptionalEditKind::ROW_KINDS),
+            SchemaModel::NAME => (&[], &OptionalEditKind::NOTEBOOK_KINDS),
             _ => (&[], &[]),
         };
         let optional_kinds = optional_kinds.iter().map(|&kind| kind.into());

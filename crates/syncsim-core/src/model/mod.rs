@@ -1,12 +1,18 @@
 //! Reference models. A model turns edit intents into edits and judges the state that all clients
 //! agreed on. It shares no merge code with any engine.
 
+mod checker;
 pub mod convergence;
 mod edit_kinds;
+mod field;
 mod history;
 pub mod notebook;
+mod record;
 pub mod rows;
+pub mod schema;
+mod text_offset;
 pub(crate) mod view;
+mod workload;
 
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -14,9 +20,12 @@ use std::fmt::{Debug, Display};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::checker::Checker;
+pub(crate) use self::field::tree::describe_cycle;
 pub(crate) use self::history::quote_text;
 pub use self::view::ViewSchema;
-use crate::contract::{Contract, EditKind};
+use crate::contract::Contract;
+use crate::contract::schema::SchemaError;
 use crate::engine::error::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
@@ -44,7 +53,7 @@ pub trait Model: Sized + 'static {
     const NAME: &'static str;
     /// Whether `check_durability` and `check_state` accept every state.
     const CHECKS_CONVERGENCE_ONLY: bool = false;
-    /// What the `view` oracle knows about the items. Only the built-in models have one.
+    /// What the `view` oracle knows about the items. Only the notebook, row and schema models have one.
     const VIEW_SCHEMA: Option<ViewSchema<Self>> = None;
     /// Whether a listed item may read as absent, as one whose whole content is JSON's `null` does.
     const ALLOWS_UNREADABLE_ITEMS: bool = false;
@@ -53,6 +62,11 @@ pub trait Model: Sized + 'static {
     /// The visible state of a note or row. Its postcard encoding is the canonical view that the
     /// harness digests, so equal states must serialize equally.
     type Item: Clone + Debug + PartialEq + Serialize + DeserializeOwned;
+
+    /// Checks that `contract` suits this model, before any plan is generated.
+    fn check_contract(contract: &Contract) -> Result<(), SchemaError> {
+        contract.check_schema(Self::NAME, false)
+    }
 
     /// Creates the model of one execution.
     fn new(plan: &Plan, contract: &Contract) -> Self;
@@ -68,9 +82,9 @@ pub trait Model: Sized + 'static {
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<Self::Edit>>;
 
-    /// Returns true if `edit` stands in for an edit of `kind` that was not possible. It then does not
-    /// count as a test of `kind`.
-    fn is_substitute(_edit: &Self::Edit, _kind: &EditKind) -> bool {
+    /// Returns true if the latest prepared edit stands in for one that was not possible. It then does
+    /// not count as a test of its intent's kind.
+    fn is_last_edit_substitute(&self) -> bool {
         false
     }
 

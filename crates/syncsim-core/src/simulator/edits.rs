@@ -117,13 +117,13 @@ impl<E: Engine> Simulation<'_, E> {
             return Ok(());
         };
 
-        let is_substitute = substitute.is_some() || E::Model::is_substitute(&edit, &intent.kind);
+        let is_substitute = substitute.is_some() || self.model.is_last_edit_substitute();
         let kind = (!is_substitute).then_some(&planned_intent.kind);
         self.edit_kinds.push(kind);
         let world = &mut self.world;
         let index = world.insert_edit_record(id, process, notebook);
         let record = &world.ledger.get_records()[index as usize];
-        (self.view_log).record_edit::<E::Model>(record, index, &edit, &seen_items);
+        (self.view_log).record_edit(&self.model, record, index, &edit, &seen_items);
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();

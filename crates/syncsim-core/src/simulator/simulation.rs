@@ -91,13 +91,14 @@ impl<'a, E: Engine> Simulation<'a, E> {
             .filter(|step| matches!(step.action, Action::Edit(_)))
             .count() as u32;
         let world = World::new(plan, &contract, observer);
+        let model = engine.create_model(plan, &contract);
         Self {
             engine,
             plan,
             instances: world.processes.map(|_| Instance::Stopped),
             world,
-            model: engine.create_model(plan, &contract),
-            view_log: ViewLog::new::<E::Model>(contract.conflict_policy),
+            view_log: ViewLog::new(&model),
+            model,
             contract,
             groups,
             implicit_member,

@@ -3,7 +3,7 @@
 //! Its outbox, and then what its peers download, exceeds the usual limit of 1 MiB for a request. An
 //! import ends its plan and has few readers, so that its size costs little.
 
-use syncsim_core::contract::{EditKind, FaultKind};
+use syncsim_core::contract::{FaultKind, ItemEffect};
 use syncsim_core::id::{ClientId, ItemId};
 use syncsim_core::plan::{Action, EditIntent, MAX_EDIT_BYTES, Step};
 use syncsim_core::random::RandomKey;
@@ -45,10 +45,12 @@ pub(super) fn insert_bulk_import(
         return None;
     }
     let contract = features.contract;
-    let creation = [EditKind::CreateNote, EditKind::InsertRow]
-        .into_iter()
-        .find(|kind| contract.edit_kinds.contains(kind))?;
     let content_kind = find_content_kind(contract)?;
+    let collection = content_kind.get_properties().collection;
+    let creation = contract.edit_kinds.iter().find(|kind| {
+        let properties = kind.get_properties();
+        properties.effect == ItemEffect::Create && (collection.is_none() || properties.collection == collection)
+    })?;
     let insertion = (edits.iter().filter_map(|step| step.action.get_edit()))
         .rfind(|edit| {
             edit.kind == content_kind

@@ -1,5 +1,6 @@
 //! The weights of the contract's edit kinds, whichever model the scenario was written for.
 
+use syncsim_core::contract::schema::SchemaEditKind;
 use syncsim_core::contract::{EditKind, ItemEffect, OptionalEditKind, get_item_effect};
 use syncsim_core::distribution::WeightedIndex;
 use syncsim_core::random::{Probability, RandomKey};
@@ -8,11 +9,15 @@ use super::features::FeatureSelection;
 use crate::error::GenerationError;
 use crate::scenario::{MAX_WEIGHT, Workload};
 
+/// In a schema, the kinds that an optional kind varies count as one in this many edits.
+const SCHEMA_KINDS_PER_RELATED_KIND: u64 = 8;
+
 pub(super) struct EditKinds<'a> {
     kinds: Vec<&'a EditKind>,
     weights: WeightedIndex,
-    /// The contract's kind that creates an item.
-    pub creation: Option<&'a EditKind>,
+    /// The contract's kind that creates an item of each collection. A model without a schema has at
+    /// most one.
+    creations: Vec<&'a EditKind>,
 }
 
 impl<'a> EditKinds<'a> {
@@ -47,15 +52,28 @@ impl<'a> EditKinds<'a> {
             return Err(GenerationError::NoEditWeight { kinds: names });
         }
         features.vary_weights("edit_kinds", Probability::from_percent(60), &mut weights);
-        let creation = kinds
+        let creations = kinds
             .iter()
             .copied()
-            .find(|kind| get_item_effect(kind) == ItemEffect::Create);
+            .filter(|kind| get_item_effect(kind) == ItemEffect::Create).collect();
         Ok(Self {
             kinds,
             weights: WeightedIndex::new(weights),
-            creation,
+            creations,
         })
+    }
+
+    /// Returns the kind that creates the items which `kind` changes, and the index of their collection.
+    /// `key` chooses one for a kind that suits any.
+    pub fn select_collection(&self, kind: &EditKind, key: RandomKey) -> (Option<&'a EditKind>, usize) {
+        if self.creations.len() < 2 {
+            return (self.creations.first().copied(), 0);
+        }
+        let collection = kind.get_properties().collection;
+        let index = (self.creations.iter())
+            .position(|creation| creation.get_properties().collection == collection)
+            .unwrap_or_else(|| key.draw_below(self.creations.len() as u64) as usize);
+        (Some(self.creations[index]), index)
     }
 
     pub fn draw_kind(&self, key: RandomKey) -> &'a EditKind {
@@ -70,6 +88,16 @@ fn compute_default_weight(
     kind: &EditKind,
     contract_kinds: &[&EditKind],
 ) -> u64 {
+    let get_schema_weight = |kind: &EditKind| {
+        SchemaEditKind::from_edit_kind(kind).map(|kind| kind.operation.get_default_weight())
+    };
+    if let Some(weight) = get_schema_weight(kind) {
+        return weight;
+    }
+    let schema_total: u64 = contract_kinds.iter().filter_map(|kind| get_schema_weight(kind)).sum();
+    if let Some(kind) = OptionalEditKind::from_edit_kind(kind).filter(|_| schema_total > 0) {
+        return schema_total.div_ceil(SCHEMA_KINDS_PER_RELATED_KIND * kind.get_relative_frequency().1);
+    }
     let has_built_in_kinds =
         (contract_kinds.iter()).any(|kind| !matches!(kind, EditKind::Custom(_)));
     let Some(kind) = OptionalEditKind::from_edit_kind(kind).filter(|_| has_built_in_kinds) else {

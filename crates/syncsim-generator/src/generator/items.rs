@@ -1,4 +1,4 @@
-//! The generator's estimate of the items of a notebook, from which it picks edit targets.
+//! The generator's estimate of the items of one collection of a notebook, from which it picks edit targets.
 
 use syncsim_core::distribution::WeightedIndex;
 use syncsim_core::id::ItemId;
@@ -18,6 +18,8 @@ pub(super) struct NotebookItems {
     deletable_items: Vec<ItemId>,
     /// Deleted items that are still in `items`, with the edit count at which they leave.
     deleted_items: Vec<(ItemId, u32)>,
+    /// The deleted items that were not created again, in the order of their deletion.
+    absent_items: Vec<ItemId>,
     created_count: u32,
     edit_count: u32,
 }
@@ -54,6 +56,22 @@ impl NotebookItems {
         self.items.get(index).copied()
     }
 
+    pub fn has_deleted_item(&self) -> bool {
+        !self.absent_items.is_empty()
+    }
+
+    /// Returns the target of a re-creation, which is the latest deleted item.
+    pub fn restore_item(&mut self) -> Option<ItemId> {
+        let item = self.absent_items.pop()?;
+        self.deleted_items.retain(|entry| entry.0 != item);
+        for items in [&mut self.items, &mut self.deletable_items] {
+            if let Err(index) = items.binary_search(&item) {
+                items.insert(index, item);
+            }
+        }
+        Some(item)
+    }
+
     /// Returns the target of a deletion: `preferred_item` if it may be deleted.
     pub fn draw_deletion(
         &mut self,
@@ -68,6 +86,7 @@ impl NotebookItems {
             _ => key.draw_below(candidates.len() as u64) as usize,
         };
         let item = candidates.remove(index);
+        self.absent_items.push(item);
         self.deleted_items
             .push((item, self.edit_count + DELETED_TARGET_EDIT_COUNT));
         Some(item)

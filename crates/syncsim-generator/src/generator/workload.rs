@@ -1,5 +1,6 @@
 //! The edits of a plan: bursts by one author, some of which conflict with the previous burst.
 
+use syncsim_core::contract::schema::SchemaEditKind;
 use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
 use syncsim_core::contract::{ItemEffect, SizeMeaning, get_item_effect};
 use syncsim_core::distribution::{Distribution, Sampler, WeightedIndex};
@@ -59,7 +60,7 @@ pub(super) fn generate_edits(
         non_ascii_probability: workload
             .non_ascii_probability
             .sample(key.derive_named("non_ascii")),
-        items: vec![NotebookItems::default(); notebooks.get_notebook_count()],
+        items: vec![Vec::new(); notebooks.get_notebook_count()],
         group_targets: vec![None; edit_count],
     };
     let key = key.derive_named("edits");
@@ -105,12 +106,17 @@ fn enlarge_insertions(
     }
 }
 
-/// Returns the kind of `contract` whose size a built-in model uses. Without text edits, a title or a
+/// Returns the kind of `contract` whose size the model uses. Without text edits, a title or a
 /// column gets the large content.
 pub(super) fn find_content_kind(contract: &Contract) -> Option<EditKind> {
-    [EditKind::InsertText, OptionalEditKind::WriteEdgeCase.into()]
-        .into_iter()
-        .find(|kind| contract.edit_kinds.contains(kind))
+    let is_text_insertion = |kind: &&EditKind| {
+        SchemaEditKind::from_edit_kind(kind).is_some()
+            && kind.get_properties().size == SizeMeaning::InsertedBytes
+    };
+    (contract.edit_kinds.get(&EditKind::InsertText))
+        .or_else(|| contract.edit_kinds.iter().find(is_text_insertion))
+        .or_else(|| contract.edit_kinds.get(&OptionalEditKind::WriteEdgeCase.into()))
+        .cloned()
 }
 
 fn is_sized_insertion(content_kind: Option<&EditKind>, kind: &EditKind) -> bool {
@@ -177,9 +183,10 @@ struct EditChooser<'a> {
     insert_bytes: Sampler<u32>,
     delete_bytes: Sampler<u32>,
     non_ascii_probability: Probability,
-    items: Vec<NotebookItems>,
-    /// The latest target of each group of bursts.
-    group_targets: Vec<Option<ItemId>>,
+    /// For each notebook, the items of each collection.
+    items: Vec<Vec<NotebookItems>>,
+    /// The latest target of each group of bursts, with the index of its collection.
+    group_targets: Vec<Option<(usize, ItemId)>>,
 }
 
 impl EditChooser<'_> {
@@ -189,29 +196,33 @@ impl EditChooser<'_> {
         edit: &ScheduledEdit,
         key: RandomKey,
     ) -> EditIntent {
-        let items = &mut self.items[edit.notebook.0 as usize];
-        let group_target = &mut self.group_targets[edit.group_index as usize];
         let mut kind = self.kinds.draw_kind(key.derive_named("kind"));
         let target_key = key.derive_named("target");
+        let (creation, index) = self.kinds.select_collection(kind, target_key.derive(1));
+        let collections = &mut self.items[edit.notebook.0 as usize];
+        collections.resize_with(collections.len().max(index + 1), NotebookItems::default);
+        let items = &mut collections[index];
+        let group_entry = &mut self.group_targets[edit.group_index as usize];
+        let group_target = group_entry.and_then(|entry| (entry.0 == index).then_some(entry.1));
+        let is_recreation = OptionalEditKind::from_edit_kind(kind) == Some(OptionalEditKind::RecreateItem);
         let mut target = match get_item_effect(kind) {
             ItemEffect::Create => None,
-            ItemEffect::Delete => items.draw_deletion(*group_target, target_key),
+            ItemEffect::Delete => items.draw_deletion(group_target, target_key),
+            ItemEffect::Update if is_recreation && items.has_deleted_item() => items.restore_item(),
             ItemEffect::Update => {
                 let drawn_target = items.draw_target(&self.popularity, target_key);
                 let is_continued = key.derive_named("continuation").draw_below(5) > 0;
                 group_target.filter(|_| is_continued).or(drawn_target)
             }
         };
-        if let Some(creation) = self
-            .kinds
-            .creation
-            .filter(|_| target.is_none() || items.is_empty())
-        {
-            (kind, target) = (creation, None);
+        if let Some(creation) = creation.filter(|_| target.is_none() || items.is_empty()) {
+            kind = creation;
+            target = None;
             items.record_creation(new_item);
-            *group_target = Some(new_item);
+            *group_entry = Some((index, new_item));
         } else {
-            *group_target = target.filter(|_| get_item_effect(kind) != ItemEffect::Delete);
+            let next_target = target.filter(|_| get_item_effect(kind) != ItemEffect::Delete);
+            *group_entry = next_target.map(|item| (index, item));
         }
         let sizes = if kind.get_properties().size == SizeMeaning::DeletedBytes {
             &self.delete_bytes

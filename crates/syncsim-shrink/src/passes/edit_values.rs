@@ -1,6 +1,6 @@
 //! Simplifies the values of edits, and makes each edit state what it really does.
 
-use syncsim_core::contract::{ItemEffect, get_item_effect};
+use syncsim_core::contract::{EditKind, ItemEffect};
 use syncsim_core::id::{ItemId, StepId};
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 
@@ -41,10 +41,17 @@ pub(super) fn change_edit(step: &mut Step, change: impl FnOnce(&mut EditIntent))
     }
 }
 
+/// Returns true if `creation` creates items that `kind` can change.
+fn creates_target_of(creation: &EditKind, kind: &EditKind) -> bool {
+    let creation = creation.get_properties();
+    let collection = kind.get_properties().collection;
+    creation.effect == ItemEffect::Create && (collection.is_none() || collection == creation.collection)
+}
+
 /// Returns the items that the steps before `id` create, oldest first.
 fn list_earlier_items(plan: &Plan, id: StepId, edit: &EditIntent) -> Vec<ItemId> {
     let is_creation = |other: &EditIntent| {
-        other.notebook == edit.notebook && get_item_effect(&other.kind) == ItemEffect::Create
+        other.notebook == edit.notebook && creates_target_of(&other.kind, &edit.kind)
     };
     let earlier_steps = plan.steps.iter().take_while(|step| step.id != id);
     earlier_steps
@@ -65,7 +72,7 @@ fn resolve_target(search: &mut Search<'_, '_>, id: StepId) -> SearchResult {
         .contract
         .edit_kinds
         .iter()
-        .find(|kind| get_item_effect(kind) == ItemEffect::Create)
+        .find(|kind| edit.as_ref().is_some_and(|edit| creates_target_of(kind, &edit.kind)))
         .cloned();
     let (Some(edit), Some(creation)) = (edit, creation) else {
         return Ok(());

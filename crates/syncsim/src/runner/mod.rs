@@ -101,6 +101,8 @@ impl Task {
                     "the contract of {engine_name} is invalid: {error}"
                 ))
             })?;
+            E::Model::check_contract(&engine.get_contract())
+                .map_err(|error| RunnerError::InvalidInput(error.to_string()))?;
             return Ok(TaskOutput::Description {
                 engine_name: engine_name.into(),
                 model_name: E::Model::NAME.into(),

@@ -41,14 +41,14 @@ impl<F: FieldHistory> ItemHistory<F> {
             .reduce(|first, second| &first & &second);
         if let Some(&update) = winning_updates.iter().flatten().next() {
             let deletion = deletions[0].edit;
-            let conflict = if self.policy.deletion == DeletionPolicy::UpdateWins
+            let conflict = if self.collection.policy.deletion == DeletionPolicy::UpdateWins
                 && !report.precedes_in_program_order(deletion, update)
             {
                 format!(
                     "concurrently with its deletion by {deletion}, and the conflict policy is `update_wins`"
                 )
             } else {
-                format!("{} than {deletion} deleted it", report.describe_order())
+                format!("{} than {deletion} deleted it", self.collection.policy.describe_order())
             };
             report.add(FailureKind::MissingEdit, &[update, deletion], || {
                 format!("it is absent, but {update} updated it {conflict}")
@@ -64,14 +64,14 @@ impl<F: FieldHistory> ItemHistory<F> {
         report: &Report<'_>,
     ) -> BTreeSet<EditId> {
         let seen_item = deletion.seen_item.as_ref();
-        let Some(item) = seen_item.filter(|_| self.policy.scope != ConflictScope::ServerWins)
+        let Some(item) = seen_item.filter(|_| self.collection.policy.scope != ConflictScope::ServerWins)
         else {
             return BTreeSet::new();
         };
         let deletion = deletion.edit;
         let mut updates = match self.create_version_order() {
             Some(order) => {
-                let edits = order.list_unseen_edits(&Some(F::hash_version(item)), report);
+                let edits = order.list_unseen_edits(&Some(self.fields.hash_version(item)), report);
                 let is_update =
                     |edit: &EditId| self.deletions.iter().all(|other| other.edit != *edit);
                 edits.into_iter().filter(is_update).collect()
@@ -80,19 +80,19 @@ impl<F: FieldHistory> ItemHistory<F> {
         };
         updates.extend(list_unseen_relation_edits(deletion, item, report));
         let is_later = |update: EditId| {
-            if report.uses_wall_clock() {
+            if self.collection.policy.uses_wall_clock() {
                 report.has_later_wall_clock(update, deletion)
             } else {
                 report.precedes_in_program_order(deletion, update)
             }
         };
-        match self.policy.deletion {
+        match self.collection.policy.deletion {
             DeletionPolicy::DeleteWins => updates.clear(),
             // One client's edits may be ordered by an outbox that its reads do not show.
             DeletionPolicy::UpdateWins => updates.retain(|&update| {
                 (!report.has_same_author(update, deletion)
                     || report.precedes_in_program_order(deletion, update))
-                    && (!report.uses_wall_clock() || is_later(update))
+                    && (!self.collection.policy.uses_wall_clock() || is_later(update))
             }),
             DeletionPolicy::LastWriterWins => {
                 let unconditional_updates =
@@ -114,7 +114,7 @@ impl<F: FieldHistory> ItemHistory<F> {
     pub(super) fn find_winning_deletion(&self, report: &Report<'_>) -> Option<EditId> {
         let mut deletions = (self.deletions.iter())
             .filter(|deletion| !deletion.is_redundant && report.is_required(deletion.edit));
-        let deletion = match (self.policy.scope, self.policy.deletion) {
+        let deletion = match (self.collection.policy.scope, self.collection.policy.deletion) {
             // The check of the final version decides.
             (ConflictScope::ServerWins, _)
             | (ConflictScope::PerRow, DeletionPolicy::LastWriterWins) => None,
@@ -155,11 +155,11 @@ impl<F: FieldHistory> ItemHistory<F> {
                 && !report.precedes_in_program_order(edit, deletion.edit)
         };
         let may_win = |edit: EditId| {
-            if !report.uses_wall_clock() {
+            if !self.collection.policy.uses_wall_clock() {
                 return is_concurrent(edit);
             }
             !report.has_later_wall_clock(deletion.edit, edit)
-                || (self.policy.deletion == DeletionPolicy::UpdateWins && is_concurrent(edit))
+                || (self.collection.policy.deletion == DeletionPolicy::UpdateWins && is_concurrent(edit))
         };
         let edits = (self.updates.iter().map(|update| update.0)).chain([self.creation]);
         edits

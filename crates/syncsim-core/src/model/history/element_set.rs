@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use super::{FailureKind, Report};
+use crate::contract::ConflictPolicy;
 use crate::id::EditId;
 
 /// Elements are numbered in the order of their insertion.
@@ -37,7 +38,7 @@ pub struct ElementSet {
     /// For each element, the index of its insertion.
     insertion_indexes: Vec<u32>,
     /// Whether a wall-clock policy may order an element's insertion after its removal.
-    has_timestamps: bool,
+    uses_wall_clock: bool,
 }
 
 /// What the final state says about one insertion.
@@ -50,9 +51,9 @@ struct InsertionStatus {
 
 impl ElementSet {
     /// Creates a set that an engine may implement with one register for each element.
-    pub fn with_timestamps() -> Self {
+    pub fn with_policy(policy: ConflictPolicy) -> Self {
         Self {
-            has_timestamps: true,
+            uses_wall_clock: policy.uses_wall_clock(),
             ..Self::default()
         }
     }
@@ -72,6 +73,15 @@ impl ElementSet {
     pub fn get_origin(&self, element: ElementIndex) -> (EditId, u32) {
         let insertion = &self.insertions[self.get_insertion_index(element)];
         (insertion.edit, element - insertion.elements.start)
+    }
+
+    /// Returns the edit, the elements and the neighbors of each insertion, in execution order.
+    pub fn list_insertions(&self) -> impl Iterator<Item = (EditId, Range<ElementIndex>, [Option<ElementIndex>; 2])> {
+        (self.insertions.iter()).map(|insertion| (insertion.edit, insertion.elements.clone(), insertion.neighbors))
+    }
+
+    pub fn find_first_removal(&self) -> Option<EditId> {
+        self.removals.first().map(|removal| removal.edit)
     }
 
     pub fn record_insertion(
@@ -247,7 +257,7 @@ impl ElementSet {
         let mut is_removed = vec![false; self.get_element_count()];
         let mut edits = Vec::new();
         // A removal that loses by the wall clock leaves its element visible.
-        let may_lose_by_clock = self.has_timestamps && report.uses_wall_clock();
+        let may_lose_by_clock = self.uses_wall_clock;
         for Removal { edit, elements } in &self.removals {
             let is_target = |element: &ElementIndex| {
                 is_visible(element) && !statuses[self.get_insertion_index(*element)].may_be_lost
@@ -326,8 +336,7 @@ impl ElementSet {
                 continue;
             };
             let insertion = self.get_origin(element).0;
-            let loses_by_clock = self.has_timestamps
-                && report.uses_wall_clock()
+            let loses_by_clock = self.uses_wall_clock
                 && !report.has_later_wall_clock(edit, insertion);
             if !loses_by_clock && !removal.elements.iter().any(may_be_lost) {
                 report.add(FailureKind::ResurrectedValue, &[edit, insertion], || {

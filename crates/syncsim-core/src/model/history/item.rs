@@ -2,18 +2,21 @@
 //! an item as a whole, its versions.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use super::{FailureKind, History, Register, Report, Resolution, WriteOrder};
-use crate::contract::{ConflictPolicy, ConflictScope, DeletionPolicy};
+use crate::contract::schema::Collection;
+use crate::contract::{ConflictScope, DeletionPolicy};
 use crate::id::{EditId, ItemId, NotebookId};
 
 /// The model-specific part of an item's history.
 pub trait FieldHistory: Sized {
     type Item: Clone;
-    /// The name of an item in messages.
-    const ITEM_NOUN: &'static str;
 
-    fn new(creation: EditId, item: &Self::Item) -> Self;
+    fn new(creation: EditId, collection: &Rc<Collection>, item: &Self::Item) -> Self;
+
+    /// Records that `edit` creates the deleted item again, as `item`.
+    fn record_recreation(&mut self, edit: EditId, item: &Self::Item);
 
     /// Records that the author of `edit` read `item` just before it.
     fn record_read(&mut self, edit: EditId, item: &Self::Item);
@@ -38,28 +41,28 @@ pub trait FieldHistory: Sized {
     /// Like [`Self::list_unseen_edits`], for the updates of `report.item` that involve other items.
     /// `state` is the final state.
     fn list_unseen_relation_edits(
-        _history: &History<Self>,
-        _state: &BTreeMap<ItemId, Self::Item>,
-        _reader: EditId,
-        _item: &Self::Item,
-        _report: &Report<'_>,
-    ) -> Vec<EditId> {
-        Vec::new()
-    }
+        history: &History<Self>,
+        state: &BTreeMap<ItemId, Self::Item>,
+        reader: EditId,
+        item: &Self::Item,
+        report: &Report<'_>,
+    ) -> Vec<EditId>;
+
+    /// Checks that a visible item has only the fields of its collection.
+    fn check_declaration(&self, item: &Self::Item, report: &mut Report<'_>);
 
     /// Checks the final state of a visible item under [`ConflictScope::PerField`].
     fn check_fields(&self, item: &Self::Item, report: &mut Report<'_>);
 
     /// Checks what involves several items, under every conflict scope.
-    fn check_relations(
-        _history: &History<Self>,
-        _state: &BTreeMap<ItemId, Self::Item>,
-        _report: &mut Report<'_>,
-    ) {
-    }
+    fn check_relations<'a>(
+        history: &'a History<Self>,
+        state: &BTreeMap<ItemId, Self::Item>,
+        report: &mut Report<'a>,
+    );
 
     /// Identifies a version by the fields that do not depend on other items.
-    fn hash_version(item: &Self::Item) -> u128;
+    fn hash_version(&self, item: &Self::Item) -> u128;
 }
 
 /// Whether an engine applies an update that reaches an existing item.
@@ -82,11 +85,14 @@ pub struct ItemHistory<F: FieldHistory> {
     pub notebook: NotebookId,
     pub creation: EditId,
     pub fields: F,
-    pub(super) policy: ConflictPolicy,
+    pub collection: Rc<Collection>,
     pub(super) updates: Vec<(EditId, Applicability)>,
     pub(super) deletions: Vec<Deletion<F::Item>>,
     /// The item as one register, unless the scope is per field. The value `None` is a deletion.
-    versions: Option<Register<Option<u128>>>,
+    pub(super) versions: Option<Register<Option<u128>>>,
+    /// Whether it exists, from its first deletion on, if the contract may create it again.
+    pub(super) existence: Option<Box<Register<bool>>>,
+    pub(super) is_recreated: bool,
 }
 
 impl<F: FieldHistory> ItemHistory<F> {
@@ -94,24 +100,31 @@ impl<F: FieldHistory> ItemHistory<F> {
         notebook: NotebookId,
         creation: EditId,
         item: &F::Item,
-        policy: ConflictPolicy,
+        collection: &Rc<Collection>,
     ) -> Self {
+        let policy = collection.policy;
+        let fields = F::new(creation, collection, item);
         Self {
             notebook,
             creation,
-            fields: F::new(creation, item),
-            policy,
+            collection: collection.clone(),
             updates: Vec::new(),
             deletions: Vec::new(),
             versions: (policy.scope != ConflictScope::PerField)
-                .then(|| Register::new(creation, Some(F::hash_version(item)))),
+                .then(|| Register::new(creation, Some(fields.hash_version(item)), policy)),
+            fields,
+            existence: None,
+            is_recreated: false,
         }
     }
 
     pub(super) fn record_read(&mut self, edit: EditId, item: &F::Item) {
         self.fields.record_read(edit, item);
+        if let Some(existence) = &mut self.existence {
+            existence.record_read(edit, &true);
+        }
         if let Some(versions) = &mut self.versions {
-            versions.record_read(edit, &Some(F::hash_version(item)));
+            versions.record_read(edit, &Some(self.fields.hash_version(item)));
         }
     }
 
@@ -126,8 +139,8 @@ impl<F: FieldHistory> ItemHistory<F> {
     ) {
         self.updates.push((edit, applicability));
         if let Some(versions) = &mut self.versions {
-            let seen_hash = Some(F::hash_version(&seen));
-            let hash = apply(Some(seen)).map(|item| F::hash_version(&item));
+            let seen_hash = Some(self.fields.hash_version(&seen));
+            let hash = apply(Some(seen)).map(|item| self.fields.hash_version(&item));
             versions.record_write(edit, &seen_hash, hash);
         }
     }
@@ -138,11 +151,14 @@ impl<F: FieldHistory> ItemHistory<F> {
             edit,
             is_redundant: seen.is_none(),
             seen_item: seen
-                .filter(|_| self.policy.deletion != DeletionPolicy::DeleteWins)
+                .filter(|_| self.collection.policy.deletion != DeletionPolicy::DeleteWins)
                 .cloned(),
         });
+        if let Some(existence) = &mut self.existence {
+            existence.record_write(edit, &seen.is_some(), false);
+        }
         if let (Some(versions), Some(seen)) = (&mut self.versions, seen) {
-            versions.record_write(edit, &Some(F::hash_version(seen)), None);
+            versions.record_write(edit, &Some(self.fields.hash_version(seen)), None);
         }
     }
 
@@ -150,8 +166,8 @@ impl<F: FieldHistory> ItemHistory<F> {
     pub fn create_version_order(&self) -> Option<WriteOrder<'_, Option<u128>>> {
         let versions = self.versions.as_ref()?;
         // An update that keeps the item may itself lose to the version that was deleted.
-        let is_deletion_conditional = self.policy.scope == ConflictScope::PerRow
-            && self.policy.deletion == DeletionPolicy::UpdateWins;
+        let is_deletion_conditional = self.collection.policy.scope == ConflictScope::PerRow
+            && self.collection.policy.deletion == DeletionPolicy::UpdateWins;
         Some(if is_deletion_conditional {
             WriteOrder::with_exceptions(versions, Option::is_some)
         } else {
@@ -170,7 +186,10 @@ impl<F: FieldHistory> ItemHistory<F> {
     }
 
     pub(super) fn check_present(&self, item: &F::Item, report: &mut Report<'_>) {
-        if report.is_rejected(self.creation) {
+        if report.invalid_items.contains(&report.item) {
+            return;
+        }
+        if report.is_rejected(self.creation) && !self.is_recreated {
             report.invalid_items.insert(report.item);
             return report.add(FailureKind::RejectedEdit, &[self.creation], || {
                 format!("it exists, but {} was rejected", self.creation)
@@ -184,6 +203,7 @@ impl<F: FieldHistory> ItemHistory<F> {
             Some(order) => self.check_version(&order, item, report),
             None => self.fields.check_fields(item, report),
         }
+        self.fields.check_declaration(item, report);
     }
 
     fn check_version(
@@ -192,7 +212,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         item: &F::Item,
         report: &mut Report<'_>,
     ) {
-        let actual = Some(F::hash_version(item));
+        let actual = Some(self.fields.hash_version(item));
         match order.resolve_version(&actual, report) {
             Resolution::Stale { superseding, .. } if superseding.value.is_none() => {
                 self.report_resurrection(superseding.edit, report);
@@ -214,7 +234,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         }
     }
 
-    fn report_resurrection(&self, deletion: EditId, report: &mut Report<'_>) {
+    pub(super) fn report_resurrection(&self, deletion: EditId, report: &mut Report<'_>) {
         report.invalid_items.insert(report.item);
         let edits = [deletion, self.creation];
         report.add(FailureKind::ResurrectedItem, &edits, || {

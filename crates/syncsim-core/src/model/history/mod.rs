@@ -1,4 +1,4 @@
-//! What all built-in models share: the record of each item's edits and of what their authors saw,
+//! The record of each item's edits and of what their authors saw,
 //! and the checks that do not depend on the fields of an item.
 //!
 //! The history never merges edits. It derives constraints that every correct merge satisfies, and
@@ -9,6 +9,7 @@ mod edge_case;
 mod element_set;
 mod happens_before;
 mod item;
+mod recreation;
 mod register;
 mod report;
 mod target;
@@ -17,6 +18,7 @@ mod write_order;
 mod write_set;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 pub(super) use self::edge_case::{
     format_nul_value, format_special_value, is_large_size, select_edge_case,
@@ -29,7 +31,8 @@ pub(crate) use self::value::quote_text;
 pub(super) use self::value::{format_value, hash_value, parse_edit_id, select_repeated_value};
 pub(super) use self::write_order::{Resolution, WriteOrder};
 use super::Difference;
-use crate::contract::{ConflictPolicy, Contract};
+use crate::contract::schema::Collection;
+use crate::contract::{Check, Contract, OptionalEditKind};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
 use crate::plan::Plan;
@@ -37,7 +40,11 @@ use crate::result::{Coverage, Violation};
 
 /// The edits of one execution, by item.
 pub(super) struct History<F: FieldHistory> {
-    policy: ConflictPolicy,
+    pub collections: Vec<Rc<Collection>>,
+    /// The name in messages of an item that no edit created.
+    item_noun: &'static str,
+    checks_interleaving: bool,
+    recreates_items: bool,
     /// Whether a client may list an item that it has not loaded.
     pub has_partial_cache: bool,
     items: BTreeMap<ItemId, Box<ItemHistory<F>>>,
@@ -51,9 +58,12 @@ pub(super) struct History<F: FieldHistory> {
 }
 
 impl<F: FieldHistory> History<F> {
-    pub fn new(plan: &Plan, contract: &Contract) -> Self {
+    pub fn new(plan: &Plan, contract: &Contract, collections: Vec<Rc<Collection>>, item_noun: &'static str) -> Self {
         Self {
-            policy: contract.conflict_policy,
+            collections,
+            item_noun,
+            checks_interleaving: contract.forbids_interleaving && contract.is_check_enabled(Check::InterleavedText),
+            recreates_items: contract.edit_kinds.contains(&OptionalEditKind::RecreateItem.into()),
             has_partial_cache: contract.partial_cache,
             items: BTreeMap::new(),
             notebook_items: BTreeMap::new(),
@@ -63,16 +73,20 @@ impl<F: FieldHistory> History<F> {
         }
     }
 
-    pub fn record_creation(&mut self, notebook: NotebookId, edit: EditId, item: &F::Item) {
+    pub fn record_creation(&mut self, notebook: NotebookId, edit: EditId, collection: &Rc<Collection>, item: &F::Item) {
         let id = ItemId(edit.0);
-        let history = ItemHistory::new(notebook, edit, item, self.policy);
+        let history = ItemHistory::new(notebook, edit, item, collection);
         self.items.insert(id, Box::new(history));
         self.notebook_items.entry(notebook).or_default().push(id);
     }
 
     /// `seen` is `None` if the author read the item as absent.
     pub fn record_deletion(&mut self, id: ItemId, edit: EditId, seen: Option<&F::Item>) {
+        let recreates_items = self.recreates_items;
         let item = self.get_item_mut(id);
+        if recreates_items && item.deletions.is_empty() {
+            item.track_existence(edit);
+        }
         item.record_deletion(edit, seen);
         if item.deletions.len() == 1 {
             let notebook = item.notebook;
@@ -114,9 +128,14 @@ impl<F: FieldHistory> History<F> {
     ) -> Result<(), Box<Violation>> {
         let report = self.evaluate_notebook(notebook, state, ledger);
         coverage.checked_edit_count += report.checked_edit_count;
+        if self.checks_interleaving {
+            let name = Check::InterleavedText.to_string();
+            *coverage.check_counts.entry(name).or_default() += report.concurrent_run_count;
+        }
+        let Report { model_violation, durability_violation, .. } = report;
         self.model_violations
-            .insert(notebook, report.model_violation);
-        report.durability_violation.map_or(Ok(()), Err)
+            .insert(notebook, model_violation);
+        durability_violation.map_or(Ok(()), Err)
     }
 
     /// The `model` oracle, for the state that `check_durability` received.
@@ -149,7 +168,8 @@ impl<F: FieldHistory> History<F> {
         }
         let [first, second] = [first, second].map(|item| item.map_or("absent", |_| "present"));
         let mut difference = Difference::default();
-        let field = format!("{} {}", F::ITEM_NOUN, id.0);
+        let noun = history.map_or(self.item_noun, |history| &history.collection.name);
+        let field = format!("{noun} {}", id.0);
         difference.add_field(
             &field,
             first,
@@ -159,13 +179,20 @@ impl<F: FieldHistory> History<F> {
         difference
     }
 
+    /// Makes `id` the item that `report` is about.
+    pub fn select_item<'a>(&'a self, id: ItemId, report: &mut Report<'a>) {
+        report.item = id;
+        report.item_noun = (self.get_item(id)).map_or(self.item_noun, |item| &item.collection.name);
+    }
+
     fn evaluate_notebook<'a>(
-        &self,
+        &'a self,
         notebook: NotebookId,
         state: &BTreeMap<ItemId, F::Item>,
         ledger: &'a Ledger,
     ) -> Report<'a> {
-        let mut report = Report::new(ledger, self.policy, notebook, F::ITEM_NOUN);
+        let mut report = Report::new(ledger, notebook, self.item_noun);
+        report.checks_interleaving = self.checks_interleaving;
         for &id in state.keys().filter(|&&id| !self.is_item_of(notebook, id)) {
             report.item = id;
             match self.get_item(id) {
@@ -180,10 +207,17 @@ impl<F: FieldHistory> History<F> {
         let list_unseen_relation_edits = |reader, item: &F::Item, report: &Report<'_>| {
             F::list_unseen_relation_edits(self, state, reader, item, report)
         };
+        let deleted_items = self.deleted_items.get(&notebook).into_iter().flatten();
+        for &id in deleted_items.filter(|id| self.items[id].is_recreated) {
+            self.select_item(id, &mut report);
+            self.items[&id].check_existence(state.contains_key(&id), &mut report);
+        }
         for (id, history) in self.list_items(notebook) {
             report.item = id;
+            report.item_noun = &history.collection.name;
             match state.get(&id) {
                 Some(item) => history.check_present(item, &mut report),
+                None if history.is_recreated => {}
                 None => history.check_absent(&list_unseen_relation_edits, &mut report),
             }
         }

@@ -1,8 +1,10 @@
 //! The record of a register: its writes, and the values that their authors read.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use super::happens_before::AccessLog;
+use crate::contract::ConflictPolicy;
 use crate::id::EditId;
 
 pub struct Write<V> {
@@ -15,6 +17,7 @@ pub struct Write<V> {
 }
 
 pub struct Register<V> {
+    pub policy: ConflictPolicy,
     /// In execution order. The first is the item's creation.
     pub(super) writes: Vec<Write<V>>,
     pub(super) log: AccessLog,
@@ -36,16 +39,18 @@ pub enum ReadSemantics {
 
 impl<V: Clone + Ord> Register<V> {
     /// Creates a register whose reads are all [`ReadSemantics::Exact`].
-    pub fn new(creation: EditId, value: V) -> Self {
-        Self::with_read_semantics(creation, value, |_| ReadSemantics::Exact)
+    pub fn new(creation: EditId, value: V, policy: ConflictPolicy) -> Self {
+        Self::with_read_semantics(creation, value, policy, |_| ReadSemantics::Exact)
     }
 
     pub fn with_read_semantics(
         creation: EditId,
         value: V,
+        policy: ConflictPolicy,
         read_semantics: fn(&V) -> ReadSemantics,
     ) -> Self {
         Self {
+            policy,
             value_indexes: BTreeMap::from([(value.clone(), 0)]),
             writes: vec![Write {
                 edit: creation,
@@ -59,11 +64,14 @@ impl<V: Clone + Ord> Register<V> {
     }
 
     /// Records that the author of `edit` read `value` just before it.
-    pub fn record_read(&mut self, edit: EditId, value: &V) {
-        let semantics = (self.read_semantics)(value);
+    pub fn record_read<Q: Ord + ?Sized>(&mut self, edit: EditId, value: &Q)
+    where
+        V: Borrow<Q>,
+    {
         if self.writes.len() > 1
+            && let Some((value, &value_index)) = self.value_indexes.get_key_value(value)
+            && let semantics = (self.read_semantics)(value)
             && semantics != ReadSemantics::Uninformative
-            && let Some(&value_index) = self.value_indexes.get(value)
         {
             self.log
                 .record_read(edit, value_index, semantics == ReadSemantics::Blank);
@@ -71,7 +79,7 @@ impl<V: Clone + Ord> Register<V> {
     }
 
     /// Records a write. The read of `seen_value` has been recorded.
-    pub fn record_write(&mut self, edit: EditId, seen_value: &V, value: V) {
+    pub fn record_write<Q: Ord + ?Sized>(&mut self, edit: EditId, seen_value: &Q, value: V) where V: Borrow<Q> {
         let base_index = self.list_write_indexes(seen_value).last().copied();
         let unused_index = self.value_indexes.len();
         let value_index = *self
@@ -81,7 +89,7 @@ impl<V: Clone + Ord> Register<V> {
         self.log.record_write(edit, value_index);
         self.writes.push(Write {
             edit,
-            is_redundant: value == *seen_value,
+            is_redundant: value.borrow() == seen_value,
             value,
             base_index,
         });
@@ -103,7 +111,7 @@ impl<V: Clone + Ord> Register<V> {
     }
 
     /// Returns the indexes of the writes of `value`, ascending.
-    pub fn list_write_indexes(&self, value: &V) -> &[usize] {
+    pub fn list_write_indexes<Q: Ord + ?Sized>(&self, value: &Q) -> &[usize] where V: Borrow<Q> {
         (self.value_indexes.get(value)).map_or(&[], |&index| self.log.get_value_writes(index))
     }
 
@@ -118,8 +126,8 @@ impl<V: Clone + Ord> Register<V> {
 
 impl Register<String> {
     /// Creates a register of text. An engine may show no text while a write waits for an earlier one.
-    pub fn from_text(creation: EditId, text: String) -> Self {
-        Self::with_read_semantics(creation, text, |text| match text.is_empty() {
+    pub fn from_text(creation: EditId, text: String, policy: ConflictPolicy) -> Self {
+        Self::with_read_semantics(creation, text, policy, |text| match text.is_empty() {
             true => ReadSemantics::Uninformative,
             false => ReadSemantics::Exact,
         })

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use crate::contract::{ConflictPolicy, RegisterPolicy};
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::ledger::{Ledger, Requirement};
 use crate::result::{Oracle, Violation, Witness};
@@ -21,6 +20,8 @@ pub enum FailureKind {
     RejectedEdit,
     PartialEdit,
     MisorderedText,
+    MisorderedList,
+    InterleavedText,
     ParentCycle,
 }
 
@@ -37,6 +38,8 @@ impl FailureKind {
             Self::RejectedEdit => "rejected_edit",
             Self::PartialEdit => "partial_edit",
             Self::MisorderedText => "misordered_text",
+            Self::MisorderedList => "misordered_list",
+            Self::InterleavedText => "interleaved_text",
             Self::ParentCycle => "parent_cycle",
         }
     }
@@ -44,8 +47,8 @@ impl FailureKind {
 
 pub struct Report<'a> {
     ledger: &'a Ledger,
-    item_noun: &'static str,
-    pub policy: ConflictPolicy,
+    /// The name in messages of the item that is being checked.
+    pub item_noun: &'a str,
     pub notebook: NotebookId,
     /// The item that is being checked.
     pub item: ItemId,
@@ -54,25 +57,31 @@ pub struct Report<'a> {
     pub durability_violation: Option<Box<Violation>>,
     pub model_violation: Option<Box<Violation>>,
     pub checked_edit_count: u64,
+    /// The edits that count as optional, because a later creation of their item may have undone them.
+    pub excused_edits: BTreeSet<EditId>,
+    pub checks_interleaving: bool,
+    /// The pairs of concurrent runs of text that were judged.
+    pub concurrent_run_count: u64,
 }
 
 impl<'a> Report<'a> {
     pub fn new(
         ledger: &'a Ledger,
-        policy: ConflictPolicy,
         notebook: NotebookId,
         item_noun: &'static str,
     ) -> Self {
         Self {
             ledger,
             item_noun,
-            policy,
             notebook,
             item: ItemId::default(),
             invalid_items: BTreeSet::new(),
             durability_violation: None,
             model_violation: None,
             checked_edit_count: 0,
+            excused_edits: BTreeSet::new(),
+            checks_interleaving: false,
+            concurrent_run_count: 0,
         }
     }
 
@@ -83,15 +92,11 @@ impl<'a> Report<'a> {
     }
 
     pub fn is_required(&self, edit: EditId) -> bool {
-        self.get_requirement(edit) == Requirement::Required
+        self.get_requirement(edit) == Requirement::Required && !self.excused_edits.contains(&edit)
     }
 
     pub fn is_rejected(&self, edit: EditId) -> bool {
         self.get_requirement(edit) == Requirement::Rejected
-    }
-
-    pub fn uses_wall_clock(&self) -> bool {
-        self.policy.registers == RegisterPolicy::WallClock
     }
 
     /// Returns true if the engine's timestamp of `edit` must be later than that of `other`.
@@ -99,15 +104,6 @@ impl<'a> Report<'a> {
         self.ledger.get_record(edit).is_some_and(|record| {
             (self.ledger.get_record(other)).is_none_or(|other| record.has_later_wall_clock(other))
         })
-    }
-
-    /// Says why a write wins under the register policy.
-    pub fn describe_order(&self) -> &'static str {
-        if self.uses_wall_clock() {
-            "at a later wall-clock time"
-        } else {
-            "causally later"
-        }
     }
 
     pub fn find_author(&self, edit: EditId) -> Option<ClientId> {

@@ -4,8 +4,10 @@
 //! That keeps an edit's meaning while the shrinker deletes unrelated steps.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use super::{FieldHistory, History};
+use crate::contract::schema::Collection;
 use crate::contract::{ItemEffect, get_item_effect};
 use crate::engine::{EngineResult, InvalidRead};
 use crate::id::{EditId, ItemId};
@@ -41,19 +43,30 @@ impl<F: FieldHistory> History<F> {
         reader: &mut dyn StateReader<M>,
     ) -> EngineResult<Option<F::Item>> {
         let item = reader.read_item(id)?;
-        if let (Some(history), Some(item)) = (self.items.get_mut(&id), &item) {
-            history.record_read(edit, item);
+        match (self.items.get_mut(&id), &item) {
+            (Some(history), Some(item)) => history.record_read(edit, item),
+            (Some(history), None) if !self.has_partial_cache => {
+                if let Some(existence) = &mut history.existence {
+                    existence.record_read(edit, &false);
+                }
+            }
+            _ => {}
         }
         Ok(item)
     }
 
-    /// Returns an item that an edit has deleted and that the author of `edit` does not see.
+    /// Returns an item that an edit has deleted and that the author of `edit` does not see. A
+    /// re-creation prefers the intent's target.
     pub fn select_absent_target<M: Model<Item = F::Item>>(
         &mut self,
         edit: EditId,
         intent: &EditIntent,
+        is_recreation: bool,
         reader: &mut dyn StateReader<M>,
     ) -> EngineResult<Option<ItemId>> {
+        if is_recreation && !self.recreates_items {
+            return Ok(None);
+        }
         let deleted_items = self
             .deleted_items
             .get(&intent.notebook)
@@ -65,7 +78,11 @@ impl<F: FieldHistory> History<F> {
             .copied()
             .collect();
         candidates.sort_by_key(|id| RandomKey(intent.selector.into()).derive(id.0.into()));
-        for id in candidates {
+        let is_deleted = |id: &ItemId| {
+            (self.get_item(*id)).is_some_and(|item| item.notebook == intent.notebook && item.existence.is_some())
+        };
+        let preferred_id = intent.target.filter(|id| is_recreation && is_deleted(id));
+        for id in preferred_id.into_iter().chain(candidates) {
             if self.read_item(edit, id, reader)?.is_none() {
                 return Ok(Some(id));
             }
@@ -73,7 +90,8 @@ impl<F: FieldHistory> History<F> {
         Ok(None)
     }
 
-    /// Returns the intent's target, or another visible item, or `None` if there is none.
+    /// Returns the intent's target, or another visible item, or `None` if there is none. The item is
+    /// in `collection`, if that is given.
     ///
     /// A deletion falls back only to an item that the plan deletes anyway, so that the items which
     /// the plan keeps still show every loss.
@@ -81,10 +99,17 @@ impl<F: FieldHistory> History<F> {
         &mut self,
         edit: EditId,
         intent: &EditIntent,
+        collection: Option<&Rc<Collection>>,
         reader: &mut dyn StateReader<M>,
     ) -> EngineResult<Option<(ItemId, F::Item)>> {
+        let is_eligible = |history: &Self, id| {
+            history.get_item(id).is_some_and(|item| {
+                item.notebook == intent.notebook
+                    && collection.is_none_or(|collection| Rc::ptr_eq(collection, &item.collection))
+            })
+        };
         if let Some(id) = intent.target
-            && self.is_item_of(intent.notebook, id)
+            && is_eligible(self, id)
             && let Some(item) = self.read_item(edit, id, reader)?
         {
             return Ok(Some((id, item)));
@@ -94,10 +119,13 @@ impl<F: FieldHistory> History<F> {
         let key = RandomKey(intent.target.map_or(u64::MAX, |id| id.0.into()));
         let mut candidates = reader.list_items()?;
         candidates.retain(|id| !is_restricted || self.deletion_targets.contains(id));
+        if self.collections.len() > 1 {
+            candidates.retain(|&id| is_eligible(self, id));
+        }
         let compute_rank = |id: ItemId| key.derive(id.0.into());
         while let Some(index) = (0..candidates.len()).min_by_key(|&i| compute_rank(candidates[i])) {
             let id = candidates.swap_remove(index);
-            if !self.is_item_of(intent.notebook, id) {
+            if !is_eligible(self, id) {
                 continue;
             }
             match self.read_item(edit, id, reader)? {

@@ -55,7 +55,7 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
     fn get_relation(&self, report: &Report<'_>) -> &HappensBefore {
         self.relation.get_or_init(|| {
             let is_causal =
-                !report.uses_wall_clock() && report.policy.scope != ConflictScope::ServerWins;
+                !self.register.policy.uses_wall_clock() && self.register.policy.scope != ConflictScope::ServerWins;
             HappensBefore::derive(&self.register.log, report, |index| {
                 let write = &self.register.writes[index];
                 is_causal
@@ -92,12 +92,12 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
     /// Returns true if the write at `winner_index`, once applied, must win over that at `index`.
     pub fn supersedes(&self, winner_index: usize, index: usize, report: &Report<'_>) -> bool {
         let writes = &self.register.writes;
-        if report.policy.scope == ConflictScope::ServerWins {
+        if self.register.policy.scope == ConflictScope::ServerWins {
             // The backend drops a write to any version but its own, whatever the clocks say.
             writes[winner_index].base_index == Some(index)
                 && self.precedes(index, winner_index, report)
                 && !self.may_follow_dropped_write(winner_index, index, report)
-        } else if report.uses_wall_clock() {
+        } else if self.register.policy.uses_wall_clock() {
             report.has_later_wall_clock(writes[winner_index].edit, writes[index].edit)
         } else {
             self.precedes(index, winner_index, report)
@@ -128,7 +128,7 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
         index: usize,
         report: &Report<'_>,
     ) -> impl Iterator<Item = usize> {
-        let first_index = if report.uses_wall_clock() {
+        let first_index = if self.register.policy.uses_wall_clock() {
             1
         } else {
             index + 1
@@ -232,7 +232,7 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
                 writer,
                 superseding,
             } => {
-                let reason = report.describe_order();
+                let reason = self.register.policy.describe_order();
                 let edit = superseding.edit;
                 report.add(FailureKind::MissingEdit, &[edit, writer], || {
                     format!(

@@ -4,132 +4,93 @@
 //! An engine applies each [`NoteEdit`] and returns each [`Note`]. Values name the edit that wrote
 //! them, so the final state shows which edits it reflects.
 
-mod atom;
-mod body;
-pub(super) mod cells;
-mod counter;
-mod difference;
-mod edge_cases;
-mod field_checks;
-mod fields;
-mod inserted_text;
-mod insertion_order;
-mod moves;
 mod note;
-mod prepare;
-mod redundant_edits;
-mod shared_tag;
-mod tree;
-mod view;
 
-use std::collections::BTreeSet;
-
-use self::fields::NoteFields;
-pub use self::note::{Note, NoteEdit, TextOffset, collect_tags, resolve_parent};
-pub use self::shared_tag::SHARED_TAG;
-pub(crate) use self::tree::describe_cycle;
-use super::history::History;
-use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
-use crate::contract::{Contract, EditKind, OptionalEditKind};
-use crate::engine::EngineResult;
-use crate::id::{EditId, ItemId, NotebookId};
-use crate::ledger::Ledger;
-use crate::plan::{EditIntent, Plan};
-use crate::result::{Coverage, Violation};
+pub use self::note::{Note, NoteEdit, collect_tags};
+use super::checker::Checker;
+pub use super::field::set::SHARED_TAG;
+pub use super::field::tree::resolve_parent;
+use super::record::{Operation, Record};
+use super::schema::edit::Change;
+pub use super::text_offset::TextOffset;
+use super::workload::KindTable;
+use crate::contract::schema::{Collection, Field, FieldType, SchemaOperation};
+use crate::contract::{Contract, EditKind};
 
 /// The built-in model of a note-taking application.
-pub struct NotebookModel {
-    history: History<NoteFields>,
-    /// The contract's edit kinds.
-    edit_kinds: BTreeSet<EditKind>,
-    /// The edit that replaces an impossible one, such as a deletion from an empty body.
-    fallback_kind: Option<EditKind>,
-}
+pub type NotebookModel = Checker<Note>;
 
-impl Model for NotebookModel {
-    const NAME: &'static str = "notebook";
-    const VIEW_SCHEMA: Option<ViewSchema<Self>> = Some(view::SCHEMA);
+/// The operation of each of [`EditKind::NOTEBOOK_KINDS`].
+const OPERATIONS: [SchemaOperation; 8] = [
+    SchemaOperation::Create,
+    SchemaOperation::Delete,
+    SchemaOperation::SetParent,
+    SchemaOperation::Set,
+    SchemaOperation::ChangeSet,
+    SchemaOperation::Increment,
+    SchemaOperation::InsertText,
+    SchemaOperation::DeleteText,
+];
+
+impl Record for Note {
     type Edit = NoteEdit;
-    type Item = Note;
+    const MODEL_NAME: &'static str = "notebook";
+    const NOUN: &'static str = "note";
 
-    fn new(plan: &Plan, contract: &Contract) -> Self {
-        Self {
-            history: History::new(plan, contract),
-            edit_kinds: contract.edit_kinds.clone(),
-            fallback_kind: [EditKind::InsertText, EditKind::SetTag, EditKind::SetTitle]
-                .into_iter()
-                .find(|kind| contract.edit_kinds.contains(kind)),
+    fn create_kind_table(contract: &Contract) -> KindTable {
+        let fields = [
+            Field::new("title", FieldType::Register),
+            Field::new("tags", FieldType::Set),
+            Field::new("counter", FieldType::Counter),
+            Field::new("parent", FieldType::Reference(Self::NOUN.into())),
+            Field::new("body", FieldType::Text),
+        ];
+        let collection = Collection::new(Self::NOUN, fields);
+        KindTable::for_built_in_model(collection, &EditKind::NOTEBOOK_KINDS, &OPERATIONS, contract)
+    }
+
+    fn convert_operation(operation: &Operation) -> NoteEdit {
+        let note = operation.item;
+        match operation.change.clone() {
+            Change::Create { mut values } => NoteEdit::CreateNote {
+                note,
+                title: values.remove("title").unwrap_or_default(),
+            },
+            Change::Delete {} => NoteEdit::DeleteNote { note },
+            Change::Set { value: title } => NoteEdit::SetTitle { note, title },
+            Change::AddToSet { value: tag } => NoteEdit::AddTag { note, tag },
+            Change::RemoveFromSet { value: tag } => NoteEdit::RemoveTag { note, tag },
+            Change::Increment { amount } => NoteEdit::IncrementCounter { note, amount },
+            Change::InsertText { offset, text } => NoteEdit::InsertText { note, offset, text },
+            Change::DeleteText { start, end } => NoteEdit::DeleteText { note, start, end },
+            Change::SetParent { parent } => NoteEdit::MoveNote { note, parent },
+            change => unreachable!("a note has no list for {change:?}"),
         }
     }
 
-    fn prepare_edit(
-        &mut self,
-        edit: EditId,
-        intent: &EditIntent,
-        reader: &mut dyn StateReader<Self>,
-    ) -> EngineResult<Option<NoteEdit>> {
-        if !EditKind::NOTEBOOK_KINDS.contains(&intent.kind)
-            && OptionalEditKind::from_edit_kind(&intent.kind).is_none()
-        {
-            return Ok(None);
+    fn apply_edit(edit: &NoteEdit, before: Option<Self>) -> Option<Self> {
+        edit.apply_to(before)
+    }
+
+    fn read_string(&self, field: &Field) -> &str {
+        match field.field_type {
+            FieldType::Register => &self.title,
+            _ => &self.body,
         }
-        self.resolve_intent(edit, intent, reader).map(Some)
     }
 
-    fn list_created_items(&self, notebook: NotebookId) -> Vec<ItemId> {
-        self.history
-            .list_items(notebook)
-            .map(|(id, _)| id)
-            .collect()
+    fn read_number(&self, field: &Field) -> Option<u64> {
+        match field.field_type {
+            FieldType::Counter => Some(self.counter),
+            _ => self.parent.map(|parent| parent.0.into()),
+        }
     }
 
-    fn is_substitute(edit: &NoteEdit, kind: &EditKind) -> bool {
-        // An optional kind is made of the edits of other kinds.
-        let is_default_kind = EditKind::NOTEBOOK_KINDS.contains(kind);
-        let actual_kind = match edit {
-            NoteEdit::CreateNote { .. } => EditKind::CreateNote,
-            NoteEdit::InsertText { .. }
-                if OptionalEditKind::from_edit_kind(kind)
-                    != Some(OptionalEditKind::WriteEdgeCase) =>
-            {
-                EditKind::InsertText
-            }
-            NoteEdit::SetTitle { .. } if is_default_kind => EditKind::SetTitle,
-            NoteEdit::AddTag { .. } | NoteEdit::RemoveTag { .. } if is_default_kind => {
-                EditKind::SetTag
-            }
-            _ => return false,
-        };
-        actual_kind != *kind
+    fn read_set(&self, _: &Field) -> impl ExactSizeIterator<Item = &String> {
+        self.tags.iter()
     }
 
-    fn check_durability(
-        &mut self,
-        notebook: NotebookId,
-        state: &NotebookState<Self>,
-        ledger: &Ledger,
-        coverage: &mut Coverage,
-    ) -> Result<(), Box<Violation>> {
-        self.history
-            .check_durability(notebook, state, ledger, coverage)
-    }
-
-    fn check_state(
-        &mut self,
-        notebook: NotebookId,
-        state: &NotebookState<Self>,
-        ledger: &Ledger,
-    ) -> Result<(), Box<Violation>> {
-        self.history.check_state(notebook, state, ledger)
-    }
-
-    fn describe_difference(
-        &self,
-        item: ItemId,
-        first: Option<&Note>,
-        second: Option<&Note>,
-    ) -> Difference {
-        self.history
-            .describe_difference(item, first, second, difference::describe_notes)
+    fn has_set_element(&self, _: &Field, value: &str) -> bool {
+        self.tags.contains(value)
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::engine::{EngineResult, InvalidRead};
 use crate::id::ItemId;
+use crate::model::text_offset::TextOffset;
 
 /// A note as its user sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,10 +23,11 @@ pub struct Note {
     ///
     /// The parents of the visible notes must not form a cycle. If concurrent moves form one, the
     /// engine either ignores one of them or shows a note of the cycle at the top level;
-    /// [`resolve_parent`] does the latter. If the parent is deleted or unknown, the note stays
+    /// [`resolve_parent`](super::resolve_parent) does the latter. If the parent is deleted or unknown, the note stays
     /// visible, and this is either that parent or `None`.
     pub parent: Option<ItemId>,
-    /// Text inserted by one edit must not be interleaved with a concurrent insertion.
+    /// A concurrent insertion may split the text of an edit only after a space, and only unless the
+    /// contract has `forbids_interleaving`.
     pub body: String,
 }
 
@@ -57,7 +59,7 @@ fn deserialize_tags<'de, D: Deserializer<'de>>(
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum NoteEdit {
     /// Creates a top-level note with no tags, a counter of 0 and an empty body. Each `note` is
-    /// created once.
+    /// created once, unless the contract has `recreate_item`.
     CreateNote {
         /// The ID of the new note.
         note: ItemId,
@@ -173,61 +175,4 @@ impl NoteEdit {
         }
         Some(note)
     }
-}
-
-/// One offset into a note's body, in each unit that text libraries use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TextOffset {
-    /// UTF-8 bytes.
-    pub bytes: usize,
-    /// Unicode scalar values.
-    pub chars: usize,
-    /// UTF-16 code units.
-    pub utf16: usize,
-}
-
-impl TextOffset {
-    /// Returns the offset at the end of `text`, if `text` starts at `self`.
-    pub fn advance_over(self, text: &str) -> Self {
-        let mut continuation_count = 0;
-        let mut surrogate_pair_count = 0;
-        // The 8-bit sums of one chunk cannot overflow, and they compile to vector instructions.
-        for chunk in text.as_bytes().chunks(224) {
-            let (continuations, pairs) = chunk.iter().fold((0_u8, 0_u8), |sums, &byte| {
-                (
-                    sums.0.wrapping_add(u8::from(byte & 0xc0 == 0x80)),
-                    sums.1.wrapping_add(u8::from(byte >= 0xf0)),
-                )
-            });
-            continuation_count += usize::from(continuations);
-            surrogate_pair_count += usize::from(pairs);
-        }
-        let char_count = text.len() - continuation_count;
-        Self {
-            bytes: self.bytes + text.len(),
-            chars: self.chars + char_count,
-            utf16: self.utf16 + char_count + surrogate_pair_count,
-        }
-    }
-}
-
-/// Returns the visible parent of `note` for an engine that stores each parent in a register: the
-/// stored parent, or `None` if `note` has the lowest ID in a cycle.
-///
-/// `get_stored_parent` returns `None` for a top-level, deleted or unknown note.
-pub fn resolve_parent(
-    note: ItemId,
-    mut get_stored_parent: impl FnMut(ItemId) -> Option<ItemId>,
-) -> Option<ItemId> {
-    let parent = get_stored_parent(note)?;
-    let mut visited = BTreeSet::new();
-    let mut ancestor = Some(parent);
-    while let Some(id) = ancestor.filter(|&id| id >= note && visited.insert(id)) {
-        if id == note {
-            return None;
-        }
-        ancestor = get_stored_parent(id);
-    }
-    Some(parent)
 }

@@ -3,147 +3,62 @@
 //! It suits engines that sync a database. An engine applies each [`RowEdit`] and returns each
 //! [`Row`]; a notebook is one table.
 
-mod columns;
 mod row;
-mod view;
 
-use self::columns::ColumnHistory;
 pub use self::row::{COLUMN_NAMES, Row, RowEdit};
-use super::history::{Applicability, History, format_value};
-use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
-use crate::contract::{Contract, EditKind, OptionalEditKind};
-use crate::engine::EngineResult;
-use crate::id::{EditId, ItemId, NotebookId};
-use crate::ledger::Ledger;
-use crate::plan::{EditIntent, Plan};
-use crate::result::{Coverage, Violation};
+use super::checker::Checker;
+use super::history::quote_text;
+use super::record::{Operation, Record};
+use super::schema::edit::Change;
+use super::workload::KindTable;
+use crate::contract::schema::{Collection, Field, FieldType, SchemaOperation};
+use crate::contract::{Contract, EditKind};
 
 /// The built-in model of a table. Its contract's `edit_kinds` are [`EditKind::ROW_KINDS`].
-pub struct RowModel {
-    history: History<ColumnHistory>,
-    /// Whether the contract has `UpdateRow`, which the optional edit kinds need or fall back to.
-    has_updates: bool,
-}
+pub type RowModel = Checker<Row>;
 
-impl RowModel {
-    fn prepare_insertion(&mut self, edit: EditId, intent: &EditIntent) -> RowEdit {
-        let columns = COLUMN_NAMES
-            .map(|column| (column.into(), format_value(column, edit, intent.non_ascii)));
-        let row = Row {
-            columns: columns.into(),
-        };
-        self.history.record_creation(intent.notebook, edit, &row);
-        RowEdit::InsertRow {
-            row: ItemId(edit.0),
-            columns: row.columns,
-        }
-    }
+/// The operation of each of [`EditKind::ROW_KINDS`].
+const OPERATIONS: [SchemaOperation; 3] = [
+    SchemaOperation::Create,
+    SchemaOperation::Set,
+    SchemaOperation::Delete,
+];
 
-    fn prepare_update(
-        &mut self,
-        edit: EditId,
-        intent: &EditIntent,
-        row: ItemId,
-        seen: Row,
-    ) -> RowEdit {
-        let history = self.history.get_item_mut(row);
-        let (column, value) = history.fields.record_write(edit, intent, row, &seen);
-        let applicability = if seen.columns.get(&column) == Some(&value) {
-            Applicability::Conditional
-        } else {
-            Applicability::Always
-        };
-        let update = RowEdit::UpdateRow { row, column, value };
-        history.record_update(edit, applicability, seen, |row| update.apply_to(row));
-        update
-    }
-}
-
-impl Model for RowModel {
-    const NAME: &'static str = "rows";
-    const VIEW_SCHEMA: Option<ViewSchema<Self>> = Some(view::SCHEMA);
+impl Record for Row {
     type Edit = RowEdit;
-    type Item = Row;
+    const MODEL_NAME: &'static str = "rows";
+    const NOUN: &'static str = "row";
 
-    fn new(plan: &Plan, contract: &Contract) -> Self {
-        Self {
-            history: History::new(plan, contract),
-            has_updates: contract.edit_kinds.contains(&EditKind::UpdateRow),
-        }
+    fn create_kind_table(contract: &Contract) -> KindTable {
+        let fields = COLUMN_NAMES.map(|name| Field::new(name, FieldType::Register));
+        let collection = Collection::new(Self::NOUN, fields);
+        KindTable::for_built_in_model(collection, &EditKind::ROW_KINDS, &OPERATIONS, contract)
     }
 
-    fn prepare_edit(
-        &mut self,
-        edit: EditId,
-        intent: &EditIntent,
-        reader: &mut dyn StateReader<Self>,
-    ) -> EngineResult<Option<RowEdit>> {
-        let optional_kind = OptionalEditKind::from_edit_kind(&intent.kind)
-            .filter(|kind| OptionalEditKind::ROW_KINDS.contains(kind));
-        if optional_kind.is_none() && !EditKind::ROW_KINDS.contains(&intent.kind) {
-            return Ok(None);
-        }
-        if optional_kind == Some(OptionalEditKind::DeleteAbsent)
-            && let Some(row) = self.history.select_absent_target(edit, intent, reader)?
-        {
-            self.history.record_deletion(row, edit, None);
-            return Ok(Some(RowEdit::DeleteRow { row }));
-        }
-        let is_insertion =
-            intent.kind == EditKind::InsertRow || (optional_kind.is_some() && !self.has_updates);
-        let target = if is_insertion {
-            None
-        } else {
-            self.history.select_target(edit, intent, reader)?
-        };
-        Ok(Some(match target {
-            None => self.prepare_insertion(edit, intent),
-            Some((row, seen)) if intent.kind == EditKind::DeleteRow => {
-                self.history.record_deletion(row, edit, Some(&seen));
-                RowEdit::DeleteRow { row }
+    fn convert_operation(operation: &Operation) -> RowEdit {
+        let row = operation.item;
+        match (operation.change.clone(), operation.field_index) {
+            (Change::Create { values: columns }, _) => RowEdit::InsertRow { row, columns },
+            (Change::Delete {}, _) => RowEdit::DeleteRow { row },
+            (Change::Set { value }, Some(index)) => {
+                let column = COLUMN_NAMES[index].into();
+                RowEdit::UpdateRow { row, column, value }
             }
-            Some((row, seen)) => self.prepare_update(edit, intent, row, seen),
-        }))
+            (change, _) => unreachable!("a row has no field for {change:?}"),
+        }
     }
 
-    fn list_created_items(&self, notebook: NotebookId) -> Vec<ItemId> {
-        self.history
-            .list_items(notebook)
-            .map(|(id, _)| id)
-            .collect()
+    fn apply_edit(edit: &RowEdit, before: Option<Self>) -> Option<Self> {
+        edit.apply_to(before)
     }
 
-    fn is_substitute(edit: &RowEdit, kind: &EditKind) -> bool {
-        matches!(edit, RowEdit::InsertRow { .. }) && *kind != EditKind::InsertRow
+    fn read_string(&self, field: &Field) -> &str {
+        self.columns.get(&field.name).map_or("", String::as_str)
     }
 
-    fn check_durability(
-        &mut self,
-        notebook: NotebookId,
-        state: &NotebookState<Self>,
-        ledger: &Ledger,
-        coverage: &mut Coverage,
-    ) -> Result<(), Box<Violation>> {
-        self.history
-            .check_durability(notebook, state, ledger, coverage)
-    }
-
-    fn check_state(
-        &mut self,
-        notebook: NotebookId,
-        state: &NotebookState<Self>,
-        ledger: &Ledger,
-    ) -> Result<(), Box<Violation>> {
-        self.history.check_state(notebook, state, ledger)
-    }
-
-    fn describe_difference(
-        &self,
-        item: ItemId,
-        first: Option<&Row>,
-        second: Option<&Row>,
-    ) -> Difference {
-        self.history
-            .describe_difference(item, first, second, columns::describe_rows)
+    fn describe_undeclared_part(&self, _: &Collection) -> Option<String> {
+        let mut columns = self.columns.keys();
+        let column = columns.find(|column| !COLUMN_NAMES.contains(&column.as_str()))?;
+        Some(format!("the column {}", quote_text(column)))
     }
 }

@@ -22,7 +22,8 @@ pub struct Row {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum RowEdit {
-    /// `columns` has a value for each of [`COLUMN_NAMES`]. Each `row` is inserted once.
+    /// `columns` has a value for each of [`COLUMN_NAMES`]. Each `row` is inserted once, unless the
+    /// contract has `recreate_item`.
     InsertRow {
         /// The ID of the new row.
         row: ItemId,

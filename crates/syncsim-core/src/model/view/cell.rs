@@ -39,10 +39,13 @@ impl Value {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CellKind {
     Presence,
-    /// A register of text, with its name.
-    Register(&'static str),
+    /// A register of text, of a field or of an element of a list.
+    Register,
     Parent,
+    /// The presence of a string in a set.
     Tag,
+    /// The presence of an element in a list.
+    Element,
     Increment,
     /// It is present if the body has every atom of one insertion that no edit deleted.
     TextInsertion,
@@ -55,16 +58,9 @@ impl CellKind {
         matches!(self, Self::TextInsertion | Self::TextDeletion)
     }
 
-    /// Returns the name of the field that has cells of this kind.
-    pub fn get_field_name(self) -> &'static str {
-        match self {
-            Self::Presence => "existence",
-            Self::Register(name) => name,
-            Self::Parent => "parent",
-            Self::Tag => "tags",
-            Self::Increment => "counter",
-            Self::TextInsertion | Self::TextDeletion => "body",
-        }
+    /// Returns true if the cell tells whether something exists that an edit can remove.
+    pub fn is_flag(self) -> bool {
+        matches!(self, Self::Presence | Self::Tag | Self::Element)
     }
 }
 
@@ -90,6 +86,8 @@ pub(crate) struct Write {
 
 pub(crate) struct Cell {
     pub kind: CellKind,
+    /// The index of its field in the item's collection. It means nothing for the item's presence.
+    pub field_index: u16,
     /// In execution order, and never empty.
     pub writes: Vec<Write>,
     /// The indexes of the insertions that a text edit refers to. It may be lost with any of them.
@@ -140,7 +138,7 @@ impl Cell {
     /// item's creation happened before all other writes of its registers.
     pub fn list_ancestors(&self, index: usize) -> Vec<bool> {
         let mut is_ancestor = vec![false; index + 1];
-        is_ancestor[0] = matches!(self.kind, CellKind::Register(_) | CellKind::Parent);
+        is_ancestor[0] = matches!(self.kind, CellKind::Register | CellKind::Parent);
         is_ancestor[index] = true;
         for current in (1..=index).rev() {
             if is_ancestor[current] {

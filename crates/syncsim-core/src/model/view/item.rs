@@ -1,12 +1,14 @@
 //! The cells of one item.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use super::cell::{Cell, CellKind, Origin, Value};
+use crate::contract::ConflictPolicy;
+use crate::contract::schema::Collection;
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::ledger::EditRecord;
 use crate::model::history::quote_text;
-use crate::model::notebook::cells::NoteCells;
 
 /// The index of the cell that tells whether the item exists.
 pub(crate) const PRESENCE_CELL: usize = 0;
@@ -19,8 +21,10 @@ pub(crate) enum InvalidValue {
     Unknown(String),
     /// The description of a value, and the edit that wrote it once.
     Duplicated(String, EditId),
-    /// The quoted body, and the edit whose text is out of order in it.
+    /// The name of a text field with its quoted value, and the edit whose text is out of order in it.
     MisorderedText(String, EditId),
+    /// The name of a list, and the edit whose element is out of order in it.
+    MisorderedList(String, EditId),
     /// Each item's parent is the next one, and that of the last is the first.
     ParentCycle(Vec<ItemId>),
 }
@@ -29,6 +33,7 @@ pub(crate) struct ItemCells {
     /// The number of items of `notebook` whose first edit was earlier.
     pub index: u32,
     pub notebook: NotebookId,
+    pub collection: Rc<Collection>,
     pub cells: Vec<Cell>,
     /// Every edit of the item, in execution order.
     pub edits: Vec<Origin>,
@@ -40,22 +45,26 @@ pub(crate) struct ItemCells {
     last_version: Option<u128>,
     /// The hash of the item in its latest whole read since its last edit, and that read's index.
     pub(super) latest_read: Option<(u128, usize)>,
-    /// It stays empty for a row.
-    pub(in crate::model) note_cells: NoteCells,
+    /// The index of its entry in `ViewLog::layouts`.
+    pub(super) layout_index: usize,
+    /// The field of the cells that are added next.
+    field_index: u16,
 }
 
 impl ItemCells {
-    pub(super) fn new(index: u32, notebook: NotebookId) -> Self {
+    pub(in crate::model) fn new(index: u32, notebook: NotebookId, collection: Rc<Collection>) -> Self {
         Self {
             index,
             notebook,
+            collection,
             cells: Vec::new(),
             edits: Vec::new(),
             first_conflict_index: None,
             versions: BTreeSet::new(),
             last_version: None,
             latest_read: None,
-            note_cells: NoteCells::default(),
+            layout_index: 0,
+            field_index: 0,
         }
     }
 
@@ -78,6 +87,24 @@ impl ItemCells {
             .expect("`begin_edit` precedes every write")
     }
 
+    /// The cells that are added next belong to the field at `index`.
+    pub(in crate::model) fn select_field(&mut self, index: usize) {
+        self.field_index = index as u16;
+    }
+
+    /// Returns the name of the field of `cell`, which is not the item's presence.
+    pub fn get_field_name(&self, cell: &Cell) -> &str {
+        &self.collection.fields[usize::from(cell.field_index)].name
+    }
+
+    /// Returns the policy that orders the writes of `cell`.
+    pub fn get_policy(&self, cell: &Cell) -> ConflictPolicy {
+        match cell.kind {
+            CellKind::Presence => self.collection.policy,
+            _ => (self.collection).get_field_policy(&self.collection.fields[usize::from(cell.field_index)]),
+        }
+    }
+
     /// Adds a cell whose first write is `value`, and returns its index.
     pub(in crate::model) fn add_cell(
         &mut self,
@@ -87,6 +114,7 @@ impl ItemCells {
     ) -> usize {
         let mut cell = Cell {
             kind,
+            field_index: self.field_index,
             writes: Vec::with_capacity(1),
             dependencies,
         };
@@ -100,15 +128,17 @@ impl ItemCells {
         self.cells[cell].record_write(origin, seen, value);
     }
 
-    /// Records a creation, also of a deleted item. `fields` are the cells after `PRESENCE_CELL`.
+    /// Records a creation, also of a deleted item. `fields` are the cells after `PRESENCE_CELL`,
+    /// with the indexes of their fields.
     pub(in crate::model) fn record_creation(
         &mut self,
-        fields: impl IntoIterator<Item = (CellKind, Value)>,
+        fields: impl IntoIterator<Item = (usize, CellKind, Value)>,
     ) {
-        let cells = [(CellKind::Presence, Value::PRESENT)]
+        let cells = [(0, CellKind::Presence, Value::PRESENT)]
             .into_iter()
             .chain(fields);
-        for (index, (kind, value)) in cells.enumerate() {
+        for (index, (field_index, kind, value)) in cells.enumerate() {
+            self.select_field(field_index);
             if index == self.cells.len() {
                 self.add_cell(kind, value, Vec::new());
             } else {
@@ -118,11 +148,7 @@ impl ItemCells {
     }
 
     pub(in crate::model) fn record_deletion(&mut self, was_present: bool) {
-        if self.cells.is_empty() {
-            self.add_cell(CellKind::Presence, Value::ABSENT, Vec::new());
-        } else {
-            self.record_write(PRESENCE_CELL, Value::from_flag(was_present), Value::ABSENT);
-        }
+        self.record_write(PRESENCE_CELL, Value::from_flag(was_present), Value::ABSENT);
         self.record_conflict();
     }
 
@@ -152,11 +178,6 @@ impl ItemCells {
         self.first_conflict_index.get_or_insert(index);
     }
 
-    /// Returns false if the item has only been deleted.
-    pub(super) fn is_created(&self) -> bool {
-        self.cells.len() > PRESENCE_CELL + 1
-    }
-
     /// Returns true if there is a conflict among the first `edit_count` edits.
     pub fn has_conflict(&self, edit_count: u32) -> bool {
         self.first_conflict_index
@@ -167,13 +188,13 @@ impl ItemCells {
     pub(in crate::model) fn read_register(
         &self,
         cell: usize,
+        field: &str,
         text: &str,
     ) -> Result<Value, InvalidValue> {
         let value = Value::from_text(text);
         if value == Value::ABSENT || self.cells[cell].has_write(value) {
             return Ok(value);
         }
-        let field = self.cells[cell].kind.get_field_name();
         Err(InvalidValue::Unknown(format!(
             "the {field} {}",
             quote_text(text)

@@ -1,8 +1,9 @@
 //! What the `view` oracle knows about the items of a model.
 //!
-//! Each item is split into cells, and each cell is a register: the item's presence, a title or a
-//! column, the parent, one tag, one increment, the text of one insertion, or the effect of one text
-//! deletion. An edit writes cells, and a read gives each of them a value. So one set of rules covers
+//! Each item is split into cells, and each cell is a register: the item's presence, a register
+//! field, the parent, one element of a set or a list, one increment, the text of one insertion, or
+//! the effect of one text deletion.
+//! An edit writes cells, and a read gives each of them a value. So one set of rules covers
 //! every field.
 
 mod cell;
@@ -10,12 +11,16 @@ mod item;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 pub(crate) use self::cell::{Cell, CellKind, Origin, Value, Write};
 pub(crate) use self::item::{InvalidValue, ItemCells, PRESENCE_CELL};
+use super::field::view::{FieldCells, create_field_cells};
 use super::history::hash_value;
+use super::record::Operation;
 use super::{Model, NotebookState};
-use crate::contract::{ConflictPolicy, ConflictScope, RegisterPolicy};
+use crate::contract::ConflictScope;
+use crate::contract::schema::Collection;
 use crate::id::{ClientId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::EditRecord;
@@ -25,25 +30,27 @@ use crate::time::VirtualTime;
 /// checked, so that the cost of an edit does not grow with its notebook.
 const MAX_LISTED_ITEM_COUNT: usize = 32;
 
-/// How a built-in model splits its items into cells.
+/// How a model with a schema splits its items into cells.
 pub struct ViewSchema<M: Model> {
     pub(super) item_noun: &'static str,
-    pub(super) get_item_id: fn(&M::Edit) -> ItemId,
+    pub(super) get_collections: fn(&M) -> &[Rc<Collection>],
+    /// Returns the latest prepared edit.
+    pub(super) get_operation: fn(&M) -> &Operation,
     pub(super) apply_edit: ApplyEdit<M::Edit, M::Item>,
     /// Records the writes of an edit, given the item that its author saw.
-    pub(super) record_edit: fn(&mut ItemCells, &M::Edit, Option<&M::Item>),
+    pub(super) record_edit: RecordEdit<M::Item>,
     /// Sets the value of each cell, but that of `PRESENCE_CELL`, in a slice that is all absent.
     pub(super) read_cells: ReadCells<M::Item>,
     /// Returns the items of one cycle of parents, if there is any.
-    pub(super) find_cycle: fn(&NotebookState<M>) -> Option<Vec<ItemId>>,
+    pub(super) find_cycle: FindCycle<M>,
     /// Returns true if `read_cells` is too slow to run before every edit.
-    pub(super) is_large: fn(&M::Item) -> bool,
-    /// The number of leading cells that are read of a large item.
-    pub(super) header_cell_count: usize,
+    pub(super) is_large: fn(&Collection, &M::Item) -> bool,
 }
 
 type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
-type ReadCells<I> = fn(&ItemCells, &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
+type RecordEdit<I> = fn(&mut ItemCells, &mut [FieldCells], &Operation, Option<&I>);
+type FindCycle<M> = fn(&[Rc<Collection>], &NotebookState<M>) -> Option<Vec<ItemId>>;
+type ReadCells<I> = fn(&ItemCells, &[FieldCells], &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
 
 /// The circumstances of one read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,8 +90,11 @@ impl ItemRead {
 /// The writes and the reads of one execution.
 #[derive(Default)]
 pub(crate) struct ViewLog {
+    /// The name in messages of an item that no edit created.
     pub item_noun: &'static str,
-    policy: ConflictPolicy,
+    collections: Vec<Rc<Collection>>,
+    /// By `ItemCells::layout_index`, the cells of each field and the number of header cells.
+    layouts: Vec<(Vec<FieldCells>, usize)>,
     pub items: BTreeMap<ItemId, ItemCells>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// By ledger index, the item of each edit.
@@ -97,10 +107,10 @@ pub(crate) struct ViewLog {
 }
 
 impl ViewLog {
-    pub fn new<M: Model>(policy: ConflictPolicy) -> Self {
+    pub fn new<M: Model>(model: &M) -> Self {
         Self {
             item_noun: M::VIEW_SCHEMA.map_or("item", |schema| schema.item_noun),
-            policy,
+            collections: M::VIEW_SCHEMA.map_or(Vec::new(), |schema| (schema.get_collections)(model).to_vec()),
             ..Self::default()
         }
     }
@@ -132,9 +142,11 @@ impl ViewLog {
         });
     }
 
-    /// Records the edit with the ledger index `index`. Its author has just read `seen_items`.
+    /// Records the latest edit of `model`, which has the ledger index `index`. Its author has just
+    /// read `seen_items`.
     pub fn record_edit<M: Model>(
         &mut self,
+        model: &M,
         record: &EditRecord,
         index: u32,
         edit: &M::Edit,
@@ -143,21 +155,26 @@ impl ViewLog {
         let Some(schema) = M::VIEW_SCHEMA else {
             return;
         };
-        let id = (schema.get_item_id)(edit);
+        let operation = (schema.get_operation)(model);
+        let id = operation.item;
         let seen = seen_items.iter().rfind(|entry| entry.0 == id);
         let seen = seen.map(|entry| &entry.1);
+        let policy = operation.collection.policy;
         let item = self.items.entry(id).or_insert_with(|| {
             let ids = self.notebook_items.entry(record.notebook).or_default();
             ids.push(id);
-            ItemCells::new(ids.len() as u32 - 1, record.notebook)
+            let mut item = ItemCells::new(ids.len() as u32 - 1, record.notebook, operation.collection.clone());
+            item.layout_index = self.layouts.len();
+            self.layouts.push(create_field_cells(&operation.collection));
+            item
         });
         self.edited_items.push(id);
         item.begin_edit(record, index);
-        (schema.record_edit)(item, edit, seen);
-        if self.policy.scope != ConflictScope::PerField {
+        let field_cells = &mut self.layouts[item.layout_index].0;
+        (schema.record_edit)(item, field_cells, operation, seen);
+        if policy.scope != ConflictScope::PerField {
             let version = hash_value(&(schema.apply_edit)(edit, seen.cloned()));
-            let uses_wall_clock = self.policy.registers == RegisterPolicy::WallClock;
-            item.record_version(hash_value(&seen), version, uses_wall_clock);
+            item.record_version(hash_value(&seen), version, policy.uses_wall_clock());
         }
     }
 
@@ -171,10 +188,7 @@ impl ViewLog {
 
     /// Records the read of one item that precedes an edit.
     pub fn record_item<M: Model>(&mut self, reader: Reader, id: ItemId, item: Option<&M::Item>) {
-        let is_large = M::VIEW_SCHEMA
-            .zip(item)
-            .is_some_and(|(schema, item)| (schema.is_large)(item));
-        self.record_cells::<M>(reader, id, item, is_large);
+        self.record_cells::<M>(reader, id, item, true);
     }
 
     /// Records the list that precedes an edit. It proves only that the other items are absent.
@@ -192,7 +206,7 @@ impl ViewLog {
             self.record_whole_item::<M>(reader, id, item);
         }
         self.record_absent_items::<M>(reader, |id| !state.contains_key(&id));
-        if let Some(cycle) = M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(state)) {
+        if let Some(cycle) = M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(&self.collections, state)) {
             (self.invalid_read).get_or_insert((reader, cycle[0], InvalidValue::ParentCycle(cycle)));
         }
     }
@@ -242,7 +256,7 @@ impl ViewLog {
         reader: Reader,
         id: ItemId,
         item: Option<&M::Item>,
-        reads_header_only: bool,
+        skips_large_fields: bool,
     ) {
         let Some(schema) = M::VIEW_SCHEMA else {
             return;
@@ -250,7 +264,7 @@ impl ViewLog {
         let cells = self
             .items
             .get(&id)
-            .filter(|cells| cells.notebook == reader.notebook && cells.is_created());
+            .filter(|cells| cells.notebook == reader.notebook);
         let start = self.values.len();
         let result = match (cells, item) {
             (None, None) => return,
@@ -260,14 +274,15 @@ impl ViewLog {
                 Ok(cells.index)
             }
             (Some(cells), Some(item)) => {
-                let cell_count = if reads_header_only {
-                    schema.header_cell_count.min(cells.cells.len())
+                let (field_cells, header_cell_count) = &self.layouts[cells.layout_index];
+                let cell_count = if skips_large_fields && (schema.is_large)(&cells.collection, item) {
+                    *header_cell_count
                 } else {
                     cells.cells.len()
                 };
                 self.values.resize(start + cell_count, Value::ABSENT);
                 self.values[start + PRESENCE_CELL] = Value::PRESENT;
-                (schema.read_cells)(cells, &reader, item, &mut self.values[start..])
+                (schema.read_cells)(cells, field_cells, &reader, item, &mut self.values[start..])
                     .map(|()| cells.index)
             }
         };

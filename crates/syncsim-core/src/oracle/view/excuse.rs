@@ -27,8 +27,9 @@ impl ReadContext<'_> {
             || match cell.kind {
                 CellKind::Presence => value == Value::PRESENT && self.may_survive_deletion(write),
                 CellKind::Parent => self.may_ignore_move(write),
-                CellKind::Register(_)
+                CellKind::Register
                 | CellKind::Tag
+                | CellKind::Element
                 | CellKind::Increment
                 | CellKind::TextInsertion
                 | CellKind::TextDeletion => false,
@@ -41,7 +42,7 @@ impl ReadContext<'_> {
         if !self.item.has_conflict(self.reader.edit_count) {
             return false;
         }
-        let policy = self.evidence.contract.conflict_policy;
+        let policy = self.item.collection.policy;
         if policy.scope != ConflictScope::PerField {
             return true;
         }
@@ -87,7 +88,7 @@ impl ReadContext<'_> {
     /// Returns true if the item, or the version that has the expected write, may have been destroyed.
     fn may_lack_item(&self, index: usize) -> bool {
         let keeps_whole_versions =
-            self.evidence.contract.conflict_policy.scope != ConflictScope::PerField;
+            self.item.collection.policy.scope != ConflictScope::PerField;
         if keeps_whole_versions && index != PRESENCE_CELL {
             self.list_edits()
                 .any(|origin| self.may_be_destroyed(origin))
@@ -120,7 +121,7 @@ impl ReadContext<'_> {
     /// Returns true if another write that may win over the one at `write_index` explains `value`.
     fn may_be_replaced(&self, cell: &Cell, write_index: usize, value: Value) -> bool {
         let writes = self.list_writes(cell);
-        let is_flag = matches!(cell.kind, CellKind::Presence | CellKind::Tag);
+        let is_flag = cell.kind.is_flag();
         // A removal need not cover an addition that its author did not see.
         if is_flag
             && value == Value::PRESENT
@@ -131,7 +132,7 @@ impl ReadContext<'_> {
             return true;
         }
         let uses_wall_clock =
-            self.evidence.contract.conflict_policy.registers == RegisterPolicy::WallClock;
+            self.item.get_policy(cell).uses_wall_clock();
         let expected_record = self.get_record(&writes[write_index]);
         let is_ancestor = cell.list_ancestors(write_index);
         writes.iter().enumerate().any(|(index, write)| {
@@ -145,7 +146,7 @@ impl ReadContext<'_> {
 
     /// Returns true if the policy lets an update keep the item in spite of `deletion`.
     fn may_survive_deletion(&self, deletion: &Write) -> bool {
-        let policy = self.evidence.contract.conflict_policy;
+        let policy = self.item.collection.policy;
         let is_final = policy.deletion == DeletionPolicy::DeleteWins
             && policy.scope != ConflictScope::ServerWins;
         let may_win = |update: Origin| {
@@ -164,7 +165,7 @@ impl ReadContext<'_> {
     fn may_follow_dropped_move(&self, write: &Write) -> bool {
         let cell = (self.item.cells.iter()).find(|cell| cell.kind == CellKind::Parent);
         let mut moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
-        self.evidence.contract.conflict_policy.scope == ConflictScope::ServerWins
+        self.item.collection.policy.scope == ConflictScope::ServerWins
             && moves.any(|earlier| {
                 earlier.origin.index < write.origin.index
                     && earlier.origin.client == write.origin.client

@@ -128,7 +128,7 @@ impl ReadContext<'_> {
         let identifies_write = match cell.kind {
             CellKind::TextDeletion => false,
             // What a process has shown can disappear only through a removal.
-            CellKind::Presence | CellKind::Tag if value == Value::ABSENT => was_shown_by_process,
+            kind if kind.is_flag() && value == Value::ABSENT => was_shown_by_process,
             _ => value != Value::ABSENT,
         };
         if !identifies_write {

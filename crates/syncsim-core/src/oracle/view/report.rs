@@ -4,8 +4,8 @@ use super::expectation::Expectation;
 use super::{Evidence, ReadContext};
 use crate::contract::Check;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
-use crate::model::notebook::describe_cycle;
-use crate::model::view::{Cell, CellKind, InvalidValue, Reader, Value, Write};
+use crate::model::describe_cycle;
+use crate::model::view::{Cell, CellKind, InvalidValue, ItemCells, Reader, Value, Write};
 use crate::result::{Oracle, Violation, Witness};
 
 /// `finding` continues a sentence about the item. The first of `edits` is the witness.
@@ -17,9 +17,11 @@ fn create_violation(
     finding: &str,
     edits: &[EditId],
 ) -> Box<Violation> {
+    let item = evidence.view_log.items.get(&id);
+    let noun = item.map_or(evidence.view_log.item_noun, |item| &item.collection.name);
     let message = format!(
         "At {}, {} read {} {} in {}: {finding}.",
-        reader.time, reader.client, evidence.view_log.item_noun, id.0, reader.notebook
+        reader.time, reader.client, noun, id.0, reader.notebook
     );
     let records = || {
         edits
@@ -78,7 +80,12 @@ pub(super) fn report_invalid_value(
         ),
         InvalidValue::MisorderedText(body, edit) => report(
             "misordered_text",
-            &format!("its body {body} does not have the text of {edit} where its author put it"),
+            &format!("its {body} does not have the text of {edit} where its author put it"),
+            std::slice::from_ref(edit),
+        ),
+        InvalidValue::MisorderedList(name, edit) => report(
+            "misordered_list",
+            &format!("its {name} does not have the element of {edit} where its author put it"),
             std::slice::from_ref(edit),
         ),
         InvalidValue::ParentCycle(cycle) => report("parent_cycle", &describe_cycle(cycle), &[]),
@@ -97,17 +104,19 @@ pub(crate) fn report_surviving_state(client: ClientId, notebook: NotebookId) -> 
 }
 
 /// Names what `write` does, such as "the tag that edit 3 added".
-fn describe_write(cell: &Cell, write: &Write) -> String {
+fn describe_write(item: &ItemCells, cell: &Cell, write: &Write) -> String {
     let edit = write.origin.edit;
     let is_removal = write.value == Value::ABSENT;
     match cell.kind {
         CellKind::Presence if is_removal => format!("its deletion by {edit}"),
         CellKind::Presence => format!("its creation by {edit}"),
-        CellKind::Register(_) | CellKind::Parent => {
-            format!("the {} that {edit} set", cell.kind.get_field_name())
+        CellKind::Register | CellKind::Parent => {
+            format!("the {} that {edit} set", item.get_field_name(cell))
         }
         CellKind::Tag if is_removal => format!("the removal of a tag by {edit}"),
         CellKind::Tag => format!("the tag that {edit} added"),
+        CellKind::Element if is_removal => format!("the deletion from its {} by {edit}", item.get_field_name(cell)),
+        CellKind::Element => format!("the element that {edit} inserted into its {}", item.get_field_name(cell)),
         CellKind::Increment => format!("the increment by {edit}"),
         CellKind::TextInsertion => format!("the text that {edit} inserted"),
         CellKind::TextDeletion => format!("the deletion of text by {edit}"),
@@ -123,7 +132,7 @@ impl ReadContext<'_> {
         value: Value,
     ) -> Box<Violation> {
         let write = &cell.writes[expectation.get_write_index()];
-        let expected = describe_write(cell, write);
+        let expected = describe_write(self.item, cell, write);
         let stale_write = self
             .list_writes(cell)
             .iter()
@@ -133,10 +142,10 @@ impl ReadContext<'_> {
                 format!("it is absent in spite of {expected}")
             }
             (CellKind::Presence, _) => format!("it exists in spite of {expected}"),
-            (CellKind::Register(_) | CellKind::Parent, Some(stale_write)) => {
+            (CellKind::Register | CellKind::Parent, Some(stale_write)) => {
                 format!(
                     "it has {} instead of {expected} later",
-                    describe_write(cell, stale_write)
+                    describe_write(self.item, cell, stale_write)
                 )
             }
             _ => format!("it lacks {expected}"),
@@ -165,7 +174,7 @@ impl ReadContext<'_> {
     pub(super) fn report_rejected_write(&self, cell: &Cell, write: &Write) -> Box<Violation> {
         let finding = format!(
             "it still shows {}, although this client has rejected that edit",
-            describe_write(cell, write)
+            describe_write(self.item, cell, write)
         );
         self.report_write("rejected_edit", &finding, write)
     }
@@ -173,7 +182,7 @@ impl ReadContext<'_> {
     pub(super) fn report_unreachable_write(&self, cell: &Cell, write: &Write) -> Box<Violation> {
         let finding = format!(
             "it shows {}, which this process has neither received nor loaded from its storage; the engine keeps state outside its nodes, for example in a static",
-            describe_write(cell, write)
+            describe_write(self.item, cell, write)
         );
         self.report_write(&Check::LeakedState.to_string(), &finding, write)
     }

@@ -66,6 +66,8 @@ impl ActionKind for EditIntent {
             .replace("{target}", &target)
             .replace("{encoding}", encoding)
             .replace("{size}", &self.size_bytes.to_string())
+            .replace("{collection}", properties.collection.unwrap_or_default())
+            .replace("{field}", properties.field.unwrap_or_default())
             .replace("{name}", &format!("{:?}", properties.name));
         write!(
             output,

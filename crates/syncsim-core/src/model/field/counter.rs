@@ -9,19 +9,36 @@ use crate::id::EditId;
 use crate::model::history::{ElementIndex, ElementSet, FailureKind, Report};
 
 /// With this many amounts, the sum stays below 2^53.
-const MAX_DIGIT_COUNT: usize = 26;
+const MAX_FIELD_DIGIT_COUNT: usize = 26;
+/// With this many, it stays below 2^32.
+const MAX_ELEMENT_DIGIT_COUNT: usize = 16;
 
-#[derive(Default)]
-pub(super) struct CounterHistory {
+pub(in crate::model) struct CounterHistory {
+    max_digit_count: usize,
     increments: ElementSet,
     /// For each digit, its one or two increments.
     digits: Vec<Range<ElementIndex>>,
 }
 
 impl CounterHistory {
+    pub fn for_field() -> Self {
+        Self {
+            max_digit_count: MAX_FIELD_DIGIT_COUNT,
+            increments: ElementSet::default(),
+            digits: Vec::new(),
+        }
+    }
+
+    pub fn for_element() -> Self {
+        Self {
+            max_digit_count: MAX_ELEMENT_DIGIT_COUNT,
+            ..Self::for_field()
+        }
+    }
+
     /// Returns the amount of the increment, or `None` if the counter has no digit left.
     pub fn record_increment(&mut self, edit: EditId) -> Option<u64> {
-        (self.digits.len() < MAX_DIGIT_COUNT).then(|| {
+        (self.digits.len() < self.max_digit_count).then(|| {
             self.digits
                 .push(self.increments.record_insertion(edit, 1, [None; 2]));
             compute_amount(self.digits.len() - 1)
@@ -69,11 +86,11 @@ impl CounterHistory {
         self.increments.list_unseen_edits(reader, &counts, report)
     }
 
-    pub fn check_counter(&self, counter: u64, report: &mut Report<'_>) {
+    pub fn check_counter(&self, name: &str, counter: u64, report: &mut Report<'_>) {
         if counter >> (2 * self.digits.len()) != 0 {
             // The digits of such a sum, which may be negative, do not identify increments.
             return report.add(FailureKind::UnknownValue, &[], || {
-                format!("its counter is {counter}, which is more than all of its increments")
+                format!("its {name} is {counter}, which is more than all of its increments")
             });
         }
         let mut counts = self.count_increments(counter, |[first, second]| {
@@ -89,11 +106,11 @@ impl CounterHistory {
                 }
             }
         }
-        self.report_possible_carry(counter, &counts, report);
+        self.report_possible_carry(name, counter, &counts, report);
         self.increments
             .check_occurrences(&counts, report, &|element| {
                 format!(
-                    "the increment by {} (counter: {counter})",
+                    "the increment by {} ({name}: {counter})",
                     self.find_amount(element)
                 )
             });
@@ -120,14 +137,14 @@ impl CounterHistory {
     }
 
     /// A carry into the digit of an absent optional increment looks like a loss, so name both causes.
-    fn report_possible_carry(&self, counter: u64, counts: &[u32], report: &mut Report<'_>) {
+    fn report_possible_carry(&self, name: &str, counter: u64, counts: &[u32], report: &mut Report<'_>) {
         for (element, digits) in (0..).zip(counts.windows(2)) {
             let edit = self.get_edit(element);
             let next_edit = self.get_edit(element + 1);
             if digits == [0, 1] && report.is_required(edit) && !report.is_required(next_edit) {
                 report.add(FailureKind::MissingEdit, &[edit, next_edit], || {
                     format!(
-                        "its counter is {counter}, so the increment by {} of {edit} is absent, or \
+                        "its {name} is {counter}, so the increment by {} of {edit} is absent, or \
                          was applied 4 times while {next_edit} is absent",
                         self.find_amount(element)
                     )

@@ -1,4 +1,4 @@
-//! The history of a body: which atoms it must hold, and in which order.
+//! The history of a text: which atoms it must hold, and in which order.
 //!
 //! Each edit records the atoms that its author saw around it. Those that survive must keep that
 //! order, which is the weak list specification and holds for RGA, YATA, Fugue and operational
@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::atom::{Alphabet, Atom, find_next_boundary, find_previous_boundary, split_tokens};
+use super::interleaving;
 use crate::id::EditId;
 use crate::model::history::{
     ElementIndex, ElementSet, FailureKind, Report, parse_edit_id, quote_text,
@@ -26,7 +27,7 @@ struct Run {
 }
 
 #[derive(Default)]
-pub(super) struct BodyHistory {
+pub(in crate::model) struct TextHistory {
     atoms: ElementSet,
     runs: BTreeMap<EditId, Run>,
     /// Each text edit, and the range of `window_elements` that its author saw after making it.
@@ -34,7 +35,7 @@ pub(super) struct BodyHistory {
     window_elements: Vec<ElementIndex>,
 }
 
-impl BodyHistory {
+impl TextHistory {
     /// Records an insertion at the token boundary `offset` of `body`, and returns its text: at
     /// least one atom and at least `size_bytes`.
     pub fn record_insertion(
@@ -98,7 +99,7 @@ impl BodyHistory {
             .count_occurrences(list_elements(&self.runs, body))
     }
 
-    pub fn check_body(&self, body: &str, report: &mut Report<'_>) {
+    pub fn check_text(&self, name: &str, body: &str, report: &mut Report<'_>) {
         let mut occurrence_counts = vec![0; self.atoms.get_element_count()];
         let mut positions = vec![None; self.atoms.get_element_count()];
         for (position, (token, element)) in resolve_tokens(&self.runs, body).enumerate() {
@@ -111,7 +112,7 @@ impl BodyHistory {
                     parse_edit_id(token).as_slice(),
                     || {
                         let token = quote_text(token);
-                        format!("its body has the text {token}, which no edit inserted there")
+                        format!("its {name} has the text {token}, which no edit inserted there")
                     },
                 );
             }
@@ -123,10 +124,13 @@ impl BodyHistory {
         for (position, is_unanchored) in positions.iter_mut().zip(is_unanchored) {
             *position = position.filter(|_| !is_unanchored);
         }
-        self.check_order(&positions, report);
+        self.check_order(name, &positions, report);
+        if report.checks_interleaving {
+            interleaving::check_runs(name, &self.atoms, &positions, report);
+        }
     }
 
-    fn check_order(&self, positions: &[Option<u32>], report: &mut Report<'_>) {
+    fn check_order(&self, name: &str, positions: &[Option<u32>], report: &mut Report<'_>) {
         for (edit, range) in &self.windows {
             let mut survivors = self.window_elements[range.clone()]
                 .iter()
@@ -136,7 +140,7 @@ impl BodyHistory {
             };
             for current in survivors {
                 if current.1 < previous.1 {
-                    return self.report_misorder(*edit, previous.0, current.0, report);
+                    return self.report_misorder(name, *edit, previous.0, current.0, report);
                 }
                 previous = current;
             }
@@ -145,6 +149,7 @@ impl BodyHistory {
 
     fn report_misorder(
         &self,
+        name: &str,
         edit: EditId,
         first: ElementIndex,
         second: ElementIndex,
@@ -155,7 +160,7 @@ impl BodyHistory {
         edits.extend(origins.into_iter().filter(|&origin| origin != edit));
         report.add(FailureKind::MisorderedText, &edits, || {
             format!(
-                "its body has {} before {}, but the author of {edit} had them in the other order",
+                "its {name} has {} before {}, but the author of {edit} had them in the other order",
                 self.quote_atom(second),
                 self.quote_atom(first)
             )

@@ -1,42 +1,75 @@
 //! Decides which moves an engine need not apply.
 //!
-//! A move may be ineffective, or leave its note at the top level, if its parent may be absent or if
+//! A move may be ineffective, or leave its item at the top level, if its parent may be absent or if
 //! it forms a cycle with moves that may be in effect together with it. A move is not in effect once
 //! an effective move has superseded it, so it excuses no move whose author knew the latter, or saw
-//! the note return to the top level.
+//! the item return to the top level.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Note;
-use super::fields::NoteFields;
-use crate::contract::ConflictScope;
+use super::Fields;
+use crate::contract::{ConflictPolicy, ConflictScope};
 use crate::id::{EditId, ItemId};
-use crate::model::history::{History, Report, Write, WriteOrder};
+use crate::model::history::{History, ReadSemantics, Register, Report, Write, WriteOrder};
+use crate::model::record::Record;
 
 /// Whether a move is effective depends on earlier ones. Beyond this depth they count as ineffective.
 const MAX_RECURSION_DEPTH: usize = 16;
 
 pub(super) type Move = Write<Option<ItemId>>;
 
+/// The history of a reference to a parent.
+pub(in crate::model) struct ParentHistory {
+    pub register: Register<Option<ItemId>>,
+    /// The edits whose authors read no parent after the item had been moved, in execution order.
+    top_level_readers: Vec<EditId>,
+}
+
+impl ParentHistory {
+    pub fn new(creation: EditId, policy: ConflictPolicy) -> Self {
+        Self {
+            register: Register::with_read_semantics(creation, None, policy, |parent| match parent {
+                Some(_) => ReadSemantics::Exact,
+                // An engine shows no parent for one that it lacks, or that is in a cycle.
+                None => ReadSemantics::Uninformative,
+            }),
+            top_level_readers: Vec::new(),
+        }
+    }
+
+    pub fn record_read(&mut self, edit: EditId, parent: Option<ItemId>) {
+        self.register.record_read(edit, &parent);
+        if parent.is_none() && self.register.get_writes().len() > 1 {
+            self.top_level_readers.push(edit);
+        }
+    }
+
+    /// No move is certain to be applied when it arrives: its parent or a cycle may prevent that.
+    pub fn create_order(&self) -> WriteOrder<'_, Option<ItemId>> {
+        WriteOrder::with_exceptions(&self.register, |_| false)
+    }
+}
+
 /// The moves of one notebook, given its final state.
-pub(super) struct Moves<'a> {
-    history: &'a History<NoteFields>,
-    state: &'a BTreeMap<ItemId, Note>,
+pub(super) struct Moves<'a, I: Record> {
+    history: &'a History<Fields<I>>,
+    state: &'a BTreeMap<ItemId, I>,
     orders: BTreeMap<ItemId, WriteOrder<'a, Option<ItemId>>>,
     /// The results of `is_avoidable` so far.
     avoidable_moves: RefCell<BTreeMap<EditId, bool>>,
 }
 
-impl<'a> Moves<'a> {
+impl<'a, I: Record> Moves<'a, I> {
     pub fn new(
-        history: &'a History<NoteFields>,
-        state: &'a BTreeMap<ItemId, Note>,
+        history: &'a History<Fields<I>>,
+        state: &'a BTreeMap<ItemId, I>,
         report: &Report<'_>,
     ) -> Self {
-        let moved_items = (history.list_items(report.notebook))
-            .filter(|(_, item)| item.fields.parent.get_writes().len() > 1);
-        let orders = moved_items.map(|(id, item)| (id, create_parent_order(&item.fields)));
+        let orders = history.list_items(report.notebook).filter_map(|(id, item)| {
+            let (_, parent) = item.fields.find_parent()?;
+            (parent.register.get_writes().len() > 1).then(|| (id, parent.create_order()))
+        });
         Self {
             history,
             state,
@@ -45,23 +78,23 @@ impl<'a> Moves<'a> {
         }
     }
 
-    /// Returns true if the state need not reflect `write` to `note`, even if no move superseded it.
-    pub fn may_be_ignored(&self, note: ItemId, write: &Move, report: &Report<'_>) -> bool {
-        self.may_be_ineffective(note, write, report)
-            || self.may_lose_version_conflict(note, write, report)
+    /// Returns true if the state need not reflect `write` to `item`, even if no move superseded it.
+    pub fn may_be_ignored(&self, item: ItemId, write: &Move, report: &Report<'_>) -> bool {
+        self.may_be_ineffective(item, write, report)
+            || self.may_lose_version_conflict(item, write, report)
     }
 
-    /// Returns true if the engine may ignore `write` to `note`, or show the note at the top level.
-    pub fn may_be_ineffective(&self, note: ItemId, write: &Move, report: &Report<'_>) -> bool {
-        self.is_avoidable(note, write, report, 0)
+    /// Returns true if the engine may ignore `write` to `item`, or show the item at the top level.
+    pub fn may_be_ineffective(&self, item: ItemId, write: &Move, report: &Report<'_>) -> bool {
+        self.is_avoidable(item, write, report, 0)
     }
 
-    /// Returns true if `write` to `note` may be lost with a version that loses a conflict.
-    fn may_lose_version_conflict(&self, note: ItemId, write: &Move, report: &Report<'_>) -> bool {
-        let Some(item) = self.history.get_item(note) else {
+    /// Returns true if `write` to `item` may be lost with a version that loses a conflict.
+    fn may_lose_version_conflict(&self, item: ItemId, write: &Move, report: &Report<'_>) -> bool {
+        let Some(history) = self.history.get_item(item) else {
             return true;
         };
-        let Some(order) = item.create_version_order() else {
+        let Some(order) = history.create_version_order() else {
             return false;
         };
         let versions = order.get_register().get_writes();
@@ -71,10 +104,10 @@ impl<'a> Moves<'a> {
         else {
             return true;
         };
-        let is_server_ordered = report.policy.scope == ConflictScope::ServerWins;
+        let is_server_ordered = history.collection.policy.scope == ConflictScope::ServerWins;
         // An author who read the parent writes it again with the whole item.
         let carrying_edits: BTreeSet<EditId> =
-            item.fields.parent.list_readers(&write.value).collect();
+            self.orders[&item].get_register().list_readers(&write.value).collect();
         let is_harmless = |index: usize| {
             let edit = versions[index].edit;
             if is_server_ordered && index < move_index {
@@ -89,7 +122,7 @@ impl<'a> Moves<'a> {
         !(0..versions.len()).all(is_harmless)
     }
 
-    fn is_avoidable(&self, note: ItemId, write: &Move, report: &Report<'_>, depth: usize) -> bool {
+    fn is_avoidable(&self, item: ItemId, write: &Move, report: &Report<'_>, depth: usize) -> bool {
         let Some(parent) = write.value else {
             return false;
         };
@@ -98,29 +131,29 @@ impl<'a> Moves<'a> {
         }
         let is_avoidable = depth > MAX_RECURSION_DEPTH
             || self.may_be_absent(parent, report)
-            || self.may_be_ancestor(note, parent, write.edit, report, depth);
+            || self.may_be_ancestor(item, parent, write.edit, report, depth);
         self.avoidable_moves
             .borrow_mut()
             .insert(write.edit, is_avoidable);
         is_avoidable
     }
 
-    fn may_be_absent(&self, note: ItemId, report: &Report<'_>) -> bool {
-        !self.state.contains_key(&note)
-            || (self.history.get_item(note)).is_none_or(|item| item.may_be_deleted(report))
+    fn may_be_absent(&self, item: ItemId, report: &Report<'_>) -> bool {
+        !self.state.contains_key(&item)
+            || (self.history.get_item(item)).is_none_or(|item| item.may_be_deleted(report))
     }
 
-    /// Returns true if moves that may be in effect together with `edit` put `note` below `ancestor`.
+    /// Returns true if moves that may be in effect together with `edit` put `item` below `ancestor`.
     fn may_be_ancestor(
         &self,
         ancestor: ItemId,
-        note: ItemId,
+        item: ItemId,
         edit: EditId,
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        let mut visited = BTreeSet::from([note]);
-        let mut pending = vec![note];
+        let mut visited = BTreeSet::from([item]);
+        let mut pending = vec![item];
         while let Some(id) = pending.pop() {
             let Some(order) = self.orders.get(&id) else {
                 continue;
@@ -149,43 +182,43 @@ impl<'a> Moves<'a> {
     }
 
     /// Returns true if an effective move that the author of `edit` knew superseded the move of
-    /// `note` at `index`.
+    /// `item` at `index`.
     fn was_undone(
         &self,
-        note: ItemId,
+        item: ItemId,
         index: usize,
         edit: EditId,
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        // An engine may ignore the moves of a deleted note, and still follow its last parent.
-        if self.may_be_absent(note, report) {
+        // An engine may ignore the moves of a deleted item, and still follow its last parent.
+        if self.may_be_absent(item, report) {
             return false;
         }
-        let order = &self.orders[&note];
+        let order = &self.orders[&item];
         let writes = order.get_register().get_writes();
         let is_known = order.select_known_writes(edit, report);
         (order.list_superseding_indexes(index, report))
             .filter(|&index| is_known(index))
-            .any(|index| self.is_effective_before(note, &writes[index], edit, report, depth))
+            .any(|index| self.is_effective_before(item, &writes[index], edit, report, depth))
     }
 
-    /// Returns true if the author of `edit` knew the move of `note` at `index`, and then read no
+    /// Returns true if the author of `edit` knew the move of `item` at `index`, and then read no
     /// parent. That read does not name the move that won, so all that may have won must be effective.
     fn was_seen_undone(
         &self,
-        note: ItemId,
+        item: ItemId,
         index: usize,
         edit: EditId,
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        let item = self.history.get_item(note);
-        let mut readers = item.iter().flat_map(|item| &item.fields.top_level_readers);
-        if self.may_be_absent(note, report) || !readers.any(|&reader| reader == edit) {
+        let history = self.history.get_item(item);
+        let mut readers = (history.and_then(|item| item.fields.find_parent()).into_iter()).flat_map(|(_, parent)| &parent.top_level_readers);
+        if self.may_be_absent(item, report) || !readers.any(|&reader| reader == edit) {
             return false;
         }
-        let order = &self.orders[&note];
+        let order = &self.orders[&item];
         let writes = order.get_register().get_writes();
         let mut candidates = (1..writes.len())
             .take_while(|&other| report.was_executed_before(writes[other].edit, edit))
@@ -193,20 +226,20 @@ impl<'a> Moves<'a> {
             .peekable();
         let is_certain = |index: usize| {
             report.is_required(writes[index].edit)
-                && self.is_effective_before(note, &writes[index], edit, report, depth)
+                && self.is_effective_before(item, &writes[index], edit, report, depth)
         };
         order.select_known_writes(edit, report)(index)
             && candidates.peek().is_some()
             && report.is_required(writes[index].edit)
-            && !self.may_be_hidden(note, &writes[index], edit, report)
+            && !self.may_be_hidden(item, &writes[index], edit, report)
             && candidates.all(is_certain)
     }
 
     /// Returns true if the author of `reader` may have read no parent although it had `write` to
-    /// `note`: because that parent was absent, or in a cycle of any moves made before the read.
+    /// `item`: because that parent was absent, or in a cycle of any moves made before the read.
     fn may_be_hidden(
         &self,
-        note: ItemId,
+        item: ItemId,
         write: &Move,
         reader: EditId,
         report: &Report<'_>,
@@ -220,27 +253,22 @@ impl<'a> Moves<'a> {
                 pending.extend(moves.filter_map(|write| write.value));
             }
         }
-        visited.contains(&note)
+        visited.contains(&item)
             || (write.value).is_some_and(|parent| self.may_be_absent(parent, report))
-            || self.may_lose_version_conflict(note, write, report)
+            || self.may_lose_version_conflict(item, write, report)
     }
 
-    /// Returns true if `write` to `note` takes effect, and no wall clock orders it after `edit`.
+    /// Returns true if `write` to `item` takes effect, and no wall clock orders it after `edit`.
     fn is_effective_before(
         &self,
-        note: ItemId,
+        item: ItemId,
         write: &Move,
         edit: EditId,
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        (!report.uses_wall_clock() || report.has_later_wall_clock(edit, write.edit))
-            && !self.is_avoidable(note, write, report, depth + 1)
-            && !self.may_lose_version_conflict(note, write, report)
+        (!self.orders[&item].get_register().policy.uses_wall_clock() || report.has_later_wall_clock(edit, write.edit))
+            && !self.is_avoidable(item, write, report, depth + 1)
+            && !self.may_lose_version_conflict(item, write, report)
     }
-}
-
-/// No move is certain to be applied when it arrives: its parent or a cycle may prevent that.
-pub(super) fn create_parent_order(fields: &NoteFields) -> WriteOrder<'_, Option<ItemId>> {
-    WriteOrder::with_exceptions(&fields.parent, |_| false)
 }

@@ -15,7 +15,7 @@ const LETTER_COUNT: u32 = 26;
 
 /// The suffixes of the atoms of one insertion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Alphabet {
+pub(in crate::model) enum Alphabet {
     Plain,
     NonAscii,
     Special,
@@ -30,7 +30,7 @@ impl Alphabet {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Atom {
+pub(in crate::model) struct Atom {
     pub edit: EditId,
     pub offset: u32,
     pub alphabet: Alphabet,
@@ -99,7 +99,7 @@ fn append_letters(text: &mut String, offset: u32) {
 }
 
 /// Splits any text, also a corrupt body, after each terminator.
-pub(super) fn split_tokens(mut text: &str) -> impl Iterator<Item = &str> {
+pub(in crate::model) fn split_tokens(mut text: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
         let token;
         (token, text) = text.split_at(find_next_boundary(text, 1));
@@ -108,7 +108,7 @@ pub(super) fn split_tokens(mut text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// Returns the last token boundary at or before the byte `offset`.
-pub(super) fn find_previous_boundary(text: &str, offset: usize) -> usize {
+pub(in crate::model) fn find_previous_boundary(text: &str, offset: usize) -> usize {
     if offset >= text.len() {
         return text.len();
     }
@@ -117,7 +117,7 @@ pub(super) fn find_previous_boundary(text: &str, offset: usize) -> usize {
 }
 
 /// Returns the first token boundary at or after the byte `offset`, which is at least 1.
-pub(super) fn find_next_boundary(text: &str, offset: usize) -> usize {
+pub(in crate::model) fn find_next_boundary(text: &str, offset: usize) -> usize {
     let mut after = text.as_bytes().get(offset - 1..).unwrap_or_default().iter();
     (after.position(|&byte| byte == TERMINATOR)).map_or(text.len(), |index| offset + index)
 }

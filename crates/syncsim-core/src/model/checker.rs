@@ -1,0 +1,110 @@
+//! The one implementation of [`Model`] for every schema.
+
+use super::field::{self, Fields};
+use super::history::History;
+use super::record::{Operation, Record};
+use super::workload::{EditBuilder, KindTable};
+use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
+use crate::contract::Contract;
+use crate::contract::schema::SchemaError;
+use crate::engine::EngineResult;
+use crate::id::{EditId, ItemId, NotebookId};
+use crate::ledger::Ledger;
+use crate::plan::{EditIntent, Plan};
+use crate::result::{Coverage, Violation};
+
+/// The model whose items have the type `I`. See [`SchemaModel`](super::schema::SchemaModel),
+/// [`NotebookModel`](super::notebook::NotebookModel) and [`RowModel`](super::rows::RowModel).
+pub struct Checker<I: Record> {
+    history: History<Fields<I>>,
+    kinds: KindTable,
+    /// The latest prepared edit, and whether it stands in for one that was not possible.
+    last_edit: Option<(Operation, bool)>,
+}
+
+impl<I: Record> Model for Checker<I> {
+    const NAME: &'static str = I::MODEL_NAME;
+    const VIEW_SCHEMA: Option<ViewSchema<Self>> = Some(ViewSchema {
+        item_noun: I::NOUN,
+        get_collections: |model| &model.kinds.collections,
+        get_operation: |model| &model.last_edit.as_ref().expect("an edit was prepared").0,
+        apply_edit: I::apply_edit,
+        record_edit: field::view::record_edit,
+        read_cells: field::view::read_cells,
+        find_cycle: field::tree::find_cycle,
+        is_large: field::view::is_large,
+    });
+    type Edit = I::Edit;
+    type Item = I;
+
+    fn check_contract(contract: &Contract) -> Result<(), SchemaError> {
+        contract.check_schema(Self::NAME, I::USES_CONTRACT_SCHEMA)
+    }
+
+    fn new(plan: &Plan, contract: &Contract) -> Self {
+        let kinds = I::create_kind_table(contract);
+        Self {
+            history: History::new(plan, contract, kinds.collections.clone(), I::NOUN),
+            kinds,
+            last_edit: None,
+        }
+    }
+
+    fn prepare_edit(
+        &mut self,
+        edit: EditId,
+        intent: &EditIntent,
+        reader: &mut dyn StateReader<Self>,
+    ) -> EngineResult<Option<I::Edit>> {
+        let mut builder = EditBuilder {
+            history: &mut self.history,
+            kinds: &self.kinds,
+            edit,
+            intent,
+            reader,
+        };
+        self.last_edit = builder.resolve_intent()?;
+        Ok((self.last_edit.as_ref()).map(|(operation, _)| I::convert_operation(operation)))
+    }
+
+    fn is_last_edit_substitute(&self) -> bool {
+        matches!(self.last_edit, Some((_, true)))
+    }
+
+    fn list_created_items(&self, notebook: NotebookId) -> Vec<ItemId> {
+        let items = self.history.list_items(notebook);
+        items.map(|(id, _)| id).collect()
+    }
+
+    fn check_durability(
+        &mut self,
+        notebook: NotebookId,
+        state: &NotebookState<Self>,
+        ledger: &Ledger,
+        coverage: &mut Coverage,
+    ) -> Result<(), Box<Violation>> {
+        self.history
+            .check_durability(notebook, state, ledger, coverage)
+    }
+
+    fn check_state(
+        &mut self,
+        notebook: NotebookId,
+        state: &NotebookState<Self>,
+        ledger: &Ledger,
+    ) -> Result<(), Box<Violation>> {
+        self.history.check_state(notebook, state, ledger)
+    }
+
+    fn describe_difference(
+        &self,
+        item: ItemId,
+        first: Option<&I>,
+        second: Option<&I>,
+    ) -> Difference {
+        self.history
+            .describe_difference(item, first, second, |fields, first, second| {
+                field::describe_items(&self.kinds.collections, fields, first, second)
+            })
+    }
+}

@@ -1,0 +1,197 @@
+//! The history of a list: which elements it must hold, and the register or counter of each.
+
+use std::collections::BTreeMap;
+
+use super::counter::CounterHistory;
+use super::list_order::ListOrder;
+use crate::contract::ConflictPolicy;
+use crate::contract::schema::{ElementType, FieldPolicy};
+use crate::id::EditId;
+use crate::model::history::{ElementIndex, ElementSet, FailureKind, Register, Report, WriteOrder};
+use crate::model::schema::item::{Element, ElementId};
+
+enum Content {
+    Register(Register<String>),
+    Counter(CounterHistory),
+}
+
+struct ElementHistory {
+    content: Content,
+    /// Its moves and the changes of its content.
+    updates: Vec<EditId>,
+}
+
+pub(in crate::model) struct ListHistory {
+    element_type: ElementType,
+    policy: ConflictPolicy,
+    update_may_win: bool,
+    presence: ElementSet,
+    order: ListOrder,
+    indexes: BTreeMap<ElementId, ElementIndex>,
+    elements: Vec<ElementHistory>,
+}
+
+impl ListHistory {
+    pub(super) fn new(
+        element_type: ElementType,
+        field_policy: Option<FieldPolicy>,
+        policy: ConflictPolicy,
+    ) -> Self {
+        Self {
+            element_type,
+            policy,
+            update_may_win: field_policy == Some(FieldPolicy::UpdateMayWin),
+            presence: ElementSet::with_policy(policy),
+            order: ListOrder::new(policy),
+            indexes: BTreeMap::new(),
+            elements: Vec::new(),
+        }
+    }
+
+    pub fn find_element(&self, id: ElementId) -> Option<ElementIndex> {
+        self.indexes.get(&id).copied()
+    }
+
+    /// Returns the elements of `list` that an edit inserted.
+    fn resolve_elements(&self, list: &[Element]) -> Vec<ElementIndex> {
+        (list.iter().filter_map(|element| self.find_element(element.id))).collect()
+    }
+
+    /// Records an insertion at `index` of `seen`.
+    pub fn record_insertion(&mut self, edit: EditId, seen: &[Element], index: usize, value: &str) {
+        let before = self.resolve_elements(&seen[..index]);
+        let after = self.resolve_elements(&seen[index..]);
+        let neighbors = [before.last().copied(), after.first().copied()];
+        let element = self.presence.record_insertion(edit, 1, neighbors).start;
+        self.order.record_placement(edit, element, &before, &after);
+        self.indexes.insert(edit.0, element);
+        let content = match self.element_type {
+            ElementType::Register => {
+                Content::Register(Register::from_text(edit, value.into(), self.policy))
+            }
+            ElementType::Counter => Content::Counter(CounterHistory::for_element()),
+        };
+        let updates = Vec::new();
+        self.elements.push(ElementHistory { content, updates });
+    }
+
+    pub fn record_deletion(&mut self, edit: EditId, element: ElementIndex) {
+        self.presence.record_removal(edit, vec![element]);
+        self.order.record_deletion(edit, element);
+    }
+
+    /// Records that `element` of `seen` gets the index `new_index`.
+    pub fn record_move(&mut self, edit: EditId, element: ElementIndex, seen: &[Element], new_index: usize) {
+        let mut others = self.resolve_elements(seen);
+        others.retain(|&other| other != element);
+        let (before, after) = others.split_at(new_index.min(others.len()));
+        self.order.record_placement(edit, element, before, after);
+        self.elements[element as usize].updates.push(edit);
+    }
+
+    pub fn record_write(&mut self, edit: EditId, element: ElementIndex, seen: &str, value: String) {
+        let history = &mut self.elements[element as usize];
+        if let Content::Register(register) = &mut history.content {
+            register.record_write(edit, seen, value);
+            history.updates.push(edit);
+        }
+    }
+
+    /// Returns the amount of the increment, or `None` if the counter has no digit left.
+    pub fn record_increment(&mut self, edit: EditId, element: ElementIndex) -> Option<u64> {
+        let history = &mut self.elements[element as usize];
+        let Content::Counter(counter) = &mut history.content else {
+            return None;
+        };
+        (counter.record_increment(edit)).inspect(|_| history.updates.push(edit))
+    }
+
+    pub(super) fn record_read(&mut self, edit: EditId, list: &[Element]) {
+        for element in list {
+            if let Some(index) = self.find_element(element.id)
+                && let Content::Register(register) = &mut self.elements[index as usize].content
+            {
+                register.record_read(edit, &element.value);
+            }
+        }
+    }
+
+    fn count_elements(&self, list: &[Element]) -> Vec<u32> {
+        (self.presence).count_occurrences(self.resolve_elements(list).into_iter())
+    }
+
+    /// Returns each element of `list` that an edit inserted, with its history.
+    fn list_histories<'a>(
+        &'a self,
+        list: &'a [Element],
+    ) -> impl Iterator<Item = (&'a Element, ElementIndex, &'a Content)> {
+        list.iter().filter_map(|element| {
+            let index = self.find_element(element.id)?;
+            Some((element, index, &self.elements[index as usize].content))
+        })
+    }
+
+    /// See [`ElementSet::list_known_edits`].
+    pub(super) fn list_known_edits(&self, reader: EditId, list: &[Element], report: &Report<'_>) -> Vec<EditId> {
+        let mut edits = (self.presence).list_known_edits(reader, &self.count_elements(list), report);
+        for (element, _, content) in self.list_histories(list) {
+            edits.extend(match content {
+                Content::Register(register) => WriteOrder::new(register).list_known_edits(reader, report),
+                Content::Counter(counter) => counter.list_known_edits(reader, element.counter, report),
+            });
+        }
+        edits
+    }
+
+    /// See [`ElementSet::list_unseen_edits`]. An element that may outlive its deletion proves nothing.
+    pub(super) fn list_unseen_edits(&self, reader: EditId, list: &[Element], report: &Report<'_>) -> Vec<EditId> {
+        if self.update_may_win {
+            return Vec::new();
+        }
+        (self.presence).list_unseen_edits(reader, &self.count_elements(list), report)
+    }
+
+    pub(super) fn check_list(&self, name: &str, list: &[Element], report: &mut Report<'_>) {
+        let describe_id = |id: ElementId| format!("element {id} of its {name}");
+        let describe = |element| describe_id(self.presence.get_origin(element).0.0);
+        if let Some(element) = list.iter().find(|element| self.find_element(element.id).is_none()) {
+            report.add(FailureKind::UnknownValue, &[EditId(element.id)], || {
+                format!("it has {}, which no edit inserted there", describe_id(element.id))
+            });
+        }
+        let counts = self.count_elements(list);
+        let mut judged_counts = counts.clone();
+        for (element, count) in (0..).zip(&mut judged_counts) {
+            if *count == 1 && self.may_outlive_deletion(element, report) {
+                *count = 0;
+            }
+        }
+        (self.presence).check_occurrences(&judged_counts, report, &describe);
+        for (element, index, content) in self.list_histories(list) {
+            // A replica may have dropped the updates that it got while the element was deleted.
+            if self.order.list_deletions(index).iter().any(|&edit| !report.is_rejected(edit)) {
+                continue;
+            }
+            let name = format!("{name} element {}", element.id);
+            match content {
+                Content::Register(register) => register.check_text(&name, &element.value, report),
+                Content::Counter(counter) => counter.check_counter(&name, element.counter, report),
+            }
+        }
+        let is_lost = self.presence.find_unanchored_elements(&counts, report);
+        (self.order).check_order(&self.resolve_elements(list), &is_lost, report, &describe);
+    }
+
+    /// Returns true if `element` was deleted, and each deletion may lose to a concurrent update.
+    fn may_outlive_deletion(&self, element: ElementIndex, report: &Report<'_>) -> bool {
+        let deletions = self.order.list_deletions(element).iter();
+        let mut deletions = deletions.filter(|&&edit| report.is_required(edit)).peekable();
+        let has_concurrent_update = |&deletion: &EditId| {
+            self.elements[element as usize].updates.iter().any(|&update| {
+                !report.is_rejected(update)
+                    && (self.policy.uses_wall_clock() || !report.precedes_in_program_order(update, deletion))
+            })
+        };
+        self.update_may_win && deletions.peek().is_some() && deletions.all(has_concurrent_update)
+    }
+}

@@ -1,0 +1,113 @@
+//! The meaning of each edit kind of a model, and which of them the contract declares.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use crate::contract::schema::{Collection, SchemaEditKind, SchemaOperation};
+use crate::contract::{Contract, EditKind};
+
+/// The operations that replace an impossible edit, in order of preference. Each is always possible.
+const FALLBACK_OPERATIONS: [SchemaOperation; 4] = [
+    SchemaOperation::InsertText,
+    SchemaOperation::ChangeSet,
+    SchemaOperation::Set,
+    SchemaOperation::InsertElement,
+];
+
+pub(super) struct KindMeaning {
+    pub operation: SchemaOperation,
+    pub collection: Rc<Collection>,
+    /// The indexes of the fields among which an edit's selector chooses.
+    pub field_indexes: Vec<usize>,
+    is_declared: bool,
+}
+
+/// The collections of a model, and its edit kinds but the optional ones.
+pub struct KindTable {
+    pub(in crate::model) collections: Vec<Rc<Collection>>,
+    meanings: BTreeMap<EditKind, KindMeaning>,
+}
+
+impl KindTable {
+    /// A kind that names no field changes any that has its operation.
+    pub(in crate::model) fn new<'a>(
+        collections: Vec<Collection>,
+        kinds: impl Iterator<Item = (&'a EditKind, SchemaEditKind<'a>)>,
+        contract: &Contract,
+    ) -> Self {
+        let collections: Vec<_> = collections.into_iter().map(Rc::new).collect();
+        let meanings = kinds.map(|(kind, meaning)| {
+            let collection = (collections.iter())
+                .find(|collection| collection.name == meaning.collection)
+                .expect("an edit kind names a collection of its model");
+            let field_indexes = (0..collection.fields.len()).filter(|&index| {
+                let field = &collection.fields[index];
+                meaning.field.is_none_or(|name| name == field.name)
+                    && SchemaOperation::list_for_type(&field.field_type).contains(&meaning.operation)
+            });
+            let meaning = KindMeaning {
+                operation: meaning.operation,
+                collection: collection.clone(),
+                field_indexes: field_indexes.collect(),
+                is_declared: contract.edit_kinds.contains(kind),
+            };
+            (kind.clone(), meaning)
+        });
+        Self {
+            meanings: meanings.collect(),
+            collections,
+        }
+    }
+
+    /// The one `collection` gets the contract's policy, and `operations` are those of `kinds`.
+    pub(in crate::model) fn for_built_in_model(
+        collection: Collection,
+        kinds: &[EditKind],
+        operations: &[SchemaOperation],
+        contract: &Contract,
+    ) -> Self {
+        let name = collection.name.clone();
+        let meanings = operations.iter().map(|&operation| SchemaEditKind {
+            operation,
+            collection: &name,
+            field: None,
+        });
+        let collections = vec![collection.with_policy(contract.conflict_policy)];
+        Self::new(collections, kinds.iter().zip(meanings), contract)
+    }
+
+    pub(super) fn find_meaning(&self, kind: &EditKind) -> Option<&KindMeaning> {
+        self.meanings.get(kind)
+    }
+
+    /// Returns the collection of an item that an optional kind creates because it has no target.
+    pub(super) fn get_default_collection(&self) -> &Rc<Collection> {
+        let mut meanings = self.meanings.values();
+        (meanings.find(|kind| kind.is_declared && kind.operation == SchemaOperation::Create))
+            .map_or(&self.collections[0], |kind| &kind.collection)
+    }
+
+    /// Returns the indexes of the fields of `collection` for which the contract has `operation`.
+    pub(super) fn list_declared_fields(
+        &self,
+        collection: &Rc<Collection>,
+        operation: SchemaOperation,
+    ) -> Vec<usize> {
+        (self.meanings.values())
+            .filter(|kind| kind.operation == operation && kind.is_declared)
+            .filter(|kind| Rc::ptr_eq(&kind.collection, collection))
+            .flat_map(|kind| kind.field_indexes.iter().copied())
+            .collect()
+    }
+
+    /// Returns the operation that replaces an impossible one, such as a deletion from an empty text,
+    /// and its fields.
+    pub(super) fn find_fallback(
+        &self,
+        collection: &Rc<Collection>,
+    ) -> Option<(SchemaOperation, Vec<usize>)> {
+        (FALLBACK_OPERATIONS.into_iter())
+            .map(|operation| (operation, self.list_declared_fields(collection, operation)))
+            .find(|(_, field_indexes)| !field_indexes.is_empty())
+    }
+}

@@ -1,0 +1,179 @@
+//! Turns an edit intent into an edit of the item that its author sees, and records it.
+
+mod kind_table;
+mod list;
+mod optional_kinds;
+mod parent;
+mod update;
+
+use std::rc::Rc;
+
+pub use self::kind_table::KindTable;
+use super::field::Fields;
+use super::history::{Applicability, History, format_value};
+use super::record::{Operation, Record};
+use super::schema::edit::Change;
+use super::{Model, StateReader};
+use crate::contract::OptionalEditKind;
+use crate::contract::schema::{Collection, Field, FieldType, SchemaOperation};
+use crate::engine::EngineResult;
+use crate::id::{EditId, ItemId};
+use crate::plan::EditIntent;
+
+/// Makes one edit.
+pub(super) struct EditBuilder<'a, I: Record, M: Model<Item = I>> {
+    pub history: &'a mut History<Fields<I>>,
+    pub kinds: &'a KindTable,
+    pub edit: EditId,
+    pub intent: &'a EditIntent,
+    pub reader: &'a mut dyn StateReader<M>,
+}
+
+/// The item of an update, as its author sees it.
+struct Target<I> {
+    id: ItemId,
+    collection: Rc<Collection>,
+    seen: I,
+}
+
+/// One field of a target.
+struct Slot<'a, I> {
+    id: ItemId,
+    index: usize,
+    field: &'a Field,
+    seen: &'a I,
+    /// What remains of the intent's selector after the choice of the field.
+    selector: u32,
+}
+
+impl<I> Target<I> {
+    /// Returns the one of `field_indexes` that `selector` chooses, unless there is none.
+    fn select_slot(&self, field_indexes: &[usize], selector: u32) -> Option<Slot<'_, I>> {
+        let count = field_indexes.len() as u32;
+        let index = field_indexes[selector.checked_rem(count)? as usize];
+        Some(Slot {
+            id: self.id,
+            index,
+            field: &self.collection.fields[index],
+            seen: &self.seen,
+            selector: selector / count,
+        })
+    }
+}
+
+/// A recorded change of the field with this index.
+type Update = (usize, Change);
+
+impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
+    /// Returns the edit and whether it is a substitute, or `None` for a kind of another model.
+    pub fn resolve_intent(&mut self) -> EngineResult<Option<(Operation, bool)>> {
+        let kinds = self.kinds;
+        let meaning = kinds.find_meaning(&self.intent.kind);
+        let optional_kind = OptionalEditKind::from_edit_kind(&self.intent.kind);
+        let collection = match (meaning, optional_kind) {
+            (None, None) => return Ok(None),
+            (Some(meaning), _) if meaning.operation == SchemaOperation::Create => {
+                return Ok(Some((self.create_item(&meaning.collection), false)));
+            }
+            (Some(meaning), _) => Some(&meaning.collection),
+            (None, Some(kind)) => {
+                if let Some(operation) = self.prepare_absent_item_edit(kind)? {
+                    return Ok(Some((operation, false)));
+                }
+                None
+            }
+        };
+        let history = &mut *self.history;
+        let Some((id, seen)) = history.select_target(self.edit, self.intent, collection, self.reader)?
+        else {
+            let collection = collection.unwrap_or_else(|| kinds.get_default_collection());
+            return Ok(Some((self.create_item(collection), true)));
+        };
+        let collection = history.get_item_mut(id).collection.clone();
+        let target = Target { id, collection, seen };
+        let mut update = match (meaning, optional_kind) {
+            (Some(meaning), _) if meaning.operation == SchemaOperation::Delete => {
+                return Ok(Some((self.delete_item(id, Some(&target.seen)), false)));
+            }
+            (Some(meaning), _) => {
+                self.prepare_update(meaning.operation, &meaning.field_indexes, &target)?
+            }
+            (None, Some(kind)) => self.prepare_optional_update(kind, &target)?,
+            (None, None) => None,
+        };
+        let is_substitute = update.is_none();
+        if is_substitute && let Some((operation, indexes)) = kinds.find_fallback(&target.collection) {
+            update = self.prepare_update(operation, &indexes, &target)?;
+        }
+        let operation = match update {
+            Some(update) => self.finish_update(target, update),
+            None => self.create_item(&target.collection),
+        };
+        Ok(Some((operation, is_substitute)))
+    }
+
+    /// Returns the creation of `id`, and the new item.
+    fn prepare_creation(&self, id: ItemId, collection: &Rc<Collection>) -> (Operation, I) {
+        let values = (collection.fields.iter())
+            .filter(|field| field.field_type == FieldType::Register)
+            .map(|field| {
+                let value = format_value(&field.name, self.edit, self.intent.non_ascii);
+                (field.name.clone(), value)
+            });
+        let operation = Operation {
+            item: id,
+            collection: collection.clone(),
+            field_index: None,
+            change: Change::Create {
+                values: values.collect(),
+            },
+        };
+        let item = I::apply_edit(&I::convert_operation(&operation), None);
+        (operation, item.expect("a creation gives an item"))
+    }
+
+    fn create_item(&mut self, collection: &Rc<Collection>) -> Operation {
+        let (operation, item) = self.prepare_creation(ItemId(self.edit.0), collection);
+        (self.history).record_creation(self.intent.notebook, self.edit, collection, &item);
+        operation
+    }
+
+    fn delete_item(&mut self, id: ItemId, seen: Option<&I>) -> Operation {
+        self.history.record_deletion(id, self.edit, seen);
+        Operation {
+            item: id,
+            collection: self.history.get_item_mut(id).collection.clone(),
+            field_index: None,
+            change: Change::Delete {},
+        }
+    }
+
+    fn finish_update(&mut self, target: Target<I>, (index, change): Update) -> Operation {
+        let is_unconditional = match &change {
+            Change::Set { value } => value != target.seen.read_string(&target.collection.fields[index]),
+            Change::AddToSet { value } => value != super::field::set::SHARED_TAG,
+            Change::Increment { .. } => true,
+            _ => false,
+        };
+        let applicability = if is_unconditional {
+            Applicability::Always
+        } else {
+            Applicability::Conditional
+        };
+        let operation = Operation {
+            item: target.id,
+            collection: target.collection,
+            field_index: Some(index),
+            change,
+        };
+        let item = self.history.get_item_mut(target.id);
+        item.record_update(self.edit, applicability, target.seen, |before| {
+            I::apply_edit(&I::convert_operation(&operation), before)
+        });
+        operation
+    }
+
+    fn get_fields(&mut self, slot: &Slot<'_, I>) -> &mut Fields<I> {
+        &mut self.history.get_item_mut(slot.id).fields
+    }
+}
