@@ -67,7 +67,11 @@ enum TypeName {
 /// For any mistake, with its line.
 pub fn parse_schema(file_name: &str, text: &str) -> Result<Schema, SchemaError> {
     let format_location = |offset: usize| {
-        let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        let line = 1 + text
+            .bytes()
+            .take(offset)
+            .filter(|&byte| byte == b'\n')
+            .count();
         format!("{file_name}:{line}")
     };
     let convert_error = |error: toml::de::Error| SchemaError {
@@ -77,11 +81,18 @@ pub fn parse_schema(file_name: &str, text: &str) -> Result<Schema, SchemaError> 
     let mut declaration: SchemaDeclaration = toml::from_str(text).map_err(convert_error)?;
     let root = DeTable::parse(text).map_err(convert_error)?;
     let locations = &mut declaration.locations;
-    for (name, collection) in find_table(root.get_ref(), "collections").into_iter().flatten() {
+    for (name, collection) in find_table(root.get_ref(), "collections")
+        .into_iter()
+        .flatten()
+    {
         locations.insert(name.to_string(), format_location(name.span().start));
-        let fields = (collection.get_ref().as_table()).and_then(|table| find_table(table, "fields"));
+        let fields =
+            (collection.get_ref().as_table()).and_then(|table| find_table(table, "fields"));
         for (field, _) in fields.into_iter().flatten() {
-            locations.insert(format!("{name}.{field}"), format_location(field.span().start));
+            locations.insert(
+                format!("{name}.{field}"),
+                format_location(field.span().start),
+            );
         }
     }
     declaration.into_schema()
@@ -104,10 +115,12 @@ impl SchemaDeclaration {
             collection.location = get_location(name);
             for (field_name, FieldDeclaration(table)) in &declaration.fields {
                 let path = format!("{name}.{field_name}");
-                let mut field = table.resolve_field(field_name).map_err(|error| SchemaError {
-                    location: get_location(&path),
-                    problem: SchemaProblem::Syntax(format!("`{path}`: {error}")),
-                })?;
+                let mut field = table
+                    .resolve_field(field_name)
+                    .map_err(|error| SchemaError {
+                        location: get_location(&path),
+                        problem: SchemaProblem::Syntax(format!("`{path}`: {error}")),
+                    })?;
                 field.location = get_location(&path);
                 collection.fields.push(field);
             }
@@ -126,7 +139,9 @@ impl FieldTable {
             (TypeName::Text, None, None) => FieldType::Text,
             (TypeName::List, None, None) => FieldType::List(ElementType::Register),
             (TypeName::List, None, Some(elements)) => FieldType::List(parse_name(elements)?),
-            (TypeName::Reference, Some(collection), None) => FieldType::Reference(collection.clone()),
+            (TypeName::Reference, Some(collection), None) => {
+                FieldType::Reference(collection.clone())
+            }
             (TypeName::Reference, None, _) => return Err(de::Error::missing_field("collection")),
             _ => {
                 let message = "only a reference takes `collection`, and only a list `elements`";
@@ -162,7 +177,10 @@ impl<'de> Visitor<'de> for FieldVisitor {
     }
 
     fn visit_str<E: de::Error>(self, name: &str) -> Result<FieldTable, E> {
-        Ok(FieldTable { r#type: name.into(), ..FieldTable::default() })
+        Ok(FieldTable {
+            r#type: name.into(),
+            ..FieldTable::default()
+        })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<FieldTable, A::Error> {
@@ -185,15 +203,39 @@ mod tests {
         for (line, expected) in [
             (r#"b = "txt""#, "`card.b`: unknown variant `txt`"),
             (r#"b = 3"#, "the name of a type"),
-            (r#"b = { type = "list", elements = "text" }"#, "unknown variant `text`"),
-            (r#"b = { type = "set", order = "x" }"#, "unknown field `order`"),
-            (r#"b = { type = "text", collection = "card" }"#, "only a reference"),
+            (
+                r#"b = { type = "list", elements = "text" }"#,
+                "unknown variant `text`",
+            ),
+            (
+                r#"b = { type = "set", order = "x" }"#,
+                "unknown field `order`",
+            ),
+            (
+                r#"b = { type = "text", collection = "card" }"#,
+                "only a reference",
+            ),
             (r#"b = "reference""#, "missing field `collection`"),
-            (r#"b = { type = "reference", collection = "board" }"#, "collections are: card"),
-            (r#"b = { type = "reference", collection = "card" }"#, "second reference"),
-            (r#"b = { type = "counter", policy = "wall_clock" }"#, "takes no policy"),
-            (r#"b = { type = "list", policy = "causal" }"#, "a list takes"),
-            (r#"b = { type = "set", policy = "delete_wins" }"#, "takes `causal`"),
+            (
+                r#"b = { type = "reference", collection = "board" }"#,
+                "collections are: card",
+            ),
+            (
+                r#"b = { type = "reference", collection = "card" }"#,
+                "second reference",
+            ),
+            (
+                r#"b = { type = "counter", policy = "wall_clock" }"#,
+                "takes no policy",
+            ),
+            (
+                r#"b = { type = "list", policy = "causal" }"#,
+                "a list takes",
+            ),
+            (
+                r#"b = { type = "set", policy = "delete_wins" }"#,
+                "takes `causal`",
+            ),
             (r#"b = { type = "set", policy = "causal" }"#, "whole items"),
             (r#""b c" = "set""#, "must start with"),
             (r#"a = "set""#, "duplicate key"),
@@ -203,7 +245,10 @@ mod tests {
                  a = {{ type = \"reference\", collection = \"card\" }}\n{line}\n"
             );
             let message = parse_schema("schema.toml", &text).unwrap_err().to_string();
-            assert!(message.starts_with("invalid schema at schema.toml:6: "), "{message}");
+            assert!(
+                message.starts_with("invalid schema at schema.toml:6: "),
+                "{message}"
+            );
             assert!(message.contains(expected), "{message}");
         }
     }

@@ -123,7 +123,13 @@ pub fn has_checked_nothing(engine: &EngineDescription, coverage: &Coverage) -> b
 /// Returns every edit kind that the engine's model offers, unless that model is its own.
 fn list_model_kinds(engine: &EngineDescription) -> BTreeSet<EditKind> {
     let mut kinds = EditKind::list_model_kinds(&engine.model_name);
-    kinds.extend(engine.contract.schema.iter().flat_map(Schema::list_edit_kinds));
+    kinds.extend(
+        engine
+            .contract
+            .schema
+            .iter()
+            .flat_map(Schema::list_edit_kinds),
+    );
     kinds
 }
 

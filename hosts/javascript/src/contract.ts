@@ -53,7 +53,8 @@ export interface Contract<EditKind extends string = string> {
   transportTimeout?: Duration;
   /**
    * The edit kinds that the engine implements. The default is all of a built-in model's but
-   * `readd_tag`, `rewrite_value`, `delete_absent`, `write_edge_case`, `write_nul` and `repeat_increment`.
+   * `readd_tag`, `rewrite_value`, `delete_absent`, `write_edge_case`, `write_nul`,
+   * `repeat_increment` and `recreate_item`.
    */
   editKinds?: readonly EditKind[];
   /** The levels at which the engine acknowledges every edit. The default is both. */

@@ -154,6 +154,7 @@ mod tests {
             "delete_absent",
             "write_edge_case",
             "write_nul",
+            "recreate_item",
         ];
         let contract = parse(ModelName::Rows, json!({"edit_kinds": names})).unwrap();
         assert_eq!(contract.edit_kinds, EditKind::list_model_kinds("rows"));

@@ -71,7 +71,9 @@ impl OptionalEditKind {
                 &[EditKind::SetTitle, EditKind::MoveNote, EditKind::UpdateRow],
                 8,
             ),
-            Self::DeleteAbsent | Self::RecreateItem => (&[EditKind::DeleteNote, EditKind::DeleteRow], 2),
+            Self::DeleteAbsent | Self::RecreateItem => {
+                (&[EditKind::DeleteNote, EditKind::DeleteRow], 2)
+            }
             Self::WriteEdgeCase => (
                 &[
                     EditKind::SetTitle,

@@ -3,9 +3,9 @@
 
 use super::view::Evidence;
 use crate::activity::{MissingEvent, SuspectAcknowledgement};
-use crate::contract::{AcknowledgementLevel, Check, FaultKind, RegisterPolicy};
+use crate::contract::{AcknowledgementLevel, Check, FaultKind};
 use crate::ledger::{EditRecord, Requirement};
-use crate::model::view::{Cell, CellKind};
+use crate::model::view::{Cell, CellKind, Value};
 use crate::result::{Coverage, Oracle, Violation, Witness};
 use crate::time::VirtualTime;
 
@@ -240,18 +240,25 @@ fn find_answer_time(record: &EditRecord, level: AcknowledgementLevel) -> Option<
 /// effect, or because another edit cancels it, as a deletion cancels a creation in an outbox.
 fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> bool {
     let log = evidence.view_log;
-    let uses_wall_clock = evidence.contract.conflict_policy.registers == RegisterPolicy::WallClock;
+    let item = &log.items[&log.edited_items[suspect.index as usize]];
     let is_last_write = |cell: &Cell| {
         let writes = cell.list_writes(suspect.edit_count);
-        writes
-            .last()
-            .is_some_and(|write| write.origin.edit == suspect.edit)
+        // An edit of an element may go with the element.
+        let is_removed = |&index: &usize| {
+            cell.kind != CellKind::Element && item.cells[index].has_write(Value::ABSENT)
+        };
+        !cell.dependencies.iter().any(is_removed)
+            && writes
+                .last()
+                .is_some_and(|write| write.origin.edit == suspect.edit)
             && match cell.kind {
                 CellKind::Presence | CellKind::Increment => true,
-                CellKind::Tag => matches!(writes, [write] if !write.is_redundant),
-                CellKind::Register(_) => {
+                CellKind::Tag | CellKind::Element => {
+                    matches!(writes, [write] if !write.is_redundant)
+                }
+                CellKind::Register => {
                     let last_index = writes.len() - 1;
-                    !uses_wall_clock
+                    !item.get_policy(cell).uses_wall_clock()
                         && cell
                             .find_unique_write(writes[last_index].value, suspect.edit_count)
                             .is_some()
@@ -260,7 +267,6 @@ fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> b
                 CellKind::Parent | CellKind::TextInsertion | CellKind::TextDeletion => false,
             }
     };
-    let item = &log.items[&log.edited_items[suspect.index as usize]];
     let mut cells = item
         .cells
         .iter()

@@ -14,8 +14,8 @@ fn plans_have_exactly_the_declared_edit_kinds() {
     for (edit_kinds, expected_count) in [
         (Contract::default().edit_kinds, 8),
         (EditKind::ROW_KINDS.into(), 3),
-        (EditKind::list_model_kinds("notebook"), 14),
-        (EditKind::list_model_kinds("rows"), 7),
+        (EditKind::list_model_kinds("notebook"), 15),
+        (EditKind::list_model_kinds("rows"), 8),
     ] {
         let contract = Contract {
             edit_kinds,

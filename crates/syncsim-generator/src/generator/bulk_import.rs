@@ -49,7 +49,8 @@ pub(super) fn insert_bulk_import(
     let collection = content_kind.get_properties().collection;
     let creation = contract.edit_kinds.iter().find(|kind| {
         let properties = kind.get_properties();
-        properties.effect == ItemEffect::Create && (collection.is_none() || properties.collection == collection)
+        properties.effect == ItemEffect::Create
+            && (collection.is_none() || properties.collection == collection)
     })?;
     let insertion = (edits.iter().filter_map(|step| step.action.get_edit()))
         .rfind(|edit| {

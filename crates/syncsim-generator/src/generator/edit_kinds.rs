@@ -55,7 +55,8 @@ impl<'a> EditKinds<'a> {
         let creations = kinds
             .iter()
             .copied()
-            .filter(|kind| get_item_effect(kind) == ItemEffect::Create).collect();
+            .filter(|kind| get_item_effect(kind) == ItemEffect::Create)
+            .collect();
         Ok(Self {
             kinds,
             weights: WeightedIndex::new(weights),
@@ -65,7 +66,11 @@ impl<'a> EditKinds<'a> {
 
     /// Returns the kind that creates the items which `kind` changes, and the index of their collection.
     /// `key` chooses one for a kind that suits any.
-    pub fn select_collection(&self, kind: &EditKind, key: RandomKey) -> (Option<&'a EditKind>, usize) {
+    pub fn select_collection(
+        &self,
+        kind: &EditKind,
+        key: RandomKey,
+    ) -> (Option<&'a EditKind>, usize) {
         if self.creations.len() < 2 {
             return (self.creations.first().copied(), 0);
         }
@@ -94,9 +99,13 @@ fn compute_default_weight(
     if let Some(weight) = get_schema_weight(kind) {
         return weight;
     }
-    let schema_total: u64 = contract_kinds.iter().filter_map(|kind| get_schema_weight(kind)).sum();
+    let schema_total: u64 = contract_kinds
+        .iter()
+        .filter_map(|kind| get_schema_weight(kind))
+        .sum();
     if let Some(kind) = OptionalEditKind::from_edit_kind(kind).filter(|_| schema_total > 0) {
-        return schema_total.div_ceil(SCHEMA_KINDS_PER_RELATED_KIND * kind.get_relative_frequency().1);
+        return schema_total
+            .div_ceil(SCHEMA_KINDS_PER_RELATED_KIND * kind.get_relative_frequency().1);
     }
     let has_built_in_kinds =
         (contract_kinds.iter()).any(|kind| !matches!(kind, EditKind::Custom(_)));

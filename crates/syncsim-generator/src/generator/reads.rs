@@ -43,7 +43,8 @@ impl Generator<'_> {
     pub(super) fn add_reads(&mut self) {
         let key = self.key.derive_named("reads");
         let mut edit_kinds = self.features.contract.edit_kinds.iter();
-        let has_custom_model = self.features.contract.schema.is_none() && edit_kinds.all(|kind| matches!(kind, EditKind::Custom(_)));
+        let has_custom_model = self.features.contract.schema.is_none()
+            && edit_kinds.all(|kind| matches!(kind, EditKind::Custom(_)));
         if has_custom_model || self.edit_count == 0 || key.draw_bool(Probability::from_percent(50))
         {
             return;

@@ -115,7 +115,11 @@ pub(super) fn find_content_kind(contract: &Contract) -> Option<EditKind> {
     };
     (contract.edit_kinds.get(&EditKind::InsertText))
         .or_else(|| contract.edit_kinds.iter().find(is_text_insertion))
-        .or_else(|| contract.edit_kinds.get(&OptionalEditKind::WriteEdgeCase.into()))
+        .or_else(|| {
+            contract
+                .edit_kinds
+                .get(&OptionalEditKind::WriteEdgeCase.into())
+        })
         .cloned()
 }
 
@@ -204,7 +208,8 @@ impl EditChooser<'_> {
         let items = &mut collections[index];
         let group_entry = &mut self.group_targets[edit.group_index as usize];
         let group_target = group_entry.and_then(|entry| (entry.0 == index).then_some(entry.1));
-        let is_recreation = OptionalEditKind::from_edit_kind(kind) == Some(OptionalEditKind::RecreateItem);
+        let is_recreation =
+            OptionalEditKind::from_edit_kind(kind) == Some(OptionalEditKind::RecreateItem);
         let mut target = match get_item_effect(kind) {
             ItemEffect::Create => None,
             ItemEffect::Delete => items.draw_deletion(group_target, target_key),

@@ -45,7 +45,8 @@ pub(super) fn change_edit(step: &mut Step, change: impl FnOnce(&mut EditIntent))
 fn creates_target_of(creation: &EditKind, kind: &EditKind) -> bool {
     let creation = creation.get_properties();
     let collection = kind.get_properties().collection;
-    creation.effect == ItemEffect::Create && (collection.is_none() || collection == creation.collection)
+    creation.effect == ItemEffect::Create
+        && (collection.is_none() || collection == creation.collection)
 }
 
 /// Returns the items that the steps before `id` create, oldest first.
@@ -72,7 +73,10 @@ fn resolve_target(search: &mut Search<'_, '_>, id: StepId) -> SearchResult {
         .contract
         .edit_kinds
         .iter()
-        .find(|kind| edit.as_ref().is_some_and(|edit| creates_target_of(kind, &edit.kind)))
+        .find(|kind| {
+            edit.as_ref()
+                .is_some_and(|edit| creates_target_of(kind, &edit.kind))
+        })
         .cloned();
     let (Some(edit), Some(creation)) = (edit, creation) else {
         return Ok(());

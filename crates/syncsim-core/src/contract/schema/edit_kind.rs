@@ -72,9 +72,12 @@ impl SchemaOperation {
             FieldType::List(ElementType::Register) => {
                 &[InsertElement, DeleteElement, MoveElement, Self::SetElement]
             }
-            FieldType::List(ElementType::Counter) => {
-                &[InsertElement, DeleteElement, MoveElement, Self::IncrementElement]
-            }
+            FieldType::List(ElementType::Counter) => &[
+                InsertElement,
+                DeleteElement,
+                MoveElement,
+                Self::IncrementElement,
+            ],
         }
     }
 }
@@ -145,13 +148,15 @@ pub(super) fn list_collection_kinds(
         let operations = SchemaOperation::list_for_type(&field.field_type).iter();
         operations.map(|&operation| (operation, Some(field.name.as_str())))
     });
-    (item_operations.into_iter().map(|operation| (operation, None)))
-        .chain(field_operations)
-        .map(|(operation, field)| SchemaEditKind {
-            operation,
-            collection: &collection.name,
-            field,
-        })
+    (item_operations
+        .into_iter()
+        .map(|operation| (operation, None)))
+    .chain(field_operations)
+    .map(|(operation, field)| SchemaEditKind {
+        operation,
+        collection: &collection.name,
+        field,
+    })
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use super::{ConflictPolicy, EditKind, RegisterPolicy};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Schema {
-    collections: Vec<Collection>,
+    collections: Box<[Collection]>,
 }
 
 impl Schema {
@@ -25,7 +25,7 @@ impl Schema {
     /// # Errors
     /// For a name that is malformed, repeated or dangling, and for an impossible policy.
     pub fn new(collections: impl IntoIterator<Item = Collection>) -> Result<Self, SchemaError> {
-        let collections: Vec<_> = collections.into_iter().collect();
+        let collections: Box<[_]> = collections.into_iter().collect();
         validation::check_collections(&collections)?;
         Ok(Self { collections })
     }

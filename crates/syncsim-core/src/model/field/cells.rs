@@ -4,14 +4,20 @@ use std::collections::BTreeMap;
 
 use super::set::describe_element;
 use crate::contract::schema::Field;
-use crate::model::view::{CellKind, ItemCells, InvalidValue, Value};
+use crate::model::view::{CellKind, InvalidValue, ItemCells, Value};
 
 /// The cell of each string.
 #[derive(Default)]
 pub(in crate::model) struct SetCells(BTreeMap<String, usize>);
 
 impl SetCells {
-    pub(super) fn record_write(&mut self, table: &mut ItemCells, element: &str, seen: Value, value: Value) {
+    pub(super) fn record_write(
+        &mut self,
+        table: &mut ItemCells,
+        element: &str,
+        seen: Value,
+        value: Value,
+    ) {
         match self.0.get(element) {
             Some(&cell) => table.record_write(cell, seen, value),
             None => {
@@ -47,7 +53,12 @@ impl SetCells {
 pub(in crate::model) struct CounterCells(Vec<(u64, usize)>);
 
 impl CounterCells {
-    pub(super) fn record_increment(&mut self, table: &mut ItemCells, amount: u64, dependencies: Vec<usize>) {
+    pub(super) fn record_increment(
+        &mut self,
+        table: &mut ItemCells,
+        amount: u64,
+        dependencies: Vec<usize>,
+    ) {
         let cell = table.add_cell(CellKind::Increment, Value::PRESENT, dependencies);
         self.0.push((amount, cell));
     }

@@ -137,7 +137,13 @@ impl CounterHistory {
     }
 
     /// A carry into the digit of an absent optional increment looks like a loss, so name both causes.
-    fn report_possible_carry(&self, name: &str, counter: u64, counts: &[u32], report: &mut Report<'_>) {
+    fn report_possible_carry(
+        &self,
+        name: &str,
+        counter: u64,
+        counts: &[u32],
+        report: &mut Report<'_>,
+    ) {
         for (element, digits) in (0..).zip(counts.windows(2)) {
             let edit = self.get_edit(element);
             let next_edit = self.get_edit(element + 1);

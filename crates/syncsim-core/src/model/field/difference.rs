@@ -25,7 +25,8 @@ pub(in crate::model) fn describe_items<I: Record>(
 ) -> Difference {
     let mut difference = Difference::default();
     let collection = fields.map(|fields| &*fields.collection);
-    let collection = (collection.or_else(|| first.find_collection(collections))).unwrap_or(&collections[0]);
+    let collection =
+        (collection.or_else(|| first.find_collection(collections))).unwrap_or(&collections[0]);
     for (index, field) in collection.fields.iter().enumerate() {
         let state = fields.map(|fields| &fields.states[index]);
         describe_field(&mut difference, field, state, [first, second]);
@@ -49,30 +50,44 @@ fn describe_field<I: Record>(
         FieldType::Register => {
             let [first, second] = items.map(|item| item.read_string(field).to_owned());
             let edit = match state {
-                Some(FieldState::Register(register)) => register.find_last_write(&[&first, &second]),
+                Some(FieldState::Register(register)) => {
+                    register.find_last_write(&[&first, &second])
+                }
                 _ => None,
             };
             if first != second {
                 difference.add_field(name, quote_text(&first), quote_text(&second), edit);
             }
         }
-        FieldType::Set => describe_sets(difference, name, items.map(|item| item.read_set(field).collect())),
+        FieldType::Set => describe_sets(
+            difference,
+            name,
+            items.map(|item| item.read_set(field).collect()),
+        ),
         FieldType::Counter => {
             let [first, second] = items.map(|item| item.read_counter(field));
             let edit = match state {
-                Some(FieldState::Counter(counter)) => counter.find_differing_increment(first, second),
+                Some(FieldState::Counter(counter)) => {
+                    counter.find_differing_increment(first, second)
+                }
                 _ => None,
             };
             if first != second {
                 difference.add_field(name, first, second, edit);
             }
         }
-        FieldType::Text => describe_texts(difference, name, items.map(|item| item.read_string(field))),
-        FieldType::List(_) => describe_lists(difference, name, items.map(|item| item.read_list(field))),
+        FieldType::Text => {
+            describe_texts(difference, name, items.map(|item| item.read_string(field)))
+        }
+        FieldType::List(_) => {
+            describe_lists(difference, name, items.map(|item| item.read_list(field)))
+        }
         FieldType::Reference(_) => {
             let [first, second] = items.map(|item| item.read_parent(field));
             let edit = match state {
-                Some(FieldState::Parent(parent)) => parent.register.find_last_write(&[&first, &second]),
+                Some(FieldState::Parent(parent)) => {
+                    parent.register.find_last_write(&[&first, &second])
+                }
                 _ => None,
             };
             if first != second {
@@ -87,12 +102,19 @@ fn describe_field<I: Record>(
 fn describe_sets(difference: &mut Difference, name: &str, [first, second]: [Vec<&String>; 2]) {
     let count = |set: &[&String], value| set.iter().filter(|&&other| other == value).count();
     let extras = [(&first, &second), (&second, &first)].map(|(set, other)| {
-        let extra_values = set.iter().filter(|&&value| count(set, value) > count(other, value));
+        let extra_values = set
+            .iter()
+            .filter(|&&value| count(set, value) > count(other, value));
         extra_values.map(|value| value.as_str()).collect::<Vec<_>>()
     });
     if let Some(value) = extras.iter().flatten().min() {
         let [first, second] = [0, 1].map(|index| quote_text(&extras[index].join(", ")));
-        difference.add_field(&format!("extra {name}"), first, second, parse_edit_id(value));
+        difference.add_field(
+            &format!("extra {name}"),
+            first,
+            second,
+            parse_edit_id(value),
+        );
     }
 }
 
@@ -101,7 +123,8 @@ fn describe_lists(difference: &mut Difference, name: &str, lists: [&[Element]; 2
     let pairs = lists[0].iter().zip(lists[1]);
     let start = pairs.take_while(|(first, second)| first == second).count();
     let [first, second] = lists.map(|list| &list[start..]);
-    let is_missing = |element: &&Element, list: &[Element]| list.iter().all(|other| other.id != element.id);
+    let is_missing =
+        |element: &&Element, list: &[Element]| list.iter().all(|other| other.id != element.id);
     let witness = (first.iter().find(|element| is_missing(element, second)))
         .or_else(|| second.iter().find(|element| is_missing(element, first)))
         .or(first.first());
@@ -111,10 +134,19 @@ fn describe_lists(difference: &mut Difference, name: &str, lists: [&[Element]; 2
     };
     if let Some(witness) = witness.or(second.first()) {
         let [first, second] = [first, second].map(|list| {
-            let elements: Vec<_> = list.iter().take(SHOWN_ELEMENT_COUNT).map(describe_element).collect();
+            let elements: Vec<_> = list
+                .iter()
+                .take(SHOWN_ELEMENT_COUNT)
+                .map(describe_element)
+                .collect();
             format!("[{}]", elements.join(", "))
         });
-        difference.add_field(&format!("{name} from index {start}"), first, second, Some(EditId(witness.id)));
+        difference.add_field(
+            &format!("{name} from index {start}"),
+            first,
+            second,
+            Some(EditId(witness.id)),
+        );
     }
 }
 

@@ -28,11 +28,16 @@ fn list_runs(atoms: &ElementSet, positions: &[Option<u32>], report: &Report<'_>)
         }
         let previous_index = neighbors[0].and_then(|left| indexes_by_last_atom.get(&left).copied());
         let continued_index = previous_index.filter(|&index| {
-            runs[index].neighbors[1] == neighbors[1] && report.has_same_process(runs[index].edits[0], edit)
+            runs[index].neighbors[1] == neighbors[1]
+                && report.has_same_process(runs[index].edits[0], edit)
         });
         let index = continued_index.unwrap_or(runs.len());
         if continued_index.is_none() {
-            runs.push(Run { edits: Vec::new(), neighbors, extent: None });
+            runs.push(Run {
+                edits: Vec::new(),
+                neighbors,
+                extent: None,
+            });
         }
         indexes_by_last_atom.insert(elements.end - 1, index);
         let run = &mut runs[index];
@@ -46,13 +51,22 @@ fn list_runs(atoms: &ElementSet, positions: &[Option<u32>], report: &Report<'_>)
 }
 
 /// `positions` has the position of each atom in the final text of the field `name`.
-pub(super) fn check_runs(name: &str, atoms: &ElementSet, positions: &[Option<u32>], report: &mut Report<'_>) {
+pub(super) fn check_runs(
+    name: &str,
+    atoms: &ElementSet,
+    positions: &[Option<u32>],
+    report: &mut Report<'_>,
+) {
     let mut runs = list_runs(atoms, positions, report);
-    runs.retain(|run| run.extent.is_some() && run.edits.iter().all(|&edit| report.is_required(edit)));
+    runs.retain(|run| {
+        run.extent.is_some() && run.edits.iter().all(|&edit| report.is_required(edit))
+    });
     runs.sort_by_key(|run| (run.neighbors, run.extent));
     for pair in runs.windows(2) {
         let [first, second] = [&pair[0], &pair[1]];
-        if first.neighbors != second.neighbors || report.has_same_author(first.edits[0], second.edits[0]) {
+        if first.neighbors != second.neighbors
+            || report.has_same_author(first.edits[0], second.edits[0])
+        {
             continue;
         }
         report.concurrent_run_count += 1;

@@ -54,7 +54,10 @@ impl ListHistory {
 
     /// Returns the elements of `list` that an edit inserted.
     fn resolve_elements(&self, list: &[Element]) -> Vec<ElementIndex> {
-        (list.iter().filter_map(|element| self.find_element(element.id))).collect()
+        (list
+            .iter()
+            .filter_map(|element| self.find_element(element.id)))
+        .collect()
     }
 
     /// Records an insertion at `index` of `seen`.
@@ -81,7 +84,13 @@ impl ListHistory {
     }
 
     /// Records that `element` of `seen` gets the index `new_index`.
-    pub fn record_move(&mut self, edit: EditId, element: ElementIndex, seen: &[Element], new_index: usize) {
+    pub fn record_move(
+        &mut self,
+        edit: EditId,
+        element: ElementIndex,
+        seen: &[Element],
+        new_index: usize,
+    ) {
         let mut others = self.resolve_elements(seen);
         others.retain(|&other| other != element);
         let (before, after) = others.split_at(new_index.min(others.len()));
@@ -132,19 +141,34 @@ impl ListHistory {
     }
 
     /// See [`ElementSet::list_known_edits`].
-    pub(super) fn list_known_edits(&self, reader: EditId, list: &[Element], report: &Report<'_>) -> Vec<EditId> {
-        let mut edits = (self.presence).list_known_edits(reader, &self.count_elements(list), report);
+    pub(super) fn list_known_edits(
+        &self,
+        reader: EditId,
+        list: &[Element],
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
+        let mut edits =
+            (self.presence).list_known_edits(reader, &self.count_elements(list), report);
         for (element, _, content) in self.list_histories(list) {
             edits.extend(match content {
-                Content::Register(register) => WriteOrder::new(register).list_known_edits(reader, report),
-                Content::Counter(counter) => counter.list_known_edits(reader, element.counter, report),
+                Content::Register(register) => {
+                    WriteOrder::new(register).list_known_edits(reader, report)
+                }
+                Content::Counter(counter) => {
+                    counter.list_known_edits(reader, element.counter, report)
+                }
             });
         }
         edits
     }
 
     /// See [`ElementSet::list_unseen_edits`]. An element that may outlive its deletion proves nothing.
-    pub(super) fn list_unseen_edits(&self, reader: EditId, list: &[Element], report: &Report<'_>) -> Vec<EditId> {
+    pub(super) fn list_unseen_edits(
+        &self,
+        reader: EditId,
+        list: &[Element],
+        report: &Report<'_>,
+    ) -> Vec<EditId> {
         if self.update_may_win {
             return Vec::new();
         }
@@ -154,9 +178,15 @@ impl ListHistory {
     pub(super) fn check_list(&self, name: &str, list: &[Element], report: &mut Report<'_>) {
         let describe_id = |id: ElementId| format!("element {id} of its {name}");
         let describe = |element| describe_id(self.presence.get_origin(element).0.0);
-        if let Some(element) = list.iter().find(|element| self.find_element(element.id).is_none()) {
+        if let Some(element) = list
+            .iter()
+            .find(|element| self.find_element(element.id).is_none())
+        {
             report.add(FailureKind::UnknownValue, &[EditId(element.id)], || {
-                format!("it has {}, which no edit inserted there", describe_id(element.id))
+                format!(
+                    "it has {}, which no edit inserted there",
+                    describe_id(element.id)
+                )
             });
         }
         let counts = self.count_elements(list);
@@ -169,7 +199,12 @@ impl ListHistory {
         (self.presence).check_occurrences(&judged_counts, report, &describe);
         for (element, index, content) in self.list_histories(list) {
             // A replica may have dropped the updates that it got while the element was deleted.
-            if self.order.list_deletions(index).iter().any(|&edit| !report.is_rejected(edit)) {
+            if self
+                .order
+                .list_deletions(index)
+                .iter()
+                .any(|&edit| !report.is_rejected(edit))
+            {
                 continue;
             }
             let name = format!("{name} element {}", element.id);
@@ -185,12 +220,18 @@ impl ListHistory {
     /// Returns true if `element` was deleted, and each deletion may lose to a concurrent update.
     fn may_outlive_deletion(&self, element: ElementIndex, report: &Report<'_>) -> bool {
         let deletions = self.order.list_deletions(element).iter();
-        let mut deletions = deletions.filter(|&&edit| report.is_required(edit)).peekable();
+        let mut deletions = deletions
+            .filter(|&&edit| report.is_required(edit))
+            .peekable();
         let has_concurrent_update = |&deletion: &EditId| {
-            self.elements[element as usize].updates.iter().any(|&update| {
-                !report.is_rejected(update)
-                    && (self.policy.uses_wall_clock() || !report.precedes_in_program_order(update, deletion))
-            })
+            self.elements[element as usize]
+                .updates
+                .iter()
+                .any(|&update| {
+                    !report.is_rejected(update)
+                        && (self.policy.uses_wall_clock()
+                            || !report.precedes_in_program_order(update, deletion))
+                })
         };
         self.update_may_win && deletions.peek().is_some() && deletions.all(has_concurrent_update)
     }

@@ -88,7 +88,8 @@ impl ListOrder {
         for (position, &element) in list.iter().enumerate() {
             let order = &self.elements[element as usize];
             if let [insertion] = order.placements.get_writes() {
-                stable_positions[element as usize] = is_anchored[insertion.value].then_some(position);
+                stable_positions[element as usize] =
+                    is_anchored[insertion.value].then_some(position);
             }
         }
         for (position, &element) in list.iter().enumerate() {
@@ -101,25 +102,51 @@ impl ListOrder {
             let explanations = (0..writes.len()).rev().filter(|&index| {
                 let Placement { before, after, .. } = &self.placements[writes[index].value];
                 !is_anchored[writes[index].value]
-                    || (before.iter().filter_map(get_position).all(|other| other < position)
-                        && after.iter().filter_map(get_position).all(|other| other > position))
+                    || (before
+                        .iter()
+                        .filter_map(get_position)
+                        .all(|other| other < position)
+                        && after
+                            .iter()
+                            .filter_map(get_position)
+                            .all(|other| other > position))
             });
-            match WriteOrder::new(&order.placements).resolve_writes(explanations, report, |_| false) {
+            match WriteOrder::new(&order.placements).resolve_writes(explanations, report, |_| false)
+            {
                 Resolution::Valid => {}
                 Resolution::Unknown => {
-                    let edits: Vec<_> = writes.iter().rev().take(2).map(|write| write.edit).collect();
+                    let edits: Vec<_> = writes
+                        .iter()
+                        .rev()
+                        .take(2)
+                        .map(|write| write.edit)
+                        .collect();
                     report.add(FailureKind::MisorderedList, &edits, || {
-                        format!("{} is at index {position}, where no edit put it", describe(element))
+                        format!(
+                            "{} is at index {position}, where no edit put it",
+                            describe(element)
+                        )
                     });
                 }
-                Resolution::Rejected(edit) => report.add(FailureKind::RejectedEdit, &[edit], || {
-                    format!("{} is where {edit} put it, but that was rejected", describe(element))
-                }),
-                Resolution::Stale { writer, superseding } => {
+                Resolution::Rejected(edit) => {
+                    report.add(FailureKind::RejectedEdit, &[edit], || {
+                        format!(
+                            "{} is where {edit} put it, but that was rejected",
+                            describe(element)
+                        )
+                    })
+                }
+                Resolution::Stale {
+                    writer,
+                    superseding,
+                } => {
                     let edit = superseding.edit;
                     let reason = self.policy.describe_order();
                     report.add(FailureKind::MissingEdit, &[edit, writer], || {
-                        format!("{} is where {writer} put it, but {edit} moved it {reason}", describe(element))
+                        format!(
+                            "{} is where {writer} put it, but {edit} moved it {reason}",
+                            describe(element)
+                        )
                     });
                 }
             }
@@ -130,7 +157,12 @@ impl ListOrder {
     /// saw them when it applies the placement.
     fn find_anchored_placements(&self, is_lost: &[bool], report: &Report<'_>) -> Vec<bool> {
         let mut is_anchored = Vec::with_capacity(self.placements.len());
-        for Placement { edit, before, after } in &self.placements {
+        for Placement {
+            edit,
+            before,
+            after,
+        } in &self.placements
+        {
             let is_ordered = |first, second| {
                 !self.policy.uses_wall_clock()
                     && report.is_required(first)
@@ -141,13 +173,22 @@ impl ListOrder {
                 let (insertion, moves) = order.placements.get_writes().split_at(1);
                 !is_lost[neighbor as usize]
                     && is_anchored[insertion[0].value]
-                    && order.deletions.iter().all(|&deletion| is_ordered(*edit, deletion))
-                    && moves.iter().all(|other| match is_anchored.get(other.value) {
-                        Some(&is_anchored) => is_anchored && is_ordered(other.edit, *edit),
-                        None => is_ordered(*edit, other.edit),
-                    })
+                    && order
+                        .deletions
+                        .iter()
+                        .all(|&deletion| is_ordered(*edit, deletion))
+                    && moves
+                        .iter()
+                        .all(|other| match is_anchored.get(other.value) {
+                            Some(&is_anchored) => is_anchored && is_ordered(other.edit, *edit),
+                            None => is_ordered(*edit, other.edit),
+                        })
             };
-            let has_anchors = before.last().into_iter().chain(after.first()).all(is_anchor);
+            let has_anchors = before
+                .last()
+                .into_iter()
+                .chain(after.first())
+                .all(is_anchor);
             is_anchored.push(has_anchors);
         }
         is_anchored

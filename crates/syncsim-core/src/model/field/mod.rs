@@ -27,7 +27,9 @@ use self::list::ListHistory;
 use self::moves::ParentHistory;
 use self::set::SetHistory;
 use self::text::TextHistory;
-use super::history::{FailureKind, FieldHistory, History, Register, Report, WriteOrder, hash_value};
+use super::history::{
+    FailureKind, FieldHistory, History, Register, Report, WriteOrder, hash_value,
+};
 use super::record::Record;
 use crate::contract::schema::{Collection, Field, FieldType};
 use crate::id::{EditId, ItemId};
@@ -126,7 +128,9 @@ impl<I: Record> FieldHistory for Fields<I> {
     fn record_read(&mut self, edit: EditId, item: &I) {
         for (field, state) in self.collection.fields.iter().zip(&mut self.states) {
             match state {
-                FieldState::Register(register) => register.record_read(edit, item.read_string(field)),
+                FieldState::Register(register) => {
+                    register.record_read(edit, item.read_string(field))
+                }
                 FieldState::Set(set) => set.record_read(edit, item, field),
                 FieldState::List(list) => list.record_read(edit, item.read_list(field)),
                 FieldState::Parent(parent) => parent.record_read(edit, item.read_parent(field)),
@@ -137,12 +141,16 @@ impl<I: Record> FieldHistory for Fields<I> {
 
     fn list_known_edits(&self, reader: EditId, item: &I, report: &Report<'_>) -> BTreeSet<EditId> {
         let list_edits = |(field, state): (&Field, &FieldState)| match state {
-            FieldState::Register(register) => WriteOrder::new(register).list_known_edits(reader, report),
+            FieldState::Register(register) => {
+                WriteOrder::new(register).list_known_edits(reader, report)
+            }
             FieldState::Set(set) => set.list_known_edits(reader, item.read_set(field), report),
             FieldState::Counter(counter) => {
                 counter.list_known_edits(reader, item.read_counter(field), report)
             }
-            FieldState::Text(text) => text.list_known_edits(reader, item.read_string(field), report),
+            FieldState::Text(text) => {
+                text.list_known_edits(reader, item.read_string(field), report)
+            }
             FieldState::List(list) => list.list_known_edits(reader, item.read_list(field), report),
             FieldState::Parent(parent) => parent.create_order().list_known_edits(reader, report),
         };
@@ -158,7 +166,9 @@ impl<I: Record> FieldHistory for Fields<I> {
             FieldState::Counter(counter) => {
                 counter.list_unseen_edits(reader, item.read_counter(field), report)
             }
-            FieldState::Text(text) => text.list_unseen_edits(reader, item.read_string(field), report),
+            FieldState::Text(text) => {
+                text.list_unseen_edits(reader, item.read_string(field), report)
+            }
             FieldState::List(list) => list.list_unseen_edits(reader, item.read_list(field), report),
             FieldState::Parent(_) => Vec::new(),
         };
@@ -201,7 +211,11 @@ impl<I: Record> FieldHistory for Fields<I> {
         }
     }
 
-    fn check_relations<'a>(history: &'a History<Self>, state: &BTreeMap<ItemId, I>, report: &mut Report<'a>) {
+    fn check_relations<'a>(
+        history: &'a History<Self>,
+        state: &BTreeMap<ItemId, I>,
+        report: &mut Report<'a>,
+    ) {
         tree::check_tree(history, state, report);
     }
 

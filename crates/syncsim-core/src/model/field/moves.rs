@@ -29,11 +29,16 @@ pub(in crate::model) struct ParentHistory {
 impl ParentHistory {
     pub fn new(creation: EditId, policy: ConflictPolicy) -> Self {
         Self {
-            register: Register::with_read_semantics(creation, None, policy, |parent| match parent {
-                Some(_) => ReadSemantics::Exact,
-                // An engine shows no parent for one that it lacks, or that is in a cycle.
-                None => ReadSemantics::Uninformative,
-            }),
+            register: Register::with_read_semantics(
+                creation,
+                None,
+                policy,
+                |parent| match parent {
+                    Some(_) => ReadSemantics::Exact,
+                    // An engine shows no parent for one that it lacks, or that is in a cycle.
+                    None => ReadSemantics::Uninformative,
+                },
+            ),
             top_level_readers: Vec::new(),
         }
     }
@@ -66,10 +71,12 @@ impl<'a, I: Record> Moves<'a, I> {
         state: &'a BTreeMap<ItemId, I>,
         report: &Report<'_>,
     ) -> Self {
-        let orders = history.list_items(report.notebook).filter_map(|(id, item)| {
-            let (_, parent) = item.fields.find_parent()?;
-            (parent.register.get_writes().len() > 1).then(|| (id, parent.create_order()))
-        });
+        let orders = history
+            .list_items(report.notebook)
+            .filter_map(|(id, item)| {
+                let (_, parent) = item.fields.find_parent()?;
+                (parent.register.get_writes().len() > 1).then(|| (id, parent.create_order()))
+            });
         Self {
             history,
             state,
@@ -106,8 +113,10 @@ impl<'a, I: Record> Moves<'a, I> {
         };
         let is_server_ordered = history.collection.policy.scope == ConflictScope::ServerWins;
         // An author who read the parent writes it again with the whole item.
-        let carrying_edits: BTreeSet<EditId> =
-            self.orders[&item].get_register().list_readers(&write.value).collect();
+        let carrying_edits: BTreeSet<EditId> = self.orders[&item]
+            .get_register()
+            .list_readers(&write.value)
+            .collect();
         let is_harmless = |index: usize| {
             let edit = versions[index].edit;
             if is_server_ordered && index < move_index {
@@ -214,7 +223,10 @@ impl<'a, I: Record> Moves<'a, I> {
         depth: usize,
     ) -> bool {
         let history = self.history.get_item(item);
-        let mut readers = (history.and_then(|item| item.fields.find_parent()).into_iter()).flat_map(|(_, parent)| &parent.top_level_readers);
+        let mut readers = (history
+            .and_then(|item| item.fields.find_parent())
+            .into_iter())
+        .flat_map(|(_, parent)| &parent.top_level_readers);
         if self.may_be_absent(item, report) || !readers.any(|&reader| reader == edit) {
             return false;
         }
@@ -267,7 +279,8 @@ impl<'a, I: Record> Moves<'a, I> {
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        (!self.orders[&item].get_register().policy.uses_wall_clock() || report.has_later_wall_clock(edit, write.edit))
+        (!self.orders[&item].get_register().policy.uses_wall_clock()
+            || report.has_later_wall_clock(edit, write.edit))
             && !self.is_avoidable(item, write, report, depth + 1)
             && !self.may_lose_version_conflict(item, write, report)
     }

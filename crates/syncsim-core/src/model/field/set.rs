@@ -68,7 +68,11 @@ impl SetHistory {
         report: &Report<'_>,
     ) -> Vec<EditId> {
         let mut edits = WriteOrder::new(&self.shared_tag).list_known_edits(reader, report);
-        edits.extend((self.elements).list_known_edits(reader, &self.count_elements(values), report));
+        edits.extend((self.elements).list_known_edits(
+            reader,
+            &self.count_elements(values),
+            report,
+        ));
         edits
     }
 
@@ -81,7 +85,8 @@ impl SetHistory {
     ) -> Vec<EditId> {
         let has_shared_tag = item.has_set_element(field, SHARED_TAG);
         let counts = self.count_elements(item.read_set(field));
-        let mut edits = WriteOrder::new(&self.shared_tag).list_unseen_edits(&has_shared_tag, report);
+        let mut edits =
+            WriteOrder::new(&self.shared_tag).list_unseen_edits(&has_shared_tag, report);
         edits.extend(self.elements.list_unseen_edits(reader, &counts, report));
         edits
     }
@@ -92,19 +97,31 @@ impl SetHistory {
     }
 
     pub(super) fn check_set(&self, item: &impl Record, field: &Field, report: &mut Report<'_>) {
-        let shared_count = item.read_set(field).filter(|&value| value == SHARED_TAG).count();
+        let shared_count = item
+            .read_set(field)
+            .filter(|&value| value == SHARED_TAG)
+            .count();
         self.check_shared_tag(field, shared_count, report);
-        let is_unknown = |value: &&String| *value != SHARED_TAG && !self.indexes.contains_key(*value);
+        let is_unknown =
+            |value: &&String| *value != SHARED_TAG && !self.indexes.contains_key(*value);
         if let Some(value) = item.read_set(field).find(is_unknown) {
-            report.add(FailureKind::UnknownValue, parse_edit_id(value).as_slice(), || {
-                format!("it has {}, which no edit added to it", describe_element(field, value))
-            });
+            report.add(
+                FailureKind::UnknownValue,
+                parse_edit_id(value).as_slice(),
+                || {
+                    format!(
+                        "it has {}, which no edit added to it",
+                        describe_element(field, value)
+                    )
+                },
+            );
         }
         let counts = self.count_elements(item.read_set(field));
-        self.elements.check_occurrences(&counts, report, &|element| {
-            let entry = self.indexes.iter().find(|entry| *entry.1 == element);
-            describe_element(field, entry.map_or("", |entry| entry.0))
-        });
+        self.elements
+            .check_occurrences(&counts, report, &|element| {
+                let entry = self.indexes.iter().find(|entry| *entry.1 == element);
+                describe_element(field, entry.map_or("", |entry| entry.0))
+            });
     }
 
     fn check_shared_tag(&self, field: &Field, count: usize, report: &mut Report<'_>) {
@@ -121,13 +138,22 @@ impl SetHistory {
             Resolution::Rejected(edit) => report.add(FailureKind::RejectedEdit, &[edit], || {
                 format!("it has {}, but {edit} was rejected", tag())
             }),
-            Resolution::Stale { writer, superseding } if count > 0 => {
+            Resolution::Stale {
+                writer,
+                superseding,
+            } if count > 0 => {
                 let edit = superseding.edit;
                 report.add(FailureKind::ResurrectedValue, &[edit, writer], || {
-                    format!("it has {} from {writer}, but {edit} removed it {reason}", tag())
+                    format!(
+                        "it has {} from {writer}, but {edit} removed it {reason}",
+                        tag()
+                    )
                 });
             }
-            Resolution::Stale { writer, superseding } => {
+            Resolution::Stale {
+                writer,
+                superseding,
+            } => {
                 let edit = superseding.edit;
                 report.add(FailureKind::MissingEdit, &[edit, writer], || {
                     format!(

@@ -7,7 +7,7 @@ use super::inserted_text::InsertedText;
 use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
 use crate::id::EditId;
 use crate::model::history::quote_text;
-use crate::model::view::{CellKind, ItemCells, InvalidValue, Reader, Value};
+use crate::model::view::{CellKind, InvalidValue, ItemCells, Reader, Value};
 
 /// The atoms of one insertion.
 #[derive(Clone, Copy)]
@@ -56,128 +56,135 @@ impl TextCells {
         self.resolve_tokens(text).filter_map(|(_, entry)| entry)
     }
 
-pub(super) fn record_insertion(&mut self, table: &mut ItemCells, body: &str, offset: usize, text: &str) {
-    let start = find_previous_boundary(body, offset.saturating_sub(1));
-    let find_first_atom = |text| self.resolve_tokens(text).next()?.1;
-    let neighbors = [&body[start..offset], &body[offset..]].map(find_first_atom);
-    let dependencies = neighbors
-        .iter()
-        .flatten()
-        .map(|(run, _)| run.cell)
-        .collect();
-    let run = Run {
-        cell: table.add_cell(CellKind::TextInsertion, Value::PRESENT, dependencies),
-        insertion_index: self.insertions.len(),
-        first_atom: self.is_atom_deleted.len(),
-        atom_count: self.inserted_text.append_atoms(text),
-        alphabet: Alphabet::from_text(text),
-    };
-    let edit = table.get_origin().edit;
-    self
-        .is_atom_deleted
-        .resize(run.first_atom + run.atom_count, false);
-    self.runs.insert(edit, run);
-    let [left, right] = neighbors.map(|entry| {
-        entry.map(|(run, atom)| Neighbor {
-            atom,
-            insertion_index: run.insertion_index,
-        })
-    });
-    self.insertions.push(Insertion {
-        cell: run.cell,
-        atoms: run.first_atom..run.first_atom + run.atom_count,
-        left,
-        right,
-    });
-}
-
-pub(super) fn record_deletion(&mut self, table: &mut ItemCells, text: &str) {
-    let entries = self.list_atoms(text);
-    let (mut dependencies, atoms): (Vec<_>, Vec<_>) =
-        entries.map(|(run, atom)| (run.cell, atom)).unzip();
-    dependencies.dedup();
-    let cell = table.add_cell(CellKind::TextDeletion, Value::PRESENT, dependencies);
-    for &atom in &atoms {
-        self.is_atom_deleted[atom] = true;
-    }
-    self.text_deletions.push((cell, atoms));
-}
-
-/// Returns the number of other processes that have edited the body. An engine may deliver an edit
-/// one character at a time, so the latest edit of each may be visible up to the middle of an atom.
-fn count_remote_authors(&self, table: &ItemCells, reader: &Reader) -> usize {
-    let text_cells = self.list_cells().map(|cell| &table.cells[cell]);
-    let mut processes: BTreeSet<_> = text_cells
-        .map(|cell| {
-            (
-                cell.writes[0].origin.client,
-                cell.writes[0].origin.start_count,
-            )
-        })
-        .collect();
-    processes.remove(&(reader.client, reader.start_count));
-    processes.len()
-}
-
-pub(super) fn read_text(
-    &self,
-    table: &ItemCells,
-    name: &str,
-    reader: &Reader,
-    body: &str,
-    values: &mut [Value],
-) -> Result<(), InvalidValue> {
-    let mut positions = vec![None; self.is_atom_deleted.len()];
-    let mut fragments = Vec::new();
-    let mut position = 0;
-    let mut rest = body;
-    while let Some((token, entry)) = self.resolve_tokens(rest).next() {
-        let Some((run, first_atom)) = entry else {
-            fragments.push(token);
-            rest = &rest[token.len()..];
-            continue;
+    pub(super) fn record_insertion(
+        &mut self,
+        table: &mut ItemCells,
+        body: &str,
+        offset: usize,
+        text: &str,
+    ) {
+        let start = find_previous_boundary(body, offset.saturating_sub(1));
+        let find_first_atom = |text| self.resolve_tokens(text).next()?.1;
+        let neighbors = [&body[start..offset], &body[offset..]].map(find_first_atom);
+        let dependencies = neighbors
+            .iter()
+            .flatten()
+            .map(|(run, _)| run.cell)
+            .collect();
+        let run = Run {
+            cell: table.add_cell(CellKind::TextInsertion, Value::PRESENT, dependencies),
+            insertion_index: self.insertions.len(),
+            first_atom: self.is_atom_deleted.len(),
+            atom_count: self.inserted_text.append_atoms(text),
+            alphabet: Alphabet::from_text(text),
         };
-        let candidates = first_atom..run.first_atom + run.atom_count;
-        let (atoms, length) = self.inserted_text.match_prefix(candidates, rest);
-        rest = &rest[length..];
-        for atom in atoms {
-            if positions[atom].replace(position).is_some() {
-                let edit = table.cells[run.cell].writes[0].origin.edit;
-                let token = self.inserted_text.get_atom(atom);
-                return Err(InvalidValue::Duplicated(describe_token(token), edit));
+        let edit = table.get_origin().edit;
+        self.is_atom_deleted
+            .resize(run.first_atom + run.atom_count, false);
+        self.runs.insert(edit, run);
+        let [left, right] = neighbors.map(|entry| {
+            entry.map(|(run, atom)| Neighbor {
+                atom,
+                insertion_index: run.insertion_index,
+            })
+        });
+        self.insertions.push(Insertion {
+            cell: run.cell,
+            atoms: run.first_atom..run.first_atom + run.atom_count,
+            left,
+            right,
+        });
+    }
+
+    pub(super) fn record_deletion(&mut self, table: &mut ItemCells, text: &str) {
+        let entries = self.list_atoms(text);
+        let (mut dependencies, atoms): (Vec<_>, Vec<_>) =
+            entries.map(|(run, atom)| (run.cell, atom)).unzip();
+        dependencies.dedup();
+        let cell = table.add_cell(CellKind::TextDeletion, Value::PRESENT, dependencies);
+        for &atom in &atoms {
+            self.is_atom_deleted[atom] = true;
+        }
+        self.text_deletions.push((cell, atoms));
+    }
+
+    /// Returns the number of other processes that have edited the body. An engine may deliver an edit
+    /// one character at a time, so the latest edit of each may be visible up to the middle of an atom.
+    fn count_remote_authors(&self, table: &ItemCells, reader: &Reader) -> usize {
+        let text_cells = self.list_cells().map(|cell| &table.cells[cell]);
+        let mut processes: BTreeSet<_> = text_cells
+            .map(|cell| {
+                (
+                    cell.writes[0].origin.client,
+                    cell.writes[0].origin.start_count,
+                )
+            })
+            .collect();
+        processes.remove(&(reader.client, reader.start_count));
+        processes.len()
+    }
+
+    pub(super) fn read_text(
+        &self,
+        table: &ItemCells,
+        name: &str,
+        reader: &Reader,
+        body: &str,
+        values: &mut [Value],
+    ) -> Result<(), InvalidValue> {
+        let mut positions = vec![None; self.is_atom_deleted.len()];
+        let mut fragments = Vec::new();
+        let mut position = 0;
+        let mut rest = body;
+        while let Some((token, entry)) = self.resolve_tokens(rest).next() {
+            let Some((run, first_atom)) = entry else {
+                fragments.push(token);
+                rest = &rest[token.len()..];
+                continue;
+            };
+            let candidates = first_atom..run.first_atom + run.atom_count;
+            let (atoms, length) = self.inserted_text.match_prefix(candidates, rest);
+            rest = &rest[length..];
+            for atom in atoms {
+                if positions[atom].replace(position).is_some() {
+                    let edit = table.cells[run.cell].writes[0].origin.edit;
+                    let token = self.inserted_text.get_atom(atom);
+                    return Err(InvalidValue::Duplicated(describe_token(token), edit));
+                }
+                position += 1;
             }
-            position += 1;
         }
-    }
-    if let Some(&fragment) = fragments.first() {
-        if fragments.len() > self.count_remote_authors(table, reader) {
-            return Err(InvalidValue::Unknown(describe_token(fragment)));
+        if let Some(&fragment) = fragments.first() {
+            if fragments.len() > self.count_remote_authors(table, reader) {
+                return Err(InvalidValue::Unknown(describe_token(fragment)));
+            }
+            self.list_cells()
+                .for_each(|cell| values[cell] = Value::UNDETERMINED);
+            return Ok(());
         }
-        self.list_cells().for_each(|cell| values[cell] = Value::UNDETERMINED);
-        return Ok(());
+        if let Some(insertion) = find_misordered_insertion(&self.insertions, &positions) {
+            let edit = table.cells[insertion.cell].writes[0].origin.edit;
+            return Err(InvalidValue::MisorderedText(
+                format!("{name} {}", quote_text(body)),
+                edit,
+            ));
+        }
+        let is_shown = |atom: usize| positions[atom].is_some();
+        for Insertion { cell, atoms, .. } in &self.insertions {
+            let mut kept_atoms = atoms.clone().filter(|&atom| !self.is_atom_deleted[atom]);
+            values[*cell] = if kept_atoms.any(|atom| !is_shown(atom)) {
+                Value::ABSENT
+            } else if atoms.clone().any(is_shown) {
+                Value::PRESENT
+            } else {
+                Value::UNDETERMINED
+            };
+        }
+        for (cell, atoms) in &self.text_deletions {
+            values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown(atom)));
+        }
+        Ok(())
     }
-    if let Some(insertion) = find_misordered_insertion(&self.insertions, &positions) {
-        let edit = table.cells[insertion.cell].writes[0].origin.edit;
-        return Err(InvalidValue::MisorderedText(format!("{name} {}", quote_text(body)), edit));
-    }
-    let is_shown = |atom: usize| positions[atom].is_some();
-    for Insertion { cell, atoms, .. } in &self.insertions {
-        let mut kept_atoms = atoms
-            .clone()
-            .filter(|&atom| !self.is_atom_deleted[atom]);
-        values[*cell] = if kept_atoms.any(|atom| !is_shown(atom)) {
-            Value::ABSENT
-        } else if atoms.clone().any(is_shown) {
-            Value::PRESENT
-        } else {
-            Value::UNDETERMINED
-        };
-    }
-    for (cell, atoms) in &self.text_deletions {
-        values[*cell] = Value::from_flag(!atoms.iter().any(|&atom| is_shown(atom)));
-    }
-    Ok(())
-}
 
     fn list_cells(&self) -> impl Iterator<Item = usize> {
         (self.insertions.iter().map(|insertion| insertion.cell))
@@ -188,4 +195,3 @@ pub(super) fn read_text(
 fn describe_token(token: &str) -> String {
     format!("the text {}", quote_text(token))
 }
-

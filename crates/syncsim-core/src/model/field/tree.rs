@@ -22,7 +22,9 @@ pub(super) fn check_tree<'a, I: Record>(
     }
     let moves = Moves::new(history, state, report);
     for (id, item) in history.list_items(report.notebook) {
-        let final_item = state.get(&id).filter(|_| !report.invalid_items.contains(&id));
+        let final_item = state
+            .get(&id)
+            .filter(|_| !report.invalid_items.contains(&id));
         let Some(((field, parent), final_item)) = item.fields.find_parent().zip(final_item) else {
             continue;
         };
@@ -66,8 +68,9 @@ pub(super) fn list_unseen_moves<I: Record>(
                 || (parent.is_none() && report.was_executed_before(writes[index].edit, reader))
         })
         .collect();
-    let mut unseen_writes =
-        parent_history.create_order().list_unseen_writes(&explanations, report);
+    let mut unseen_writes = parent_history
+        .create_order()
+        .list_unseen_writes(&explanations, report);
     if !unseen_writes.is_empty() {
         let moves = Moves::new(history, state, report);
         unseen_writes.retain(|write| !moves.may_be_ignored(report.item, write, report));
@@ -87,7 +90,9 @@ pub(in crate::model) fn find_cycle<I: Record>(
     collections: &[Rc<Collection>],
     state: &BTreeMap<ItemId, I>,
 ) -> Option<Vec<ItemId>> {
-    let mut references = collections.iter().filter_map(|collection| collection.find_reference());
+    let mut references = collections
+        .iter()
+        .filter_map(|collection| collection.find_reference());
     let first_reference = references.next()?;
     let find_parent = |item: &I| match collections {
         [_] => item.read_parent(first_reference),
@@ -116,7 +121,11 @@ pub(in crate::model) fn find_cycle<I: Record>(
 }
 
 /// In `cycle`, each item's parent is the next one.
-fn report_cycle<'a, I: Record>(history: &'a History<Fields<I>>, cycle: &[ItemId], report: &mut Report<'a>) {
+fn report_cycle<'a, I: Record>(
+    history: &'a History<Fields<I>>,
+    cycle: &[ItemId],
+    report: &mut Report<'a>,
+) {
     let find_move = |(id, parent): (&ItemId, &ItemId)| -> Option<EditId> {
         let (_, history) = history.get_item(*id)?.fields.find_parent()?;
         history.register.find_last_write(&[&Some(*parent)])

@@ -7,7 +7,7 @@ use super::tree::describe_parent;
 use crate::contract::schema::{Collection, Field, FieldPolicy, FieldType};
 use crate::model::record::{Operation, Record};
 use crate::model::schema::edit::Change;
-use crate::model::view::{CellKind, ItemCells, InvalidValue, PRESENCE_CELL, Reader, Value};
+use crate::model::view::{CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Reader, Value};
 
 /// Before an edit, only the registers and the parent of an item are checked if a field is larger.
 const MAX_SMALL_TEXT_BYTES: usize = 256;
@@ -36,16 +36,22 @@ pub(in crate::model) fn create_field_cells(collection: &Collection) -> (Vec<Fiel
         FieldType::Text => FieldCells::Text(Box::default()),
         FieldType::List(_) => FieldCells::List(Box::default()),
     };
-    (collection.fields.iter().map(create_cells).collect(), header_cell_count)
+    (
+        collection.fields.iter().map(create_cells).collect(),
+        header_cell_count,
+    )
 }
 
 pub(in crate::model) fn is_large<I: Record>(collection: &Collection, item: &I) -> bool {
-    collection.fields.iter().any(|field| match field.field_type {
-        FieldType::Text => item.read_string(field).len() > MAX_SMALL_TEXT_BYTES,
-        FieldType::Set => item.read_set(field).len() > MAX_SMALL_ELEMENT_COUNT,
-        FieldType::List(_) => item.read_list(field).len() > MAX_SMALL_ELEMENT_COUNT,
-        FieldType::Register | FieldType::Counter | FieldType::Reference(_) => false,
-    })
+    collection
+        .fields
+        .iter()
+        .any(|field| match field.field_type {
+            FieldType::Text => item.read_string(field).len() > MAX_SMALL_TEXT_BYTES,
+            FieldType::Set => item.read_set(field).len() > MAX_SMALL_ELEMENT_COUNT,
+            FieldType::List(_) => item.read_list(field).len() > MAX_SMALL_ELEMENT_COUNT,
+            FieldType::Register | FieldType::Counter | FieldType::Reference(_) => false,
+        })
 }
 
 /// Records the writes of `operation`, whose author read `seen`.
@@ -60,23 +66,42 @@ pub(in crate::model) fn record_edit<I: Record>(
         let Change::Create { values } = &operation.change else {
             return table.record_deletion(seen.is_some());
         };
-        let header_cells = fields.iter().enumerate().filter_map(|(index, field)| match field.field_type {
-            FieldType::Register => Some((index, CellKind::Register, Value::from_text(&values[&field.name]))),
-            FieldType::Reference(_) => Some((index, CellKind::Parent, Value::ABSENT)),
-            _ => None,
-        });
+        let header_cells =
+            fields
+                .iter()
+                .enumerate()
+                .filter_map(|(index, field)| match field.field_type {
+                    FieldType::Register => Some((
+                        index,
+                        CellKind::Register,
+                        Value::from_text(&values[&field.name]),
+                    )),
+                    FieldType::Reference(_) => Some((index, CellKind::Parent, Value::ABSENT)),
+                    _ => None,
+                });
         return table.record_creation(header_cells);
     };
     let field = &fields[index];
     table.select_field(index);
     match (&mut field_cells[index], &operation.change) {
         (&mut FieldCells::Header(cell), Change::Set { value }) => {
-            table.record_write(cell, Value::from_text(seen.read_string(field)), Value::from_text(value));
+            table.record_write(
+                cell,
+                Value::from_text(seen.read_string(field)),
+                Value::from_text(value),
+            );
         }
         (&mut FieldCells::Header(cell), &Change::SetParent { parent }) => {
-            table.record_write(cell, Value::from_parent(seen.read_parent(field)), Value::from_parent(parent));
+            table.record_write(
+                cell,
+                Value::from_parent(seen.read_parent(field)),
+                Value::from_parent(parent),
+            );
         }
-        (FieldCells::Set(set), change @ (Change::AddToSet { value } | Change::RemoveFromSet { value })) => {
+        (
+            FieldCells::Set(set),
+            change @ (Change::AddToSet { value } | Change::RemoveFromSet { value }),
+        ) => {
             let was_present = Value::from_flag(seen.has_set_element(field, value));
             let is_present = Value::from_flag(matches!(change, Change::AddToSet { .. }));
             set.record_write(table, value, was_present, is_present);
@@ -130,7 +155,9 @@ pub(in crate::model) fn read_cells<I: Record>(
             FieldCells::Counter(counter) => {
                 counter.read_counter(table, name, item.read_counter(field), values)?;
             }
-            FieldCells::Text(text) => text.read_text(table, name, reader, item.read_string(field), values)?,
+            FieldCells::Text(text) => {
+                text.read_text(table, name, reader, item.read_string(field), values)?
+            }
             FieldCells::List(list) => list.read_list(table, name, item.read_list(field), values)?,
         }
     }
@@ -153,7 +180,12 @@ mod tests {
     fn read_note(client: ClientId, body: &str) -> Option<InvalidValue> {
         let collection = Collection::new("note", [Field::new("body", FieldType::Text)]);
         let mut table = ItemCells::new(0, NotebookId(0), Rc::new(collection));
-        table.edits.push(Origin { edit: EditId(2), client: AUTHOR, start_count: 1, ..Origin::default() });
+        table.edits.push(Origin {
+            edit: EditId(2),
+            client: AUTHOR,
+            start_count: 1,
+            ..Origin::default()
+        });
         let mut cells = TextCells::default();
         cells.record_insertion(&mut table, "", 0, "2a 2b ");
         let reader = Reader {
@@ -167,7 +199,9 @@ mod tests {
             reachable_edit_count: 2,
             discarded_edit_count: 0,
         };
-        cells.read_text(&table, "body", &reader, body, &mut [Value::ABSENT]).err()
+        cells
+            .read_text(&table, "body", &reader, body, &mut [Value::ABSENT])
+            .err()
     }
 
     #[test]

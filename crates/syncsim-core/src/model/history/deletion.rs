@@ -48,7 +48,10 @@ impl<F: FieldHistory> ItemHistory<F> {
                     "concurrently with its deletion by {deletion}, and the conflict policy is `update_wins`"
                 )
             } else {
-                format!("{} than {deletion} deleted it", self.collection.policy.describe_order())
+                format!(
+                    "{} than {deletion} deleted it",
+                    self.collection.policy.describe_order()
+                )
             };
             report.add(FailureKind::MissingEdit, &[update, deletion], || {
                 format!("it is absent, but {update} updated it {conflict}")
@@ -64,7 +67,8 @@ impl<F: FieldHistory> ItemHistory<F> {
         report: &Report<'_>,
     ) -> BTreeSet<EditId> {
         let seen_item = deletion.seen_item.as_ref();
-        let Some(item) = seen_item.filter(|_| self.collection.policy.scope != ConflictScope::ServerWins)
+        let Some(item) =
+            seen_item.filter(|_| self.collection.policy.scope != ConflictScope::ServerWins)
         else {
             return BTreeSet::new();
         };
@@ -114,7 +118,10 @@ impl<F: FieldHistory> ItemHistory<F> {
     pub(super) fn find_winning_deletion(&self, report: &Report<'_>) -> Option<EditId> {
         let mut deletions = (self.deletions.iter())
             .filter(|deletion| !deletion.is_redundant && report.is_required(deletion.edit));
-        let deletion = match (self.collection.policy.scope, self.collection.policy.deletion) {
+        let deletion = match (
+            self.collection.policy.scope,
+            self.collection.policy.deletion,
+        ) {
             // The check of the final version decides.
             (ConflictScope::ServerWins, _)
             | (ConflictScope::PerRow, DeletionPolicy::LastWriterWins) => None,
@@ -159,7 +166,8 @@ impl<F: FieldHistory> ItemHistory<F> {
                 return is_concurrent(edit);
             }
             !report.has_later_wall_clock(deletion.edit, edit)
-                || (self.collection.policy.deletion == DeletionPolicy::UpdateWins && is_concurrent(edit))
+                || (self.collection.policy.deletion == DeletionPolicy::UpdateWins
+                    && is_concurrent(edit))
         };
         let edits = (self.updates.iter().map(|update| update.0)).chain([self.creation]);
         edits

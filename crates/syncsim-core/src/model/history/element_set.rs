@@ -76,8 +76,16 @@ impl ElementSet {
     }
 
     /// Returns the edit, the elements and the neighbors of each insertion, in execution order.
-    pub fn list_insertions(&self) -> impl Iterator<Item = (EditId, Range<ElementIndex>, [Option<ElementIndex>; 2])> {
-        (self.insertions.iter()).map(|insertion| (insertion.edit, insertion.elements.clone(), insertion.neighbors))
+    pub fn list_insertions(
+        &self,
+    ) -> impl Iterator<Item = (EditId, Range<ElementIndex>, [Option<ElementIndex>; 2])> {
+        (self.insertions.iter()).map(|insertion| {
+            (
+                insertion.edit,
+                insertion.elements.clone(),
+                insertion.neighbors,
+            )
+        })
     }
 
     pub fn find_first_removal(&self) -> Option<EditId> {
@@ -336,8 +344,8 @@ impl ElementSet {
                 continue;
             };
             let insertion = self.get_origin(element).0;
-            let loses_by_clock = self.uses_wall_clock
-                && !report.has_later_wall_clock(edit, insertion);
+            let loses_by_clock =
+                self.uses_wall_clock && !report.has_later_wall_clock(edit, insertion);
             if !loses_by_clock && !removal.elements.iter().any(may_be_lost) {
                 report.add(FailureKind::ResurrectedValue, &[edit, insertion], || {
                     format!("it has {}, which {edit} deleted", describe(element))

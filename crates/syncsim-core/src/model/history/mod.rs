@@ -58,12 +58,20 @@ pub(super) struct History<F: FieldHistory> {
 }
 
 impl<F: FieldHistory> History<F> {
-    pub fn new(plan: &Plan, contract: &Contract, collections: Vec<Rc<Collection>>, item_noun: &'static str) -> Self {
+    pub fn new(
+        plan: &Plan,
+        contract: &Contract,
+        collections: Vec<Rc<Collection>>,
+        item_noun: &'static str,
+    ) -> Self {
         Self {
             collections,
             item_noun,
-            checks_interleaving: contract.forbids_interleaving && contract.is_check_enabled(Check::InterleavedText),
-            recreates_items: contract.edit_kinds.contains(&OptionalEditKind::RecreateItem.into()),
+            checks_interleaving: contract.forbids_interleaving
+                && contract.is_check_enabled(Check::InterleavedText),
+            recreates_items: contract
+                .edit_kinds
+                .contains(&OptionalEditKind::RecreateItem.into()),
             has_partial_cache: contract.partial_cache,
             items: BTreeMap::new(),
             notebook_items: BTreeMap::new(),
@@ -73,7 +81,13 @@ impl<F: FieldHistory> History<F> {
         }
     }
 
-    pub fn record_creation(&mut self, notebook: NotebookId, edit: EditId, collection: &Rc<Collection>, item: &F::Item) {
+    pub fn record_creation(
+        &mut self,
+        notebook: NotebookId,
+        edit: EditId,
+        collection: &Rc<Collection>,
+        item: &F::Item,
+    ) {
         let id = ItemId(edit.0);
         let history = ItemHistory::new(notebook, edit, item, collection);
         self.items.insert(id, Box::new(history));
@@ -132,9 +146,12 @@ impl<F: FieldHistory> History<F> {
             let name = Check::InterleavedText.to_string();
             *coverage.check_counts.entry(name).or_default() += report.concurrent_run_count;
         }
-        let Report { model_violation, durability_violation, .. } = report;
-        self.model_violations
-            .insert(notebook, model_violation);
+        let Report {
+            model_violation,
+            durability_violation,
+            ..
+        } = report;
+        self.model_violations.insert(notebook, model_violation);
         durability_violation.map_or(Ok(()), Err)
     }
 

@@ -4,7 +4,9 @@
 //! may keep either. A creation may clear the fields or keep them, so an update is required only if
 //! it certainly belongs to the last creation.
 
-use super::{FailureKind, FieldHistory, ItemHistory, ReadSemantics, Register, Report, Resolution, WriteOrder};
+use super::{
+    FailureKind, FieldHistory, ItemHistory, ReadSemantics, Register, Report, Resolution, WriteOrder,
+};
 use crate::contract::{ConflictScope, DeletionPolicy};
 use crate::id::EditId;
 
@@ -20,10 +22,13 @@ impl<F: FieldHistory> ItemHistory<F> {
                 false => ReadSemantics::Blank,
             },
             // An update may have kept the item.
-            DeletionPolicy::UpdateWins | DeletionPolicy::LastWriterWins => |_| ReadSemantics::Uninformative,
+            DeletionPolicy::UpdateWins | DeletionPolicy::LastWriterWins => {
+                |_| ReadSemantics::Uninformative
+            }
         };
         let policy = self.collection.policy;
-        let mut existence = Register::with_read_semantics(self.creation, false, policy, get_semantics);
+        let mut existence =
+            Register::with_read_semantics(self.creation, false, policy, get_semantics);
         existence.record_write(self.creation, &false, true);
         for reader in self.updates.iter().map(|update| update.0).chain([deletion]) {
             existence.record_read(reader, &true);
@@ -33,7 +38,10 @@ impl<F: FieldHistory> ItemHistory<F> {
 
     /// Records that `edit`, whose author read the item as absent, creates it again as `item`.
     pub fn record_recreation(&mut self, edit: EditId, item: &F::Item) {
-        let existence = self.existence.as_mut().expect("only a tracked item is created again");
+        let existence = self
+            .existence
+            .as_mut()
+            .expect("only a tracked item is created again");
         existence.record_write(edit, &false, true);
         self.is_recreated = true;
         self.fields.record_recreation(edit, item);
@@ -54,7 +62,10 @@ impl<F: FieldHistory> ItemHistory<F> {
         let is_deletion_final = is_causal && policy.deletion == DeletionPolicy::DeleteWins;
         let order = WriteOrder::new(existence);
         match order.resolve_value(&exists, report) {
-            Resolution::Stale { writer, superseding } if !exists && is_causal => {
+            Resolution::Stale {
+                writer,
+                superseding,
+            } if !exists && is_causal => {
                 let edit = superseding.edit;
                 report.add(FailureKind::MissingEdit, &[edit, writer], || {
                     format!("it is absent, but {edit} created it after every deletion")
@@ -63,9 +74,11 @@ impl<F: FieldHistory> ItemHistory<F> {
             Resolution::Stale { superseding, .. } if exists && is_deletion_final => {
                 self.report_resurrection(superseding.edit, report);
             }
-            Resolution::Rejected(edit) if exists => report.add(FailureKind::RejectedEdit, &[edit], || {
-                format!("it exists, but {edit} was rejected")
-            }),
+            Resolution::Rejected(edit) if exists => {
+                report.add(FailureKind::RejectedEdit, &[edit], || {
+                    format!("it exists, but {edit} was rejected")
+                })
+            }
             _ => {}
         }
         let writes = existence.get_writes();
@@ -74,11 +87,14 @@ impl<F: FieldHistory> ItemHistory<F> {
         let has_last_creation = is_deletion_final
             && writes[last_index].value
             && report.is_required(last_edit)
-            && (FIRST_CREATION_INDEX..last_index).all(|index| order.precedes(index, last_index, report));
+            && (FIRST_CREATION_INDEX..last_index)
+                .all(|index| order.precedes(index, last_index, report));
         let is_current = |edit: EditId| {
-            has_last_creation && (edit == last_edit || order.select_known_writes(edit, report)(last_index))
+            has_last_creation
+                && (edit == last_edit || order.select_known_writes(edit, report)(last_index))
         };
-        let edits = (writes.iter().map(|write| write.edit)).chain(self.updates.iter().map(|update| update.0));
+        let edits = (writes.iter().map(|write| write.edit))
+            .chain(self.updates.iter().map(|update| update.0));
         let old_edits: Vec<EditId> = edits.filter(|&edit| !is_current(edit)).collect();
         report.excused_edits.extend(old_edits);
     }

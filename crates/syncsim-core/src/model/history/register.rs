@@ -79,7 +79,10 @@ impl<V: Clone + Ord> Register<V> {
     }
 
     /// Records a write. The read of `seen_value` has been recorded.
-    pub fn record_write<Q: Ord + ?Sized>(&mut self, edit: EditId, seen_value: &Q, value: V) where V: Borrow<Q> {
+    pub fn record_write<Q: Ord + ?Sized>(&mut self, edit: EditId, seen_value: &Q, value: V)
+    where
+        V: Borrow<Q>,
+    {
         let base_index = self.list_write_indexes(seen_value).last().copied();
         let unused_index = self.value_indexes.len();
         let value_index = *self
@@ -111,7 +114,10 @@ impl<V: Clone + Ord> Register<V> {
     }
 
     /// Returns the indexes of the writes of `value`, ascending.
-    pub fn list_write_indexes<Q: Ord + ?Sized>(&self, value: &Q) -> &[usize] where V: Borrow<Q> {
+    pub fn list_write_indexes<Q: Ord + ?Sized>(&self, value: &Q) -> &[usize]
+    where
+        V: Borrow<Q>,
+    {
         (self.value_indexes.get(value)).map_or(&[], |&index| self.log.get_value_writes(index))
     }
 

@@ -65,11 +65,7 @@ pub struct Report<'a> {
 }
 
 impl<'a> Report<'a> {
-    pub fn new(
-        ledger: &'a Ledger,
-        notebook: NotebookId,
-        item_noun: &'static str,
-    ) -> Self {
+    pub fn new(ledger: &'a Ledger, notebook: NotebookId, item_noun: &'static str) -> Self {
         Self {
             ledger,
             item_noun,

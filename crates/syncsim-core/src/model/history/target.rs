@@ -79,7 +79,8 @@ impl<F: FieldHistory> History<F> {
             .collect();
         candidates.sort_by_key(|id| RandomKey(intent.selector.into()).derive(id.0.into()));
         let is_deleted = |id: &ItemId| {
-            (self.get_item(*id)).is_some_and(|item| item.notebook == intent.notebook && item.existence.is_some())
+            (self.get_item(*id))
+                .is_some_and(|item| item.notebook == intent.notebook && item.existence.is_some())
         };
         let preferred_id = intent.target.filter(|id| is_recreation && is_deleted(id));
         for id in preferred_id.into_iter().chain(candidates) {

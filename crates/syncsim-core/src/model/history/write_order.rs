@@ -54,8 +54,8 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
 
     fn get_relation(&self, report: &Report<'_>) -> &HappensBefore {
         self.relation.get_or_init(|| {
-            let is_causal =
-                !self.register.policy.uses_wall_clock() && self.register.policy.scope != ConflictScope::ServerWins;
+            let is_causal = !self.register.policy.uses_wall_clock()
+                && self.register.policy.scope != ConflictScope::ServerWins;
             HappensBefore::derive(&self.register.log, report, |index| {
                 let write = &self.register.writes[index];
                 is_causal

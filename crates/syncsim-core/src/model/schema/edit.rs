@@ -170,7 +170,14 @@ impl Edit {
                 index,
                 element: id,
                 value,
-            } => list.insert(index, Element { id, value, counter: 0 }),
+            } => list.insert(
+                index,
+                Element {
+                    id,
+                    value,
+                    counter: 0,
+                },
+            ),
             Change::DeleteElement { index, .. } => _ = list.remove(index),
             Change::MoveElement {
                 index, new_index, ..

@@ -118,7 +118,9 @@ pub enum Value {
 /// [`Value`] in a format that describes itself.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Value", untagged)]
-#[serde(expecting = "expected null, a string, a natural number, or an array of strings or elements")]
+#[serde(
+    expecting = "expected null, a string, a natural number, or an array of strings or elements"
+)]
 enum UntaggedValue {
     Null,
     String(String),

@@ -8,13 +8,13 @@ pub(super) mod item;
 
 pub use self::edit::{Change, Edit};
 pub use self::item::{Element, ElementId, Item, Value};
-pub use super::field::tree::resolve_parent;
-pub use super::text_offset::TextOffset;
-pub use crate::contract::schema::*;
 use super::checker::Checker;
+pub use super::field::tree::resolve_parent;
 use super::record::{Operation, Record};
+pub use super::text_offset::TextOffset;
 use super::workload::KindTable;
 use crate::contract::Contract;
+pub use crate::contract::schema::*;
 
 /// The model of an engine whose contract has a [`Schema`].
 pub type SchemaModel = Checker<Item>;
@@ -36,7 +36,9 @@ impl Record for Item {
     }
 
     fn convert_operation(operation: &Operation) -> Edit {
-        let field = operation.field_index.map(|index| &operation.collection.fields[index]);
+        let field = operation
+            .field_index
+            .map(|index| &operation.collection.fields[index]);
         Edit {
             collection: operation.collection.name.clone(),
             item: operation.item,
@@ -76,7 +78,10 @@ impl Record for Item {
         let (name, value) = self.get_fields().iter().find(|(name, value)| {
             (collection.find_field(name)).is_none_or(|field| !has_type(value, &field.field_type))
         })?;
-        Some(format!("the field {name:?} with {:.120}", format!("{value:?}")))
+        Some(format!(
+            "the field {name:?} with {:.120}",
+            format!("{value:?}")
+        ))
     }
 }
 

@@ -52,7 +52,11 @@ pub(crate) struct ItemCells {
 }
 
 impl ItemCells {
-    pub(in crate::model) fn new(index: u32, notebook: NotebookId, collection: Rc<Collection>) -> Self {
+    pub(in crate::model) fn new(
+        index: u32,
+        notebook: NotebookId,
+        collection: Rc<Collection>,
+    ) -> Self {
         Self {
             index,
             notebook,
@@ -101,7 +105,8 @@ impl ItemCells {
     pub fn get_policy(&self, cell: &Cell) -> ConflictPolicy {
         match cell.kind {
             CellKind::Presence => self.collection.policy,
-            _ => (self.collection).get_field_policy(&self.collection.fields[usize::from(cell.field_index)]),
+            _ => (self.collection)
+                .get_field_policy(&self.collection.fields[usize::from(cell.field_index)]),
         }
     }
 

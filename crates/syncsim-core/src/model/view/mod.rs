@@ -50,7 +50,8 @@ pub struct ViewSchema<M: Model> {
 type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
 type RecordEdit<I> = fn(&mut ItemCells, &mut [FieldCells], &Operation, Option<&I>);
 type FindCycle<M> = fn(&[Rc<Collection>], &NotebookState<M>) -> Option<Vec<ItemId>>;
-type ReadCells<I> = fn(&ItemCells, &[FieldCells], &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
+type ReadCells<I> =
+    fn(&ItemCells, &[FieldCells], &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
 
 /// The circumstances of one read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,7 +111,9 @@ impl ViewLog {
     pub fn new<M: Model>(model: &M) -> Self {
         Self {
             item_noun: M::VIEW_SCHEMA.map_or("item", |schema| schema.item_noun),
-            collections: M::VIEW_SCHEMA.map_or(Vec::new(), |schema| (schema.get_collections)(model).to_vec()),
+            collections: M::VIEW_SCHEMA.map_or(Vec::new(), |schema| {
+                (schema.get_collections)(model).to_vec()
+            }),
             ..Self::default()
         }
     }
@@ -163,7 +166,11 @@ impl ViewLog {
         let item = self.items.entry(id).or_insert_with(|| {
             let ids = self.notebook_items.entry(record.notebook).or_default();
             ids.push(id);
-            let mut item = ItemCells::new(ids.len() as u32 - 1, record.notebook, operation.collection.clone());
+            let mut item = ItemCells::new(
+                ids.len() as u32 - 1,
+                record.notebook,
+                operation.collection.clone(),
+            );
             item.layout_index = self.layouts.len();
             self.layouts.push(create_field_cells(&operation.collection));
             item
@@ -206,7 +213,9 @@ impl ViewLog {
             self.record_whole_item::<M>(reader, id, item);
         }
         self.record_absent_items::<M>(reader, |id| !state.contains_key(&id));
-        if let Some(cycle) = M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(&self.collections, state)) {
+        if let Some(cycle) =
+            M::VIEW_SCHEMA.and_then(|schema| (schema.find_cycle)(&self.collections, state))
+        {
             (self.invalid_read).get_or_insert((reader, cycle[0], InvalidValue::ParentCycle(cycle)));
         }
     }
@@ -275,7 +284,8 @@ impl ViewLog {
             }
             (Some(cells), Some(item)) => {
                 let (field_cells, header_cell_count) = &self.layouts[cells.layout_index];
-                let cell_count = if skips_large_fields && (schema.is_large)(&cells.collection, item) {
+                let cell_count = if skips_large_fields && (schema.is_large)(&cells.collection, item)
+                {
                     *header_cell_count
                 } else {
                     cells.cells.len()

@@ -43,7 +43,8 @@ impl KindTable {
             let field_indexes = (0..collection.fields.len()).filter(|&index| {
                 let field = &collection.fields[index];
                 meaning.field.is_none_or(|name| name == field.name)
-                    && SchemaOperation::list_for_type(&field.field_type).contains(&meaning.operation)
+                    && SchemaOperation::list_for_type(&field.field_type)
+                        .contains(&meaning.operation)
             });
             let meaning = KindMeaning {
                 operation: meaning.operation,
@@ -93,21 +94,34 @@ impl KindTable {
         collection: &Rc<Collection>,
         operation: SchemaOperation,
     ) -> Vec<usize> {
-        (self.meanings.values())
-            .filter(|kind| kind.operation == operation && kind.is_declared)
-            .filter(|kind| Rc::ptr_eq(&kind.collection, collection))
-            .flat_map(|kind| kind.field_indexes.iter().copied())
+        (self.list_declared_kinds(collection, operation))
+            .flat_map(|(_, kind)| kind.field_indexes.iter().copied())
             .collect()
     }
 
-    /// Returns the operation that replaces an impossible one, such as a deletion from an empty text,
-    /// and its fields.
+    /// Returns the kind that replaces an impossible one, such as a deletion from an empty text.
+    /// `is_allowed` selects the kinds that the author has.
     pub(super) fn find_fallback(
         &self,
         collection: &Rc<Collection>,
-    ) -> Option<(SchemaOperation, Vec<usize>)> {
-        (FALLBACK_OPERATIONS.into_iter())
-            .map(|operation| (operation, self.list_declared_fields(collection, operation)))
-            .find(|(_, field_indexes)| !field_indexes.is_empty())
+        is_allowed: impl Fn(&EditKind) -> bool,
+    ) -> Option<&KindMeaning> {
+        FALLBACK_OPERATIONS.into_iter().find_map(|operation| {
+            let mut kinds = self.list_declared_kinds(collection, operation);
+            Some(kinds.find(|(kind, _)| is_allowed(kind))?.1)
+        })
+    }
+
+    fn list_declared_kinds(
+        &self,
+        collection: &Rc<Collection>,
+        operation: SchemaOperation,
+    ) -> impl Iterator<Item = (&EditKind, &KindMeaning)> + use<'_> {
+        let collection = Rc::as_ptr(collection);
+        self.meanings.iter().filter(move |(_, kind)| {
+            kind.operation == operation
+                && kind.is_declared
+                && Rc::as_ptr(&kind.collection) == collection
+        })
     }
 }

@@ -84,13 +84,18 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             }
         };
         let history = &mut *self.history;
-        let Some((id, seen)) = history.select_target(self.edit, self.intent, collection, self.reader)?
+        let Some((id, seen)) =
+            history.select_target(self.edit, self.intent, collection, self.reader)?
         else {
             let collection = collection.unwrap_or_else(|| kinds.get_default_collection());
             return Ok(Some((self.create_item(collection), true)));
         };
         let collection = history.get_item_mut(id).collection.clone();
-        let target = Target { id, collection, seen };
+        let target = Target {
+            id,
+            collection,
+            seen,
+        };
         let mut update = match (meaning, optional_kind) {
             (Some(meaning), _) if meaning.operation == SchemaOperation::Delete => {
                 return Ok(Some((self.delete_item(id, Some(&target.seen)), false)));
@@ -102,8 +107,11 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             (None, None) => None,
         };
         let is_substitute = update.is_none();
-        if is_substitute && let Some((operation, indexes)) = kinds.find_fallback(&target.collection) {
-            update = self.prepare_update(operation, &indexes, &target)?;
+        if is_substitute
+            && let Some(fallback) =
+                kinds.find_fallback(&target.collection, |kind| self.reader.has_edit_kind(kind))
+        {
+            update = self.prepare_update(fallback.operation, &fallback.field_indexes, &target)?;
         }
         let operation = match update {
             Some(update) => self.finish_update(target, update),
@@ -150,7 +158,9 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
 
     fn finish_update(&mut self, target: Target<I>, (index, change): Update) -> Operation {
         let is_unconditional = match &change {
-            Change::Set { value } => value != target.seen.read_string(&target.collection.fields[index]),
+            Change::Set { value } => {
+                value != target.seen.read_string(&target.collection.fields[index])
+            }
             Change::AddToSet { value } => value != super::field::set::SHARED_TAG,
             Change::Increment { .. } => true,
             _ => false,

@@ -29,7 +29,8 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             return Ok(None);
         }
         let history = &mut *self.history;
-        let target = history.select_absent_target(self.edit, self.intent, !is_deletion, self.reader)?;
+        let target =
+            history.select_absent_target(self.edit, self.intent, !is_deletion, self.reader)?;
         Ok(target.map(|id| {
             if is_deletion {
                 return self.delete_item(id, None);
@@ -54,18 +55,25 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
                 let fields = &target.collection.fields;
                 let mut indexes = Vec::from_iter(0..fields.len());
                 indexes.retain(|&index| fields[index].field_type == FieldType::Set);
-                (target.select_slot(&indexes, self.intent.selector))
-                    .map(|slot| (slot.index, self.write_shared_tag(&slot, !has_shared_tag(&slot))))
+                (target.select_slot(&indexes, self.intent.selector)).map(|slot| {
+                    (
+                        slot.index,
+                        self.write_shared_tag(&slot, !has_shared_tag(&slot)),
+                    )
+                })
             }
             OptionalEditKind::RewriteValue => self.rewrite_value(target)?,
-            OptionalEditKind::DeleteAbsent => (self.select_field(target, SchemaOperation::ChangeSet))
-                .filter(|slot| !has_shared_tag(slot))
-                .map(|slot| (slot.index, self.write_shared_tag(&slot, false))),
+            OptionalEditKind::DeleteAbsent => (self
+                .select_field(target, SchemaOperation::ChangeSet))
+            .filter(|slot| !has_shared_tag(slot))
+            .map(|slot| (slot.index, self.write_shared_tag(&slot, false))),
             OptionalEditKind::WriteEdgeCase => self.write_edge_case(target),
-            OptionalEditKind::WriteNul => self.select_field(target, SchemaOperation::Set).map(|slot| {
-                let value = format_nul_value(&slot.field.name, edit);
-                (slot.index, self.write_register(&slot, value))
-            }),
+            OptionalEditKind::WriteNul => {
+                self.select_field(target, SchemaOperation::Set).map(|slot| {
+                    let value = format_nul_value(&slot.field.name, edit);
+                    (slot.index, self.write_register(&slot, value))
+                })
+            }
             OptionalEditKind::RepeatIncrement => {
                 (self.select_field(target, SchemaOperation::Increment)).and_then(|slot| {
                     let counter = self.get_fields(&slot).get_counter_mut(slot.index);
@@ -83,7 +91,9 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         target: &'t Target<I>,
         operation: SchemaOperation,
     ) -> Option<Slot<'t, I>> {
-        let indexes = self.kinds.list_declared_fields(&target.collection, operation);
+        let indexes = self
+            .kinds
+            .list_declared_fields(&target.collection, operation);
         target.select_slot(&indexes, self.intent.selector)
     }
 
@@ -95,7 +105,8 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             && let Some(slot) = &self.select_field(target, SchemaOperation::SetParent)
         {
             let parent = slot.seen.read_parent(slot.field);
-            let is_valid = parent.map_or(Ok(true), |parent| self.is_valid_parent(slot.id, parent))?;
+            let is_valid =
+                parent.map_or(Ok(true), |parent| self.is_valid_parent(slot.id, parent))?;
             let register = &self.get_fields(slot).get_parent_mut(slot.index).register;
             if is_valid && !register.list_write_indexes(&parent).is_empty() {
                 return Ok(Some((slot.index, self.write_parent(slot, parent))));
@@ -109,12 +120,14 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         {
             return Ok(Some((slot.index, self.write_shared_tag(slot, true))));
         }
-        Ok(self.select_field(target, SchemaOperation::Set).and_then(|slot| {
-            let value = slot.seen.read_string(slot.field);
-            let register = self.get_fields(&slot).get_register_mut(slot.index);
-            (!register.list_write_indexes(value).is_empty())
-                .then(|| (slot.index, self.write_register(&slot, value.into())))
-        }))
+        Ok(self
+            .select_field(target, SchemaOperation::Set)
+            .and_then(|slot| {
+                let value = slot.seen.read_string(slot.field);
+                let register = self.get_fields(&slot).get_register_mut(slot.index);
+                (!register.list_write_indexes(value).is_empty())
+                    .then(|| (slot.index, self.write_register(&slot, value.into())))
+            }))
     }
 
     /// Writes a register, inserts text or adds to a set, as the selector chooses.
@@ -140,7 +153,10 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         candidates.rotate_left(first_index);
         let &index = candidates.iter().find(|&&index| {
             let operation = SchemaOperation::list_for_type(&fields[index].field_type)[0];
-            (self.kinds.list_declared_fields(&target.collection, operation)).contains(&index)
+            (self
+                .kinds
+                .list_declared_fields(&target.collection, operation))
+            .contains(&index)
         })?;
         let slot = &target.select_slot(&[index], selector / candidates.len() as u32)?;
         let change = match slot.field.field_type {

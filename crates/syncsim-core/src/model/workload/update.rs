@@ -132,7 +132,9 @@ pub(super) fn select_position(length: usize, selector: u32) -> usize {
     match selector % 8 {
         0 | 4 => length,
         1 => 0,
-        _ => RandomKey(0).derive(selector.into()).draw_below(length as u64) as usize,
+        _ => RandomKey(0)
+            .derive(selector.into())
+            .draw_below(length as u64) as usize,
     }
 }
 

@@ -87,8 +87,7 @@ impl ReadContext<'_> {
 
     /// Returns true if the item, or the version that has the expected write, may have been destroyed.
     fn may_lack_item(&self, index: usize) -> bool {
-        let keeps_whole_versions =
-            self.item.collection.policy.scope != ConflictScope::PerField;
+        let keeps_whole_versions = self.item.collection.policy.scope != ConflictScope::PerField;
         if keeps_whole_versions && index != PRESENCE_CELL {
             self.list_edits()
                 .any(|origin| self.may_be_destroyed(origin))
@@ -131,8 +130,7 @@ impl ReadContext<'_> {
         {
             return true;
         }
-        let uses_wall_clock =
-            self.item.get_policy(cell).uses_wall_clock();
+        let uses_wall_clock = self.item.get_policy(cell).uses_wall_clock();
         let expected_record = self.get_record(&writes[write_index]);
         let is_ancestor = cell.list_ancestors(write_index);
         writes.iter().enumerate().any(|(index, write)| {

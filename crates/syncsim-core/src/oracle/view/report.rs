@@ -115,8 +115,14 @@ fn describe_write(item: &ItemCells, cell: &Cell, write: &Write) -> String {
         }
         CellKind::Tag if is_removal => format!("the removal of a tag by {edit}"),
         CellKind::Tag => format!("the tag that {edit} added"),
-        CellKind::Element if is_removal => format!("the deletion from its {} by {edit}", item.get_field_name(cell)),
-        CellKind::Element => format!("the element that {edit} inserted into its {}", item.get_field_name(cell)),
+        CellKind::Element if is_removal => format!(
+            "the deletion from its {} by {edit}",
+            item.get_field_name(cell)
+        ),
+        CellKind::Element => format!(
+            "the element that {edit} inserted into its {}",
+            item.get_field_name(cell)
+        ),
         CellKind::Increment => format!("the increment by {edit}"),
         CellKind::TextInsertion => format!("the text that {edit} inserted"),
         CellKind::TextDeletion => format!("the deletion of text by {edit}"),
