@@ -177,8 +177,8 @@ fn contract_interfaces_have_exactly_the_fields_of_the_rust_types() {
     let mut expected: Vec<_> = fields
         .concat()
         .into_iter()
-        // The first is required, and an engine does not declare the second.
-        .filter(|name| !["name", "is_separate_build"].contains(name))
+        // The first is required, an engine does not declare the second, and it has the third itself.
+        .filter(|name| !["name", "is_separate_build", "schema"].contains(name))
         .map(convert_to_camel_case)
         .collect();
     actual.sort_unstable();

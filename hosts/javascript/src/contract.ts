@@ -62,6 +62,11 @@ export interface Contract<EditKind extends string = string> {
   /** Whether the engine may call `rejectEdit`. The default is false. */
   rejectsEdits?: boolean;
   conflictPolicy?: ConflictPolicy;
+  /**
+   * Whether two runs of text that are typed concurrently at one position each stay in one piece. The
+   * default is false.
+   */
+  forbidsInterleaving?: boolean;
   /** The longest time from the last fault until all clients agree. The default is `"10m"`. */
   maxConvergenceTime?: Duration;
   /**

@@ -7,3 +7,4 @@ export * from "./contract.js";
 export * from "./engine.js";
 export * from "./models.js";
 export type * from "./node.js";
+export type * from "./schema.js";

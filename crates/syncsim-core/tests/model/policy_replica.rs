@@ -187,7 +187,7 @@ fn is_present<M: FieldMerge>(
     policy: ConflictPolicy,
     uses_wall_clock: bool,
 ) -> bool {
-    let mut deletions = updates
+    let deletions = updates
         .iter()
         .filter(|update| update.effect == Effect::Deletion);
     let is_last_an_update = updates
@@ -195,7 +195,10 @@ fn is_present<M: FieldMerge>(
         .is_some_and(|update| update.effect != Effect::Deletion);
     match policy.deletion {
         _ if policy.scope == ConflictScope::ServerWins => is_last_an_update,
-        DeletionPolicy::DeleteWins => deletions.next().is_none(),
+        DeletionPolicy::DeleteWins => updates.iter().any(|update| {
+            update.effect == Effect::Creation
+                && (deletions.clone()).all(|deletion| update.ancestors.contains(&deletion.number))
+        }),
         DeletionPolicy::LastWriterWins => is_last_an_update,
         DeletionPolicy::UpdateWins if uses_wall_clock && is_last_an_update => true,
         DeletionPolicy::UpdateWins => updates.iter().any(|update| {

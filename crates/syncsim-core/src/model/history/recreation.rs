@@ -62,14 +62,18 @@ impl<F: FieldHistory> ItemHistory<F> {
         let is_deletion_final = is_causal && policy.deletion == DeletionPolicy::DeleteWins;
         let order = WriteOrder::new(existence);
         match order.resolve_value(&exists, report) {
-            Resolution::Stale {
-                writer,
-                superseding,
-            } if !exists && is_causal => {
-                let edit = superseding.edit;
-                report.add(FailureKind::MissingEdit, &[edit, writer], || {
-                    format!("it is absent, but {edit} created it after every deletion")
+            Resolution::Stale { writer, .. } if !exists && is_causal => {
+                // A creation may lose to any deletion that its author did not know.
+                let mut deletions = existence.list_write_indexes(&false).to_vec();
+                deletions.retain(|&index| {
+                    index == 0 || !report.is_rejected(existence.get_writes()[index].edit)
                 });
+                if let Some(creation) = order.list_unseen_writes(&deletions, report).last() {
+                    let edit = creation.edit;
+                    report.add(FailureKind::MissingEdit, &[edit, writer], || {
+                        format!("it is absent, but {edit} created it after every deletion")
+                    });
+                }
             }
             Resolution::Stale { superseding, .. } if exists && is_deletion_final => {
                 self.report_resurrection(superseding.edit, report);

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::ser::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::{Map, json};
 
 use super::item::{Element, ElementId, Item, Value};
 use crate::id::ItemId;
@@ -10,8 +13,11 @@ use crate::model::text_offset::TextOffset;
 
 /// A user's edit. Its item, indexes and offsets refer to the state that the client returned from its
 /// reads immediately before, with no event in between.
+///
+/// In JSON it is `{KIND: ARGUMENTS}`, like the edits of the other models. The arguments are those of
+/// the change, with `collection`, `item` and `field`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Edit {
     /// The collection of `item`.
     pub collection: String,
@@ -192,5 +198,41 @@ impl Edit {
             change => unreachable!("{change:?} changes no list"),
         }
         list
+    }
+}
+
+/// The JSON of a [`Change`] or an [`Edit`]: one kind with its arguments.
+type TaggedArguments = BTreeMap<String, Map<String, serde_json::Value>>;
+
+impl Serialize for Edit {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let mut tagged =
+            TaggedArguments::deserialize(json!(self.change)).map_err(S::Error::custom)?;
+        for arguments in tagged.values_mut() {
+            arguments.insert("collection".into(), json!(self.collection));
+            arguments.insert("field".into(), json!(self.field));
+            arguments.insert("item".into(), json!(self.item));
+            arguments.sort_keys();
+        }
+        tagged.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Edit {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let mut tagged = TaggedArguments::deserialize(deserializer)?;
+        let mut fields = Map::new();
+        for arguments in tagged.values_mut() {
+            let names = ["collection", "field", "item"].into_iter();
+            fields.extend(names.filter_map(|name| arguments.remove_entry(name)));
+        }
+        fields.insert("change".into(), json!(tagged));
+        Self::deserialize(serde_json::Value::Object(fields)).map_err(D::Error::custom)
     }
 }
