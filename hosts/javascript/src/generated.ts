@@ -63,7 +63,8 @@ export type CheckName =
   | "impossible_acknowledgement"
   | "endless_activity"
   | "resumed_acknowledgement"
-  | "isolation";
+  | "isolation"
+  | "interleaved_text";
 
 /** Whether a connection delivers in order. */
 export type TransportMode =
@@ -123,6 +124,7 @@ export type NoteEditKind =
   | "delete_text"
   | "delete_absent"
   | "readd_tag"
+  | "recreate_item"
   | "repeat_increment"
   | "rewrite_value"
   | "write_edge_case"
@@ -146,6 +148,7 @@ export type RowEditKind =
   | "update_row"
   | "delete_row"
   | "delete_absent"
+  | "recreate_item"
   | "rewrite_value"
   | "write_edge_case"
   | "write_nul";

@@ -72,7 +72,8 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
 
     fn get_contract(&self) -> Contract {
         let mut contract = Contract {
-            edit_kinds: &EditKind::list_model_kinds(M::NAME) - &[syncsim::OptionalEditKind::RecreateItem.into()].into(),
+            edit_kinds: &EditKind::list_model_kinds(M::NAME)
+                - &[syncsim::OptionalEditKind::RecreateItem.into()].into(),
             ..self.design.contract.clone()
         };
         // To a design that ignores the status, an error response is a closed connection.
