@@ -133,6 +133,10 @@ pub struct ContainmentReport {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a message is encoded at once, never stored"
+)]
 pub enum TaskMessage<'a> {
     Frame(HandlerFrame),
     Trace(TraceRecord<'a>),
