@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
 use syncsim::{
-    BackendConfig, ClientId, ConnectionId, Context, EngineError, EngineResult, Event, Node, NodeId,
-    NotebookId, SyncScope,
+    AccessChange, BackendConfig, ClientId, ConnectionId, Context, EngineError, EngineResult, Event,
+    Node, NodeId, NotebookId, SyncScope,
 };
 
 use crate::backoff::Backoff;
@@ -71,6 +71,25 @@ impl<R: Replica> RelayBackend<R> {
 }
 
 impl<R: Replica> Node for RelayBackend<R> {
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        let notebooks = self.memberships.entry(change.client).or_default();
+        notebooks.retain(|&notebook| notebook != change.notebook);
+        notebooks.extend(change.is_member.then_some(change.notebook));
+        let peers = self.peers.iter().filter(|peer| *peer.1 == change.client);
+        for connection in Vec::from_iter(peers.map(|peer| *peer.0)) {
+            let topic = self.get_topic(change.notebook)?;
+            match change.is_member {
+                true => topic.subscribe(context, connection)?,
+                false => topic.unsubscribe(context, connection),
+            }
+        }
+        Ok(())
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         match event {
             Event::ConnectionOpened {
@@ -96,6 +115,10 @@ impl<R: Replica> Node for RelayBackend<R> {
                 let (notebook, message) = postcard::from_bytes(payload)?;
                 let replica_id = self.replica_id;
                 let topic = self.get_topic(notebook)?;
+                // Only members are subscribed.
+                if !topic.subscribers.contains_key(&connection) {
+                    return Ok(());
+                }
                 match message {
                     ClientMessage::Push(updates) => topic.handle_push(context, updates)?,
                     ClientMessage::Fetch(fetch) => {

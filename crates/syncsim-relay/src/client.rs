@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use syncsim::model::Model;
 use syncsim::{
-    Client, ClientConfig, ConnectionId, Context, EditId, EngineError, EngineResult, Event, ItemId,
-    Node, NotebookId,
+    AccessChange, Client, ClientConfig, ConnectionId, Context, EditId, EngineError, EngineResult,
+    Event, ItemId, Node, NotebookId,
 };
 
 use crate::backoff::Backoff;
@@ -72,7 +72,10 @@ impl<R: Replica> RelayClient<R> {
         payload: &[u8],
     ) -> EngineResult<()> {
         let (notebook, message) = postcard::from_bytes(payload)?;
-        let document = self.get_document(notebook)?;
+        // A message may have been on its way when the client left its notebook.
+        let Some(document) = self.documents.get_mut(&notebook) else {
+            return Ok(());
+        };
         match message {
             BackendMessage::Entry(sequence, update) => {
                 document.receive_entry(context, sequence, update)?;
@@ -92,6 +95,22 @@ impl<R: Replica> RelayClient<R> {
 }
 
 impl<R: Replica> Node for RelayClient<R> {
+    /// The records of a notebook that the client leaves stay, and a later grant continues from them.
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        if !change.is_member {
+            self.documents.remove(&change.notebook);
+            return Ok(());
+        }
+        let id = ReplicaId::generate(context);
+        let document = Document::load(context, change.notebook, id)?;
+        self.documents.insert(change.notebook, document);
+        self.push_outboxes(context)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.uplink.handle_event(context, event);
         match event {

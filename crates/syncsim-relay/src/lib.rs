@@ -2,7 +2,8 @@
 //!
 //! An adapter implements [`Replica`] (edit, apply, read, save and load) and runs
 //! `syncsim::define_main!(RelayEngine<MyReplica>)`. The relay adds a durable outbox,
-//! acknowledgements, retries, catch-up and snapshots, and survives every fault.
+//! acknowledgements, retries, catch-up and snapshots, and survives every default fault. It also
+//! survives `grant`, `revoke` and `error_response`, which an adapter's contract may add.
 //!
 //! The backend keeps one log of opaque updates for each notebook. It sends each entry as a message
 //! of its own, and a client applies an entry as soon as it arrives. So whatever the network drops or

@@ -1,8 +1,8 @@
 //! Correct sync engines of different designs. Any failure that syncsim reports for one of them is a
 //! false alarm. None disables a check.
 //!
-//! Each file in `designs` states a contract and configures one of three protocols: `log_sync`,
-//! `record_sync` or `gossip`. All replicate the same `record::Record`, which `models` converts to
+//! Each file in `designs` states a contract and configures one of four protocols: `log_sync`,
+//! `record_sync`, `delta_sync` or `gossip`. All replicate the same `record::Record`, which `models` converts to
 //! notes and rows.
 
 mod background_client;

@@ -8,6 +8,7 @@ mod confinement;
 #[path = "../../../../tests/runner/tests/runner/container_filter.rs"]
 #[expect(dead_code, reason = "the tests of the runner use the rest")]
 mod container_filter;
+mod declared_faults;
 mod engines;
 mod misbehavior;
 #[cfg(target_os = "linux")]

@@ -10,6 +10,7 @@ mod network;
 mod oracles;
 mod plans;
 mod polling;
+mod proxy;
 mod random_keys;
 mod scripted_engine;
 mod settlement;

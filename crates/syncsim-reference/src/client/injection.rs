@@ -99,8 +99,11 @@ impl InjectingClient {
         let Ok(index) = self.client.find_index(update.notebook) else {
             return self.client.handle_message(context, payload);
         };
-        if self.granted_notebooks.remove(&update.notebook) {
-            (self.client.subscriptions[index].replica).skip_to(context, update.head)?;
+        let replica = &mut self.client.subscriptions[index].replica;
+        // Own operations must come back in the log, or the client would push them for ever.
+        if self.granted_notebooks.remove(&update.notebook) && !replica.has_unconfirmed_operations()
+        {
+            replica.skip_to(context, update.head)?;
         }
         match update.content {
             Content::Page(page) if PAGE_BUGS.iter().any(|&bug| self.defects.has_bug(bug)) => {

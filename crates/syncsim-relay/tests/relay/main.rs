@@ -50,7 +50,7 @@ fn a_correct_library_passes_under_every_fault() {
         assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
         coverage.merge(&result.coverage);
     }
-    for fault in FaultKind::ALL {
+    for fault in Table::<NO_BUG>::get_contract().survived_faults {
         assert!(
             coverage.fault_counts.get(&fault.to_string()) > Some(&0),
             "{fault} never fired"

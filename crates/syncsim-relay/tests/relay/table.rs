@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use syncsim::model::rows::{Row, RowEdit, RowModel};
-use syncsim::{Contract, EditKind, EngineError, EngineResult, ItemId};
+use syncsim::{Contract, EditKind, EngineError, EngineResult, FaultKind, ItemId};
 use syncsim_relay::{Replica, ReplicaId};
 
 pub const NO_BUG: u8 = 0;
@@ -42,10 +42,17 @@ impl<const BUG: u8> Replica for Table<BUG> {
     type Model = RowModel;
 
     fn get_contract() -> Contract {
-        Contract {
+        let mut contract = Contract {
             edit_kinds: EditKind::ROW_KINDS.into(),
+            isolates_notebooks: true,
             ..Contract::default()
-        }
+        };
+        (contract.survived_faults).extend([
+            FaultKind::Grant,
+            FaultKind::Revoke,
+            FaultKind::ErrorResponse,
+        ]);
+        contract
     }
 
     fn create(id: ReplicaId) -> EngineResult<Self> {

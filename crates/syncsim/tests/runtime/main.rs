@@ -1,5 +1,6 @@
 //! The async API, on the real simulator.
 
+mod declared_faults;
 mod script;
 mod slow_start;
 mod waiting;

@@ -3,6 +3,8 @@
 
 mod harness;
 
+mod access;
+
 mod acknowledgements;
 
 mod conflicts;

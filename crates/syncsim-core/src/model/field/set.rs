@@ -132,6 +132,7 @@ impl SetHistory {
                 format!("it has {} {count} times", tag())
             }),
             Resolution::Valid => {}
+            Resolution::Stale { .. } if count == 1 && self.shared_tag.may_lack_removal(report) => {}
             Resolution::Unknown => report.add(FailureKind::UnknownValue, &[], || {
                 format!("it has {}, which no edit added to it", tag())
             }),

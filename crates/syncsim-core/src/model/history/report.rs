@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
-use crate::ledger::{Ledger, Requirement};
+use crate::ledger::{Exemption, Ledger, Requirement};
 use crate::result::{Oracle, Violation, Witness};
 
 /// The failure kinds of the built-in models. They do not name the field, so that the shrinker may
@@ -93,6 +93,12 @@ impl<'a> Report<'a> {
 
     pub fn is_rejected(&self, edit: EditId) -> bool {
         self.get_requirement(edit) == Requirement::Rejected
+    }
+
+    /// Returns true if `edit` may have been lost after other clients had seen it.
+    pub fn may_be_retracted(&self, edit: EditId) -> bool {
+        (self.ledger.get_record(edit))
+            .is_some_and(|record| record.exemption == Some(Exemption::BackendRestored))
     }
 
     /// Returns true if the engine's timestamp of `edit` must be later than that of `other`.

@@ -310,6 +310,14 @@ fn must_take_effect<V>(write: &Write<V>, report: &Report<'_>) -> bool {
     !write.is_redundant && report.is_required(write.edit)
 }
 
+impl Register<bool> {
+    /// Returns true if a restore of the backend may have lost a removal. In an observed-remove set that
+    /// uncovers an addition, which later removals do not cancel.
+    pub fn may_lack_removal(&self, report: &Report<'_>) -> bool {
+        (self.writes[1..].iter()).any(|write| !write.value && report.may_be_retracted(write.edit))
+    }
+}
+
 impl Register<String> {
     /// Checks the final value of a register of text.
     pub fn check_text(&self, field: &str, actual: &String, report: &mut Report<'_>) {

@@ -1,0 +1,103 @@
+/**
+ * An engine under access changes, restores of the backend and error responses. Rows are only inserted,
+ * and each request and response has all rows of one notebook.
+ */
+
+import { type BackendNode, type ClientNode, defineEngine, type Row, type RowClient } from "syncsim";
+
+type Options = "transport" | "defect";
+type Rows = [number, Row][];
+
+interface SyncRequest {
+  client: number;
+  notebook: number;
+  rows: Rows;
+}
+
+const POLL_INTERVAL_MILLIS = 20_000;
+
+const decodeJson = (payload: Uint8Array): unknown => JSON.parse(new TextDecoder().decode(payload));
+
+function startBackend(node: BackendNode<Options>): void {
+  node.assertSometimes("restored", node.restoreCount > 0);
+  node.onAccessChange = () => node.assertSometimes("backend told", true);
+  const mergeRows = ({ client, notebook, rows }: SyncRequest): string => {
+    const stored = node.storage.getText(String(notebook)) ?? "[]";
+    if (!node.members.get(notebook)?.includes(client)) return "[]";
+    const merged = JSON.stringify([...new Map([...(JSON.parse(stored) as Rows), ...rows])]);
+    if (merged !== stored) node.storage.put(String(notebook), merged);
+    return merged;
+  };
+  if (node.options.transport === "http") {
+    node.serveHttp(
+      async (request) => new Response(mergeRows((await request.json()) as SyncRequest)),
+    );
+  } else {
+    node.acceptConnections((connection) => {
+      connection.onMessage = (payload) =>
+        connection.send(mergeRows(decodeJson(payload) as SyncRequest));
+    });
+  }
+}
+
+/** Resolves to the backend's rows, or to the status of an error response. */
+async function sendRequest(node: ClientNode<Options>, body: string): Promise<Rows | number> {
+  if (node.options.transport === "http") {
+    const response = await fetch("https://backend/sync", { method: "POST", body });
+    return response.ok ? ((await response.json()) as Rows) : response.status;
+  }
+  return new Promise((resolve, reject) => {
+    const connection = node.connect("backend");
+    connection.onOpen = () => connection.send(body);
+    connection.onErrorResponse = resolve;
+    connection.onClose = (reason) => reject(new Error(reason));
+    connection.onMessage = (payload) => {
+      resolve(decodeJson(payload) as Rows);
+      connection.close();
+    };
+  });
+}
+
+function startClient(node: ClientNode<Options>): RowClient {
+  const notebooks = new Map(node.notebooks.map((id) => [id, new Map<number, Row>()]));
+
+  async function syncNotebook(notebook: number, rows: Map<number, Row>): Promise<void> {
+    const body = JSON.stringify({ client: node.id, notebook, rows: [...rows] });
+    const response = await sendRequest(node, body).catch((): Rows => []);
+    if (typeof response === "number") node.assertSometimes(`status ${response}`, true);
+    else for (const [id, row] of response) rows.set(id, row);
+  }
+
+  setInterval(() => {
+    for (const [notebook, rows] of notebooks) void syncNotebook(notebook, rows);
+  }, POLL_INTERVAL_MILLIS);
+
+  return {
+    applyEdit(notebook, edit) {
+      if (edit.kind === "insert_row")
+        notebooks.get(notebook)?.set(edit.row, { columns: edit.columns });
+    },
+    changeAccess({ notebook, isMember }) {
+      if (!isMember) notebooks.delete(notebook);
+      else if (node.options.defect !== "ignores_grants") notebooks.set(notebook, new Map());
+    },
+    listItems: (notebook) => notebooks.get(notebook)?.keys() ?? [],
+    readItem: (notebook, row) => notebooks.get(notebook)?.get(row),
+  };
+}
+
+export default defineEngine({
+  name: "declared-faults",
+  model: "rows",
+  contract: {
+    editKinds: ["insert_row"],
+    acknowledgementLevels: [],
+    survivedFaults: ["offline", "grant", "revoke", "backend_restore", "error_response"],
+    restorePolicy: "reupload",
+    isolatesNotebooks: true,
+    maxConvergenceTime: "2m",
+  },
+  options: { transport: "http", defect: "" },
+  startClient,
+  startBackend,
+});
