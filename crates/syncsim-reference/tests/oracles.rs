@@ -37,11 +37,11 @@ fn get_failed_oracle(engine: &ReferenceEngine, plan: &Plan) -> Option<Oracle> {
 
 fn get_expected_oracle(bug: Bug) -> Oracle {
     match bug {
-        Bug::BackendAckBeforeWrite | Bug::RetryAfterClose => Oracle::EngineError,
-        Bug::RetryLoop => Oracle::Settlement,
-        Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill | Bug::RestoreNotReuploaded => {
-            Oracle::Convergence
+        Bug::BackendAckBeforeWrite | Bug::RestoreNotReuploaded | Bug::RetryAfterClose => {
+            Oracle::EngineError
         }
+        Bug::RetryLoop => Oracle::Settlement,
+        Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
         | Bug::CursorPassesOpenCommit
         | Bug::UpgradeSkipsBackfill

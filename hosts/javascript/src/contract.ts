@@ -110,7 +110,7 @@ export interface Contract<EditKind extends string = string> {
 
 /** Returns every fault kind except `excludedFaults`, for `Contract.survivedFaults`. */
 export function excludeFaults(...excludedFaults: FaultKind[]): FaultKind[] {
-  const unknownFault = excludedFaults.find((fault) => !ALL_FAULTS.includes(fault));
+  const unknownFault = excludedFaults.find((fault) => !ALL_FAULTS.some((known) => known === fault));
   if (unknownFault !== undefined) {
     throw new RangeError(
       `unknown fault "${unknownFault}", expected one of ${ALL_FAULTS.join(", ")}`,

@@ -5,6 +5,7 @@
 //! encoding that hides them leaves the check untested.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::id::{ClientId, EditId, NotebookId};
 use crate::ledger::Ledger;
@@ -44,6 +45,17 @@ fn list_suffixes(bytes: &[u8]) -> impl Iterator<Item = Suffix> {
     })
 }
 
+/// Returns true if quotes or a length prefix show that `range` of `bytes` is a whole string.
+fn is_delimited(bytes: &[u8], range: Range<usize>) -> bool {
+    const MESSAGE_PACK_STRING_TAG: u8 = 0xa0;
+    let length = range.len() as u8;
+    match bytes[..range.start].last() {
+        Some(b'"') => bytes.get(range.end) == Some(&b'"'),
+        Some(&prefix) => prefix == length || prefix == MESSAGE_PACK_STRING_TAG | length,
+        None => false,
+    }
+}
+
 /// The state against which a delivery is judged.
 #[derive(Clone, Copy)]
 pub(crate) struct Delivery<'a> {
@@ -58,7 +70,7 @@ pub(crate) struct IsolationOracle {
     partial_members: BTreeMap<ClientId, Vec<NotebookId>>,
     /// By the ID of the edit that first wrote them.
     values: Vec<Vec<Box<[u8]>>>,
-    /// The values of other authors that were found in deliveries.
+    /// The values that were found in deliveries.
     pub found_value_count: u64,
     /// The first one. It is reported after the oracles that judge the final state.
     pub violation: Option<Box<Violation>>,
@@ -96,11 +108,7 @@ impl IsolationOracle {
 
     /// Judges `bytes`, which a client has received.
     pub fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
-        if bytes.len() < MIN_VALUE_BYTES
-            || self.violation.is_some()
-            || !self.partial_members.contains_key(&delivery.receiver)
-                && !delivery.memberships.has_exclusion(delivery.receiver)
-        {
+        if bytes.len() < MIN_VALUE_BYTES || !self.needs_search(delivery) {
             return;
         }
         for Suffix { edit, end, .. } in list_suffixes(bytes) {
@@ -109,11 +117,25 @@ impl IsolationOracle {
                 continue;
             };
             self.found_value_count += 1;
-            if !self.is_readable(delivery, edit) && !self.is_ambiguous(delivery, value) {
+            if !self.is_readable(delivery, edit)
+                && (is_delimited(bytes, end - value.len()..end)
+                    || !self.is_ambiguous(delivery, value))
+            {
                 self.violation = Some(create_violation(delivery, edit, value));
                 return;
             }
         }
+    }
+
+    /// A member of every notebook may read any value. Its deliveries are searched only until one shows
+    /// that the encoding reveals values, and only once some client has been no member.
+    fn needs_search(&self, delivery: Delivery<'_>) -> bool {
+        let has_outsider = !self.partial_members.is_empty() || delivery.memberships.has_changed();
+        has_outsider
+            && self.violation.is_none()
+            && (self.found_value_count == 0
+                || self.partial_members.contains_key(&delivery.receiver)
+                || delivery.memberships.has_exclusion(delivery.receiver))
     }
 
     /// Returns true if the receiver made `edit`, or has been a member of its notebook since.
@@ -163,4 +185,74 @@ fn create_violation(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<V
     };
     violation.details.push(record.describe_history());
     violation
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::index::ProcessIndex;
+    use crate::ledger::{EditRecord, Requirement};
+
+    const RECEIVER: ClientId = ClientId(1);
+
+    /// The edits 1, 45 and 678 are in the receiver's notebook, and 12, 67 and 90 are not.
+    fn is_reported(bytes: &[u8]) -> bool {
+        let mut oracle = IsolationOracle {
+            partial_members: [(RECEIVER, vec![NotebookId(0)])].into(),
+            values: Vec::new(),
+            found_value_count: 0,
+            violation: None,
+        };
+        let mut ledger = Ledger::default();
+        for (id, notebook) in [(1, 0), (12, 1), (45, 0), (67, 1), (90, 1), (678, 0)] {
+            ledger.insert_record(EditRecord {
+                id: EditId(id),
+                client: ClientId(0),
+                process: ProcessIndex::default(),
+                notebook: NotebookId(notebook),
+                time: VirtualTime(0),
+                wall_clock_micros: 0,
+                is_queued: false,
+                start_count: 1,
+                disk_replacement_count: 0,
+                acknowledged_local_at: None,
+                acknowledged_backend_at: None,
+                rejected_at: None,
+                requirement: Requirement::Required,
+                exemption: None,
+                replica_generation: 0,
+            });
+            oracle.record_edit(
+                EditId(id),
+                format!(r#"{{"title":"title-{id}"}}"#).as_bytes(),
+            );
+        }
+        let delivery = Delivery {
+            receiver: RECEIVER,
+            time: VirtualTime(0),
+            ledger: &ledger,
+            memberships: &Memberships::default(),
+        };
+        oracle.check_delivery(delivery, bytes);
+        oracle.violation.is_some()
+    }
+
+    #[test]
+    fn only_bytes_that_no_readable_value_explains_are_reported() {
+        for (bytes, expected) in [
+            (&b"..title-90.."[..], true),
+            (b"\"title-12\"", true),
+            (b"\x08title-12\x00", true),
+            (b"\xa8title-67", true),
+            (b"\"title-45\"", false),
+            (b"other-90", false),
+            // `title-1`, followed by a byte that is a digit.
+            (b"\x07title-12", false),
+            // The start of `title-678`.
+            (b"\"title-67", false),
+            (b"\x09title-67\r\n", false),
+        ] {
+            assert_eq!(is_reported(bytes), expected, "{}", bytes.escape_ascii());
+        }
+    }
 }

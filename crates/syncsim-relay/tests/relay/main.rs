@@ -6,7 +6,7 @@ mod table;
 
 use std::collections::BTreeSet;
 
-use syncsim::{Engine, EngineOptions, FaultKind, Seed};
+use syncsim::{Engine, EngineOptions, Seed};
 use syncsim_core::result::{Coverage, ExecutionResult, Oracle, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
