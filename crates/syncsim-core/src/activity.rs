@@ -39,6 +39,7 @@ struct WriteCounts {
 }
 
 /// One start of a process.
+#[derive(Clone)]
 pub(crate) struct ProcessStart {
     pub process: ProcessIndex,
     pub started_at: VirtualTime,
@@ -136,6 +137,25 @@ impl ActivityLog {
         });
     }
 
+    /// Ends the latest start of `process` and begins another, which has the memory of the first.
+    pub fn record_logical_start(&mut self, process: ProcessIndex, now: VirtualTime) {
+        self.message_counts[process].received = self.edit_count;
+        let starts = &mut self.devices[self.table.get_device(process)].starts;
+        let start = starts.iter_mut().rfind(|start| start.process == process);
+        let start = start.expect("a running process has started");
+        let continuation = ProcessStart {
+            has_lost_writes: false,
+            ..start.clone()
+        };
+        start.stopped_at = Some(now);
+        starts.push(continuation);
+    }
+
+    /// Records that `process` has received a notification from another process of its device.
+    pub fn record_notification(&mut self, process: ProcessIndex) {
+        self.message_counts[process].received = self.edit_count;
+    }
+
     pub fn record_loading(&mut self, process: ProcessIndex, is_loading: bool, now: VirtualTime) {
         let starts = &mut self.devices[self.table.get_device(process)].starts;
         if let Some(start) = starts.iter_mut().rfind(|start| start.process == process) {
@@ -176,7 +196,8 @@ impl ActivityLog {
         counts.synced = counts.stored;
     }
 
-    fn record_lost_writes(&mut self, process: ProcessIndex) {
+    /// Records that the disk may lack something that the processes so far have written.
+    pub fn record_lost_writes(&mut self, process: ProcessIndex) {
         if let Some(start) = self.devices[self.table.get_device(process)]
             .starts
             .last_mut()
@@ -215,7 +236,8 @@ impl ActivityLog {
         self.latest_writes[0] = (device, self.edit_count);
     }
 
-    /// Records that the simulator delays the timers of `process` until `end`, to repeat a read.
+    /// Records that the device of `process` may make no progress until `end`: because the simulator
+    /// repeats a read, a process is frozen, or a storage call has failed.
     pub fn record_timer_delay(
         &mut self,
         process: ProcessIndex,
@@ -281,6 +303,10 @@ impl ActivityLog {
 
 /// Queries.
 impl ActivityLog {
+    pub fn get_table(&self) -> &ProcessTable {
+        &self.table
+    }
+
     pub fn get_edit_count(&self) -> u32 {
         self.edit_count
     }

@@ -43,12 +43,13 @@ impl ProcessTable {
         let mut device_processes: IndexedVec<_, _> = devices.iter().map(|_| Vec::new()).collect();
         let highest_number = devices.iter().map(|device| device.node.to_number()).max();
         let mut node_processes = vec![Vec::new(); highest_number.unwrap_or(0) as usize + 1];
-        let create_row = |(index, plan): (usize, ProcessPlan)| {
+        let create_row = |(index, mut plan): (usize, ProcessPlan)| {
             let process = ProcessIndex::from_usize(index);
             let node = devices[plan.device.to_usize()].node;
             let earlier_processes = &mut node_processes[node.to_number() as usize];
             let ordinal = earlier_processes.len() as u32;
             earlier_processes.push(process);
+            plan.starts_closed &= !device_processes[plan.device].is_empty();
             device_processes[plan.device].push(process);
             ProcessRow {
                 plan,
@@ -100,5 +101,24 @@ impl ProcessTable {
     #[inline]
     pub fn get_device(&self, process: ProcessIndex) -> DeviceIndex {
         self.rows[process].plan.device
+    }
+}
+
+/// Names.
+impl ProcessTable {
+    /// Returns the name of `process`, unless it is empty or its node has no other process.
+    pub fn find_process_name(&self, process: ProcessIndex) -> Option<&str> {
+        let row = &self.rows[process];
+        let is_ambiguous = self.list_node_processes(row.node).len() > 1;
+        (is_ambiguous && !row.plan.name.is_empty()).then_some(&row.plan.name)
+    }
+
+    /// Returns, for example, `client 3` or `client 3 (tab-2)`.
+    pub fn describe_process(&self, process: ProcessIndex) -> String {
+        let node = self.rows[process].node;
+        match self.find_process_name(process) {
+            Some(name) => format!("{node} ({name})"),
+            None => node.to_string(),
+        }
     }
 }

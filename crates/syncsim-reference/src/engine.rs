@@ -42,6 +42,7 @@ impl Engine for ReferenceEngine {
             isolates_notebooks: true,
             services: list_services(),
             previous_versions: list_previous_versions(),
+            exits_on_storage_error: true,
             ..Contract::default()
         }
     }

@@ -1,5 +1,7 @@
 //! Crash-safe storage: an append-only file of checksummed records, the first of which is a snapshot
 //! once the file has been compacted.
+//!
+//! After any storage error the process exits, and its next start recovers from the file.
 
 use serde::Serialize;
 use syncsim::{Context, EngineResult, FileId, NotebookId, SyncId, SyncScope};
@@ -27,11 +29,14 @@ pub struct LogFile {
 
 impl LogFile {
     /// Opens or creates the file of `notebook`, and makes its intact records durable.
-    pub fn open(context: &mut Context<'_>, notebook: NotebookId) -> Self {
-        let name = format!("notebook-{}.v1.log", notebook.0);
+    pub fn open(context: &mut Context<'_>, notebook: NotebookId) -> EngineResult<Self> {
+        let name = format_file_name(notebook);
         let is_recovered = context.find_file(&name).is_some();
         let file = context.open_file(&name);
-        let content = context.read_file(file);
+        let content = match is_recovered {
+            true => context.try_read_file(file)?,
+            false => &[],
+        };
         let mut record_lengths = split_records(content)
             .take_while(|&(checksum, payload)| xxh3_64(payload) == checksum)
             .map(|(_, payload)| HEADER_BYTES + payload.len());
@@ -48,12 +53,40 @@ impl LogFile {
         if is_recovered {
             context.sync_blocking(SyncScope::File(file));
         }
-        Self {
+        Ok(Self {
             name,
             file,
             length,
             first_record_length,
+        })
+    }
+
+    /// Deletes the file of `notebook`.
+    pub fn delete(context: &mut Context<'_>, notebook: NotebookId) {
+        context.delete_file(&format_file_name(notebook));
+    }
+
+    /// Returns false if another process of the device has changed the file.
+    #[inline]
+    pub fn is_current(&self, context: &Context<'_>) -> bool {
+        // A file that has been replaced reads as empty.
+        context.read_file(self.file).len() == self.length
+            && (self.length > 0 || context.find_file(&self.name) == Some(self.file))
+    }
+
+    /// Adopts the changes of other processes. Returns true if they have only appended records.
+    pub fn follow_changes(&mut self, context: &mut Context<'_>) -> EngineResult<bool> {
+        let file = context.open_file(&self.name);
+        let content = context.try_read_file(file)?;
+        let is_extended = file == self.file && content.len() >= self.length;
+        if !is_extended {
+            self.first_record_length = split_records(content)
+                .next()
+                .map_or(0, |(_, payload)| HEADER_BYTES + payload.len());
         }
+        self.file = file;
+        self.length = content.len();
+        Ok(is_extended)
     }
 
     /// The record is durable once a later sync completes.
@@ -63,7 +96,7 @@ impl LogFile {
         record: &impl Serialize,
     ) -> EngineResult<()> {
         let bytes = encode_record(record, 0)?;
-        context.append_file(self.file, &bytes);
+        context.try_append_file(self.file, &bytes)?;
         self.length += bytes.len();
         Ok(())
     }
@@ -115,6 +148,10 @@ impl LogFile {
     pub fn get_name(&self) -> &str {
         &self.name
     }
+}
+
+fn format_file_name(notebook: NotebookId) -> String {
+    format!("notebook-{}.v1.log", notebook.0)
 }
 
 fn encode_record(record: &impl Serialize, expected_bytes: usize) -> EngineResult<Vec<u8>> {

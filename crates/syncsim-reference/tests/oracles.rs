@@ -40,7 +40,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::BackendAckBeforeWrite | Bug::RestoreNotReuploaded | Bug::RetryAfterClose => {
             Oracle::EngineError
         }
-        Bug::RetryLoop => Oracle::Settlement,
+        Bug::RetryLoop | Bug::TabsShareSequence => Oracle::Settlement,
         Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
         | Bug::CursorPassesOpenCommit
@@ -53,6 +53,8 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::CompactionDeletesSnapshot
         | Bug::LateSnapshotDropsEdit
         | Bug::LongInsertionDropped
+        | Bug::ReadErrorOverwrites
+        | Bug::WriteErrorAcknowledged
         | Bug::Utf16Index => Oracle::Durability,
         Bug::DuplicateApplied | Bug::EchoResurrectsNote | Bug::MoveCycle => Oracle::Model,
         Bug::BatchAcknowledgedOnce => Oracle::Acknowledgement,

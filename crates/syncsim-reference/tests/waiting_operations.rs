@@ -54,7 +54,12 @@ impl Engine for WaitingEngine {
     }
 
     fn get_contract(&self) -> Contract {
-        self.0.get_contract()
+        let mut contract = self.0.get_contract();
+        // Another tab could make the offsets of a waiting edit invalid.
+        if self.1 == Design::SlowEdit {
+            contract.survived_faults.remove(&syncsim::FaultKind::Tab);
+        }
+        contract
     }
 
     fn start_client(
@@ -133,6 +138,17 @@ impl WaitingClient {
 }
 
 impl Node for WaitingClient {
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: syncsim::DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        if event == syncsim::DeviceEvent::StorageEvicted {
+            self.deferred_edit = None;
+        }
+        self.inner.handle_device_event(context, event)
+    }
+
     fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,
@@ -170,8 +186,9 @@ impl Node for WaitingClient {
             Event::Timer {
                 name: "slow_edit", ..
             } => {
-                let (notebook, id, edit) = self.deferred_edit.take().unwrap();
-                self.inner.apply_edit(context, notebook, id, &edit)?;
+                if let Some((notebook, id, edit)) = self.deferred_edit.take() {
+                    self.inner.apply_edit(context, notebook, id, &edit)?;
+                }
                 context.complete_operation();
             }
             Event::ConnectionClosed { .. } => {

@@ -11,10 +11,12 @@ use syncsim_core::trace::{TraceEvent, TraceRecord};
 const TRACE_LINE_VERSION: u32 = 1;
 
 #[derive(Serialize)]
-struct TraceJsonLine {
+struct TraceJsonLine<'a> {
     event_index: u64,
     time_micros: u64,
     node: Option<NodeId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    process: Option<&'a str>,
     event: String,
     #[serde(flatten)]
     fields: Map<String, Value>,
@@ -25,7 +27,10 @@ pub fn write_trace_json(record: &TraceRecord<'_>, mut writer: impl Write) -> io:
     let mut event = record.event.clone();
     // As an array of numbers, a payload would be three times as long and slow to convert.
     let payload = match &mut event {
-        TraceEvent::MessageSent { payload, .. } | TraceEvent::MessageDelivered { payload, .. } => {
+        TraceEvent::MessageSent { payload, .. }
+        | TraceEvent::MessageDelivered { payload, .. }
+        | TraceEvent::NotificationSent { payload }
+        | TraceEvent::NotificationDelivered { payload } => {
             Some(std::mem::replace(payload, Cow::Borrowed(&[])))
         }
         _ => None,
@@ -51,6 +56,7 @@ pub fn write_trace_json(record: &TraceRecord<'_>, mut writer: impl Write) -> io:
         event_index: record.event_index,
         time_micros: record.time.0,
         node: record.node,
+        process: record.process.as_deref(),
         event: name,
         fields,
         version: TRACE_LINE_VERSION,

@@ -39,7 +39,10 @@ impl Display for TraceLine<'_> {
             .node
             .map_or_else(|| "-".to_owned(), |node| node.to_string());
         let time = format_timestamp(record.time.0);
-        let prefix = format_args!("{:>7} {time:>16} {node:<10} ", record.event_index);
+        let process = (record.process.as_deref()).map_or_else(String::new, |name| {
+            format!("[{}] ", escape_control_characters(name))
+        });
+        let prefix = format_args!("{:>7} {time:>16} {node:<10} {process}", record.event_index);
         if let TraceEvent::Log { message } = &record.event
             && message.contains('\n')
         {
@@ -101,6 +104,23 @@ impl EventText<'_> {
             TraceEvent::PartitionChanged {
                 is_partitioned: false,
             } => formatter.write_str("partition ended"),
+            TraceEvent::StorageFailed { operation, error } => {
+                write!(formatter, "{} failed: {}", escape(operation), escape(error))
+            }
+            TraceEvent::UnsyncedWritesDropped => formatter.write_str("unsynced writes dropped"),
+            TraceEvent::Exited => formatter.write_str("exited"),
+            TraceEvent::Evicted => formatter.write_str("storage evicted"),
+            TraceEvent::Closed => formatter.write_str("tab closed"),
+            TraceEvent::Frozen => formatter.write_str("tab frozen"),
+            TraceEvent::Unfrozen => formatter.write_str("tab resumed"),
+            TraceEvent::NotificationSent { payload } => write!(
+                formatter,
+                "notified the other processes, {}",
+                preview(payload)
+            ),
+            TraceEvent::NotificationDelivered { payload } => {
+                write!(formatter, "received a notification, {}", preview(payload))
+            }
             TraceEvent::Suspended => formatter.write_str("suspended"),
             TraceEvent::Resumed => formatter.write_str("resumed"),
             TraceEvent::ConnectivityChanged { is_online: true } => formatter.write_str("online"),
@@ -334,6 +354,7 @@ mod tests {
         let message = "Outbox {\r\n  length: 2\x1b\n}\n".into();
         let line = TraceLine {
             record: &TraceRecord {
+                process: None,
                 event_index: 7,
                 time: VirtualTime(0),
                 node: Some(NodeId::Backend),

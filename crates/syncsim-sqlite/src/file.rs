@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use libsqlite3_sys::{
-    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSTAT, SQLITE_IOERR_FSYNC,
-    SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_SHORT_READ, SQLITE_IOERR_TRUNCATE,
-    SQLITE_IOERR_WRITE,
+    SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_FULL, SQLITE_IOERR, SQLITE_IOERR_DELETE,
+    SQLITE_IOERR_DIR_FSYNC, SQLITE_IOERR_FSTAT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_LOCK,
+    SQLITE_IOERR_READ, SQLITE_IOERR_SHORT_READ, SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE,
 };
 use syncsim::ambient::{try_get_node_local, try_with_context};
-use syncsim::file_system::{Access, FileHandle, StorageResult};
-use syncsim::{Context, FileId, SyncScope};
+use syncsim::file_system::{Access, FileHandle, StorageError, StorageResult};
+use syncsim::{Context, FileId, NodeId, SyncScope};
 
 use crate::lock::{FileLock, LockLevel};
 use crate::shared_memory::SharedMemory;
@@ -25,12 +25,15 @@ pub fn access_node<T>(function: impl FnOnce(&mut Context<'_>) -> T) -> VfsResult
     try_with_context(function).ok_or(SQLITE_IOERR)
 }
 
-/// Like [`access_node`], and turns any error of `function` into `error_code`.
+/// Like [`access_node`], and turns an error of `function` into the code of SQLite's Unix VFS.
 fn call_storage<T>(
     error_code: i32,
     function: impl FnOnce(&mut Context<'_>) -> StorageResult<T>,
 ) -> VfsResult<T> {
-    access_node(function)?.map_err(|_| error_code)
+    access_node(function)?.map_err(|error| match error {
+        StorageError::NoSpace if error_code == SQLITE_IOERR_WRITE => SQLITE_FULL,
+        _ => error_code,
+    })
 }
 
 /// What the handles of one file share.
@@ -40,12 +43,14 @@ pub struct SharedFile {
     memory: RefCell<Weak<SharedMemory>>,
 }
 
-/// The open files of one start of a node.
-#[derive(Default)]
-struct FileTable {
-    files: RefCell<BTreeMap<FileId, Weak<SharedFile>>>,
-    opened_count: Cell<u64>,
+thread_local! {
+    /// The files that are open in any process, by node, index of the device and file.
+    static SHARED_FILES: RefCell<BTreeMap<(NodeId, u32, FileId), Weak<SharedFile>>> = const { RefCell::new(BTreeMap::new()) };
 }
+
+/// The number of files that one start of a process has opened.
+#[derive(Default)]
+struct OpenedCount(Cell<u64>);
 
 pub struct OpenFile {
     pub handle: FileHandle,
@@ -65,17 +70,22 @@ pub struct OpenOptions {
 impl OpenFile {
     /// Without a `name` it opens an empty temporary file.
     pub fn open(name: Option<&str>, options: OpenOptions) -> VfsResult<Self> {
-        let table = try_get_node_local::<FileTable>().ok_or(SQLITE_CANTOPEN)?;
-        let number = table.opened_count.replace(table.opened_count.get() + 1);
-        let path = name.map_or_else(|| format!("sqlite-{number}.tmp"), String::from);
-        let file = access_node(|context| {
+        let count = try_get_node_local::<OpenedCount>().ok_or(SQLITE_CANTOPEN)?;
+        let number = count.0.replace(count.0.get() + 1);
+        let (node, process) =
+            access_node(|context| (context.get_node_id(), context.get_process_plan().clone()))?;
+        let path = name.map_or_else(
+            || format!("sqlite-{}{number}.tmp", process.name),
+            String::from,
+        );
+        let file = call_storage(SQLITE_CANTOPEN, |context| {
             if name.is_none() {
                 // A crash may have left one behind.
-                context.delete_file(&path);
+                context.try_delete_file(&path)?;
             }
             match options.may_create {
-                true => Some(context.open_file(&path)),
-                false => context.find_file(&path),
+                true => context.try_open_file(&path).map(Some),
+                false => Ok(context.find_file(&path)),
             }
         })?;
         let file = file.ok_or(SQLITE_CANTOPEN)?;
@@ -84,11 +94,13 @@ impl OpenFile {
             false => Access::Read,
         };
         let handle = call_storage(SQLITE_CANTOPEN, |context| context.open_handle(file, access))?;
-        let mut files = table.files.borrow_mut();
-        files.retain(|_, shared| shared.strong_count() > 0);
+        let shared = SHARED_FILES.with_borrow_mut(|files| {
+            files.retain(|_, shared| shared.strong_count() > 0);
+            upgrade_or_create(files.entry((node, process.device.0, file)).or_default())
+        });
         Ok(Self {
             handle,
-            shared: upgrade_or_create(files.entry(file).or_default()),
+            shared,
             memory: None,
             name_to_delete: options.should_delete_on_close.then_some(path),
             is_writable: options.is_writable,
@@ -158,6 +170,10 @@ impl OpenFile {
     pub fn unmap_memory(&mut self) {
         if let Some(memory) = self.memory.take() {
             memory.locks.remove_handle(self.handle);
+            // A crash undoes the writes that follow it in its handler, which the index may describe.
+            if access_node(|_| ()).is_err() {
+                memory.invalidate_header();
+            }
         }
     }
 }
@@ -168,18 +184,19 @@ impl Drop for OpenFile {
         self.shared.lock.release(self.handle, LockLevel::Unlocked);
         try_with_context(|context| context.close_handle(self.handle));
         if let Some(name) = &self.name_to_delete {
-            try_with_context(|context| context.delete_file(name));
+            try_with_context(|context| context.try_delete_file(name));
         }
     }
 }
 
 pub fn delete_file(name: &str, should_sync_directory: bool) -> VfsResult<()> {
-    access_node(|context| {
-        context.delete_file(name);
-        if should_sync_directory {
-            context.sync_blocking(SyncScope::Directory);
-        }
-    })
+    call_storage(SQLITE_IOERR_DELETE, |context| context.try_delete_file(name))?;
+    if should_sync_directory {
+        call_storage(SQLITE_IOERR_DIR_FSYNC, |context| {
+            context.try_sync_blocking(SyncScope::Directory)
+        })?;
+    }
+    Ok(())
 }
 
 /// An empty file counts as missing, as in SQLite's Unix VFS.

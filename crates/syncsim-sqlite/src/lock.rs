@@ -1,4 +1,4 @@
-//! Locks between the connections of one node. A crash releases all of them.
+//! Locks between the connections of one device. A crash releases those of its process.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

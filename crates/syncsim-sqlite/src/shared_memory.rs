@@ -12,7 +12,19 @@ pub struct SharedMemory {
     pub locks: SlotLocks,
 }
 
+/// The two copies of the index's header take 96 bytes.
+const HEADER_WORD_COUNT: usize = 12;
+
 impl SharedMemory {
+    /// Makes the connections of the other processes rebuild the index from the WAL.
+    pub fn invalidate_header(&self) {
+        if let Some(region) = self.regions.borrow().first() {
+            region[..HEADER_WORD_COUNT]
+                .iter()
+                .for_each(|word| word.set(0));
+        }
+    }
+
     /// Returns the address of a region, which is valid until `self` is dropped. A missing region is
     /// created with zeros if `should_extend` is set, and is null otherwise.
     pub fn map_region(&self, index: usize, size_bytes: usize, should_extend: bool) -> *mut u8 {

@@ -38,6 +38,11 @@ impl Client {
             outbox_changed: Rc::default(),
         };
         runtime::spawn_checked(client.clone().run_sync_loop(notebooks));
+        // SQLite would go on writing to the removed files.
+        runtime::spawn(async {
+            runtime::device::wait_for_eviction().await;
+            runtime::with_context(|context| context.exit_process());
+        });
         client
     }
 
@@ -48,8 +53,7 @@ impl Client {
             let (edits, mutations) = self.read_outbox()?;
             let request = SyncRequest {
                 notebooks: notebooks.clone(),
-                version: (self.database)
-                    .pragma_query_value(None, "user_version", |row| row.get(0))?,
+                version: self.read_version()?,
                 mutations,
             };
             let payload = serde_json::to_vec(&request)?;
@@ -68,6 +72,10 @@ impl Client {
                 }
             }
         }
+    }
+
+    fn read_version(&self) -> EngineResult<i64> {
+        Ok((self.database).pragma_query_value(None, "user_version", |row| row.get(0))?)
     }
 
     fn read_outbox(&self) -> EngineResult<(Vec<EditId>, Vec<Mutation>)> {
@@ -97,11 +105,11 @@ impl Client {
             } else {
                 runtime::reject_edit(edit);
             }
-            execute_statement(
-                &transaction,
-                "DELETE FROM outbox WHERE position = (SELECT min(position) FROM outbox)",
-                [],
-            )?;
+            execute_statement(&transaction, "DELETE FROM outbox WHERE edit = ?", [edit.0])?;
+        }
+        // Another process of the device may have applied a later response.
+        if response.version < self.read_version()? {
+            return Ok(transaction.commit()?);
         }
         for change in &response.changes {
             execute_statement(

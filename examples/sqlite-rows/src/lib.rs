@@ -20,6 +20,7 @@ use syncsim::model::rows::RowModel;
 use syncsim::runtime::AsyncEngine;
 use syncsim::{
     BackendConfig, ClientConfig, Contract, EditKind, EngineError, EngineOptions, EngineResult,
+    FaultKind,
 };
 
 /// After a process crash, SQLite recovers commits from the page cache without syncing them, and a
@@ -75,6 +76,11 @@ impl AsyncEngine for SqliteRows {
         Contract {
             edit_kinds: EditKind::ROW_KINDS.into(),
             rejects_edits: true,
+            // Every error of SQLite ends the process, whose next start recovers the database.
+            exits_on_storage_error: true,
+            survived_faults: (FaultKind::ALL.into_iter())
+                .chain([FaultKind::StorageError, FaultKind::Eviction, FaultKind::Tab])
+                .collect(),
             ..Contract::default()
         }
     }

@@ -100,6 +100,11 @@ export interface Contract<EditKind extends string = string> {
    * it had acknowledged `local`. The default is false.
    */
   resumesAcknowledgements?: boolean;
+  /**
+   * Whether a process may exit after a storage error or an eviction. It is then restarted. The
+   * default is false.
+   */
+  exitsOnStorageError?: boolean;
   /** Which edits survive the fault `backend_restore`. The default is `reupload`. */
   restorePolicy?: RestorePolicy;
   /** Whether a client receives values only from notebooks that it may read. The default is false. */

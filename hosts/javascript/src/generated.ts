@@ -46,7 +46,10 @@ export type FaultKind =
   | "backend_restore"
   | "error_response"
   | "upgrade"
-  | "service_crash";
+  | "service_crash"
+  | "storage_error"
+  | "eviction"
+  | "tab";
 
 /** `local`: the edit survives a crash of its device. `backend`: it survives the device's loss. */
 export type AcknowledgementLevel =

@@ -53,14 +53,20 @@ impl CallTarget<'_> {
     fn run_call(self, context: &mut Context<'_>, call: Call) -> StorageResult<Value> {
         let handles = self.handles;
         Ok(match call {
-            Call::GetValue { key } => json!(context.get_value(key.as_bytes()).map(borrow_bytes)),
-            Call::ScanValues { prefix } => (context.scan_prefix(prefix.as_bytes()))
+            Call::GetValue { key } => {
+                json!(context.try_get_value(key.as_bytes())?.map(borrow_bytes))
+            }
+            Call::ScanValues { prefix } => (context.try_scan_prefix(prefix.as_bytes())?)
                 .map(|(key, value)| json!([String::from_utf8_lossy(key), borrow_bytes(value)]))
                 .collect(),
+            Call::WriteBatch { entries } => {
+                context.try_write_batch(&borrow_batch(&entries))?.into()
+            }
             Call::ListFiles {} => json!(context.list_files()),
             Call::ReadFile { name } => {
                 let file = context.find_file(&name);
-                json!(file.map(|file| borrow_bytes(context.read_file(file))))
+                let content = file.map(|file| context.try_read_file(file)).transpose()?;
+                json!(content.map(borrow_bytes))
             }
             Call::CreateDirectory { path } => context.create_directory(&path)?.into(),
             Call::RemoveDirectory { path } => context.remove_directory(&path)?.into(),
@@ -135,4 +141,12 @@ impl CallTarget<'_> {
 
 fn borrow_bytes(bytes: &[u8]) -> Bytes<'_> {
     Bytes(bytes.into())
+}
+
+pub fn borrow_batch<'a>(
+    entries: &'a [(String, Option<Bytes<'_>>)],
+) -> Vec<(&'a [u8], Option<&'a [u8]>)> {
+    (entries.iter())
+        .map(|(key, value)| (key.as_bytes(), value.as_ref().map(|value| &*value.0)))
+        .collect()
 }

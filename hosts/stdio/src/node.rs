@@ -7,13 +7,13 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
-    AccessChange, Client, ConnectionId, Context, EngineResult, ErrorResponse, Event, Node, SyncId,
-    SyncScope, TimerId,
+    AccessChange, Client, ConnectionId, Context, DeviceEvent, EngineResult, ErrorResponse, Event,
+    Node, SyncId, SyncScope, TimerId,
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 
-use crate::calls::{CallTarget, HandleTable};
+use crate::calls::{CallTarget, HandleTable, borrow_batch};
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
 use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result};
@@ -153,7 +153,7 @@ impl ChildNode {
             }
             Effect::CloseStream { stream } => self.streams.end(context, stream, Ending::Close),
             Effect::ResetStream { stream } => self.streams.reset(context, stream),
-            Effect::WriteBatch { entries } => write_batch(context, &entries),
+            Effect::WriteBatch { entries } => context.write_batch(&borrow_batch(&entries)),
             Effect::WriteFile { name, offset, data } => {
                 let file = context.open_file(&name);
                 context.write_file(file, offset, &data.0);
@@ -169,6 +169,9 @@ impl ChildNode {
                 self.syncs.insert(context.start_sync(scope), sync);
             }
             Effect::SyncBlocking { scope } => context.sync_blocking(resolve_scope(context, scope)),
+            Effect::NotifyProcesses { payload } => context.notify_device_processes(&payload.0),
+            Effect::WatchLocks {} => context.watch_locks(),
+            Effect::ExitProcess {} => context.exit_process(),
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
             Effect::ReportLoading { is_loading } => context.report_loading(is_loading),
@@ -298,6 +301,31 @@ impl Node for ChildNode {
         Ok(())
     }
 
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        let request = match event {
+            DeviceEvent::SyncFailed { sync, error } => {
+                self.syncs.remove(&sync).map(|sync| Request::SyncFailed {
+                    sync,
+                    errno: error.get_linux_errno(),
+                })
+            }
+            DeviceEvent::StorageEvicted => Some(Request::StorageEvicted),
+            DeviceEvent::Notification { payload } => Some(Request::Notification {
+                payload: Bytes(payload.into()),
+            }),
+            DeviceEvent::LockReleased => Some(Request::LockReleased),
+            _ => None,
+        };
+        if let Some(request) = request {
+            self.run_handler::<IgnoredAny>(context, &request)?;
+        }
+        Ok(())
+    }
+
     fn handle_stream_event(
         &mut self,
         context: &mut Context<'_>,
@@ -369,13 +397,6 @@ fn resolve_scope(context: &Context<'_>, scope: Scope) -> SyncScope {
             (context.find_file(&name)).map_or(SyncScope::Directory, SyncScope::File)
         }
     }
-}
-
-fn write_batch(context: &mut Context<'_>, entries: &[(String, Option<Bytes<'_>>)]) {
-    let batch: Vec<_> = (entries.iter())
-        .map(|(key, value)| (key.as_bytes(), value.as_ref().map(|value| &*value.0)))
-        .collect();
-    context.write_batch(&batch);
 }
 
 fn read_stored_data(context: &Context<'_>, has_content: bool) -> StoredData {

@@ -4,9 +4,9 @@ use std::marker::PhantomData;
 use std::rc::Rc;
 
 use syncsim::{
-    AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, EditId, EditKind, Engine,
-    EngineError, EngineOptions, EngineResult, Event, FaultKind, ItemId, Node, NotebookId,
-    SyncScope,
+    AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, DeviceEvent, EditId,
+    EditKind, Engine, EngineError, EngineOptions, EngineResult, Event, FaultKind, ItemId, Node,
+    NotebookId, SyncScope,
 };
 
 use crate::background_client::BackgroundClient;
@@ -80,6 +80,18 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
         if (contract.survived_faults).contains(&FaultKind::ConnectionReset) {
             contract.survived_faults.insert(FaultKind::ErrorResponse);
         }
+        // Every design exits after a storage error or an eviction, and then recovers as from a crash or a wipe.
+        let faults = &mut contract.survived_faults;
+        if faults.contains(&FaultKind::ClientCrash) && faults.contains(&FaultKind::BackendCrash) {
+            faults.insert(FaultKind::StorageError);
+        }
+        if faults.contains(&FaultKind::Wipe) {
+            faults.insert(FaultKind::Eviction);
+        }
+        if self.design.protocol.allows_tabs() {
+            faults.insert(FaultKind::Tab);
+        }
+        contract.exits_on_storage_error = true;
         contract
     }
 
@@ -155,6 +167,18 @@ impl Node for BoxedBackend {
 }
 
 impl Node for BoxedClient {
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        if event == DeviceEvent::StorageEvicted {
+            context.exit_process();
+            return Ok(());
+        }
+        self.0.handle_device_event(context, event)
+    }
+
     fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,

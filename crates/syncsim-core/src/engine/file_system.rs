@@ -59,7 +59,7 @@ pub struct Metadata {
     pub length: u64,
 }
 
-/// Why a call on a path or a handle failed. A failed call changes nothing.
+/// Why a storage call failed. A failed call other than a sync changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[non_exhaustive]
 pub enum StorageError {
@@ -96,6 +96,12 @@ pub enum StorageError {
     /// The directory has entries.
     #[error("the directory is not empty")]
     DirectoryNotEmpty,
+    /// The fault `storage_error` has filled the disk.
+    #[error("no space left on the device")]
+    NoSpace,
+    /// The fault `storage_error` has made the call fail.
+    #[error("input/output error")]
+    Io,
 }
 
 impl StorageError {
@@ -107,6 +113,7 @@ impl StorageError {
     fn get_equivalents(self) -> (i32, io::ErrorKind) {
         match self {
             Self::NotFound => (2, io::ErrorKind::NotFound),
+            Self::Io => (5, io::ErrorKind::Other),
             Self::BadHandle => (9, io::ErrorKind::InvalidInput),
             Self::Locked => (11, io::ErrorKind::WouldBlock),
             Self::Busy => (16, io::ErrorKind::ResourceBusy),
@@ -115,6 +122,7 @@ impl StorageError {
             Self::IsADirectory => (21, io::ErrorKind::IsADirectory),
             Self::InvalidArgument => (22, io::ErrorKind::InvalidInput),
             Self::FileTooLarge => (27, io::ErrorKind::FileTooLarge),
+            Self::NoSpace => (28, io::ErrorKind::StorageFull),
             Self::NameTooLong => (36, io::ErrorKind::InvalidFilename),
             Self::DirectoryNotEmpty => (39, io::ErrorKind::DirectoryNotEmpty),
         }

@@ -5,6 +5,7 @@
 //! drops the node, so the engine never sees an interrupted call.
 
 mod access;
+mod device;
 pub(crate) mod error;
 mod error_response;
 mod event;
@@ -17,6 +18,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::access::AccessChange;
+pub use self::device::DeviceEvent;
 pub use self::error::{EngineError, EngineResult};
 pub use self::error_response::{ErrorResponse, ErrorStatus};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
@@ -115,6 +117,26 @@ pub trait Node {
         _response: ErrorResponse,
     ) -> EngineResult<()> {
         Ok(())
+    }
+
+    /// Handles an event of the faults `storage_error`, `eviction` and `tab`. By default a failed sync
+    /// is an error, and the other events are ignored.
+    fn handle_device_event(
+        &mut self,
+        _context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        match event {
+            DeviceEvent::SyncFailed { error, .. } => Err(EngineError::with_kind(
+                "unhandled_storage_error",
+                format!(
+                    "a sync failed ({error}), but the node does not implement `Node::handle_device_event`"
+                ),
+            )),
+            DeviceEvent::StorageEvicted
+            | DeviceEvent::Notification { .. }
+            | DeviceEvent::LockReleased => Ok(()),
+        }
     }
 
     /// Only a node that calls [`Context::listen`] or [`Context::connect_stream`] gets these events.

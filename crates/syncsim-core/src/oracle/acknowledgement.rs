@@ -27,7 +27,11 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
     };
     let message = format!(
         "{} was never acknowledged `{level}`, although {} kept running",
-        record.id, record.client
+        record.id,
+        evidence
+            .activity
+            .get_table()
+            .describe_process(record.process)
     );
     Err(create_violation("unacknowledged_edit", message, record))
 }
@@ -105,7 +109,8 @@ pub(crate) fn check_local_delays(
         Some(record) if contract.is_check_enabled(Check::LateAcknowledgement) => {
             let message = format!(
                 "{} was not acknowledged `local` within the contract's `persistence_delay` of {delay}, although {} kept running; that level must be reached while offline too",
-                record.id, record.client
+                record.id,
+                activity.get_table().describe_process(record.process)
             );
             Err(create_violation(
                 &Check::LateAcknowledgement.to_string(),

@@ -7,12 +7,16 @@ use crate::time::VirtualTime;
 
 pub(crate) fn create_violation(
     node: NodeId,
+    process_name: &str,
     time: VirtualTime,
     kind: &str,
     message: &str,
 ) -> Box<Violation> {
     let mut lines = message.lines();
-    let summary = format!("{node} at {time}: {}", lines.next().unwrap_or_default());
+    let summary = format!(
+        "{process_name} at {time}: {}",
+        lines.next().unwrap_or_default()
+    );
     let mut violation = Violation::new(Oracle::EngineError, kind, summary);
     violation.details = lines.map(str::to_owned).collect();
     if let NodeId::Client(client) = node {

@@ -100,3 +100,31 @@ pub enum MessageFault {
     /// The message takes this long. In ordered mode later messages wait for it.
     Delay(VirtualDuration),
 }
+
+/// The storage calls that a `StorageError` step makes fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StorageFailure {
+    /// Creations, and writes that need more space.
+    DiskFull,
+    /// Reads of content.
+    Read,
+    /// Every change.
+    Write,
+    /// Syncs. The unsynced writes stay in the page cache.
+    Sync,
+    /// Syncs, which also undo the unsynced writes in their scope.
+    SyncWithDataLoss,
+}
+
+/// Which storage calls of a device fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StorageCondition {
+    /// The kind of call.
+    pub failure: StorageFailure,
+    /// The number of such calls that succeed first.
+    pub skip_count: u32,
+    /// Whether only one call fails.
+    pub is_transient: bool,
+}

@@ -19,7 +19,7 @@ pub struct Step {
     pub at: VirtualTime,
     /// The edit, read or fault.
     pub action: Action,
-    /// A process of the node that `action` names. It makes the edit or the read, or crashes, and any
+    /// A process of the node that `action` names. It makes the edit or the read, crashes or is the tab. Any
     /// other fault applies to its device. `None` means the node's main process.
     #[serde(default)]
     pub process: Option<ProcessIndex>,

@@ -41,6 +41,8 @@ pub struct ProcessPlan {
     pub device: DeviceIndex,
     /// The name of a backend service or of a client's process. It is unique within its node.
     pub name: String,
+    /// Whether the process waits for a `Tab` step that opens it. A device's first process never does.
+    pub starts_closed: bool,
 }
 
 /// Why a topology does not fit its plan.

@@ -182,6 +182,6 @@ impl<E: Engine> Simulation<'_, E> {
             is_member,
         });
         let result = self.instances[process].handle_access_change(&mut Context { world }, change);
-        self.finish_handler(result)
+        self.finish_event_handler(result)
     }
 }

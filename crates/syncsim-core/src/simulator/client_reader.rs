@@ -36,6 +36,13 @@ impl<C> ClientReader<'_, C> {
         world.enter_handler(self.process, Handler::Read, cause, self.notebook.0.into());
         let result = read(self.instance, &mut Context { world }, self.notebook);
         world.exit_handler();
+        let has_failed = (result.as_ref()).is_err_and(|error| error.get_invalid_read().is_none());
+        if has_failed && world.postpone_failed_read(self.process) {
+            return Err(EngineError::with_kind(
+                "failed_read",
+                "the read is repeated",
+            ));
+        }
         if !world.is_operation_deferred(self.process) {
             return result;
         }

@@ -129,6 +129,7 @@ impl Context<'_> {
     /// Connects to the main process of `peer`. Either `ConnectionOpened` or `ConnectionClosed` follows.
     pub fn connect(&mut self, peer: NodeId) -> ConnectionId {
         let peer_process = self.world.table.list_node_processes(peer).first().copied();
+        let peer_process = peer_process.map(|process| self.world.find_open_process(process));
         self.connect_to_process(peer_process, format_args!("{peer}"))
     }
 
@@ -295,6 +296,9 @@ impl Context<'_> {
                 self.world.event_count - 1,
                 self.world.now,
                 node,
+                self.world
+                    .table
+                    .find_process_name(self.world.handler.process),
                 message,
             );
         }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::clock::WallClock;
+use super::pending::Cause;
 use super::storage::Disk;
+use super::storage_errors::StorageErrors;
 use super::versions::DeviceVersion;
 use crate::id::StepId;
 use crate::index::ProcessIndex;
@@ -28,6 +30,9 @@ pub(super) struct Device {
     pub(super) partition_count: u32,
     /// By the step that will restore them.
     backups: BTreeMap<StepId, Disk>,
+    pub(super) storage_errors: StorageErrors,
+    /// An eviction that waits for a blocking sync.
+    pub(super) pending_eviction: Option<Cause>,
 }
 
 impl Device {
@@ -43,6 +48,8 @@ impl Device {
             version: DeviceVersion::default(),
             partition_count: 0,
             backups: BTreeMap::new(),
+            storage_errors: StorageErrors::default(),
+            pending_eviction: None,
         }
     }
 
@@ -89,6 +96,12 @@ impl Device {
             "the processes stop before their disk is replaced"
         );
         self.disk = disk;
+        self.disk_replacement_count += 1;
+    }
+
+    /// Clears the disk under the running processes.
+    pub(super) fn evict_disk(&mut self) {
+        self.disk.remove_all();
         self.disk_replacement_count += 1;
     }
 

@@ -146,7 +146,7 @@ impl<E: Engine> Simulation<'_, E> {
         if world.ledger.get_records()[index as usize].is_queued {
             self.view_log.record_queued_edit(index as usize);
         }
-        self.finish_handler(result)?;
+        self.finish_event_handler(result)?;
         if self.world.is_operation_deferred(process) {
             (self.world).set_continuation(process, Continuation::FinishEdit(notebook));
             return Ok(());
@@ -176,7 +176,7 @@ impl<E: Engine> Simulation<'_, E> {
         process: ProcessIndex,
         notebook: NotebookId,
     ) -> Result<(), Abort> {
-        if self.has_visible_edit {
+        if self.has_visible_edit || self.world.is_exiting(process) {
             return Ok(());
         }
         self.record_reads(process, [notebook].into(), false)
@@ -217,7 +217,7 @@ impl World {
             notebook,
             time: self.now,
             wall_clock_micros: device.clock.get_micros(self.now),
-            start_count: author.get_start_count(),
+            start_count: author.logical_start_count,
             disk_replacement_count: device.get_disk_replacement_count(),
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
@@ -250,7 +250,7 @@ impl World {
             None if record.rejected_at.is_none()
                 && self.get_node_id(process) == record.client.into() =>
             {
-                let start_count = self.processes[process].get_start_count();
+                let start_count = self.processes[process].logical_start_count;
                 self.activity.author_rejections.insert(edit, start_count);
             }
             Some(_) | None => {}
@@ -263,7 +263,7 @@ impl World {
             let author = &self.processes[record.process];
             let device = &self.devices[author.get_device()];
             record.classify(
-                author.get_start_count(),
+                author.get_live_start_count(),
                 device.get_disk_replacement_count(),
             );
         }
@@ -274,7 +274,7 @@ impl World {
             let membership = memberships.get_membership(record.client, record.notebook);
             index >= membership.discarded_edit_count
                 && record.is_kept_by_author(
-                    author.get_start_count(),
+                    author.get_live_start_count(),
                     device.get_disk_replacement_count(),
                 )
         };

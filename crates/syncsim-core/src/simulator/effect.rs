@@ -10,7 +10,7 @@ use super::pending::{
 };
 use super::process::RunningSync;
 use super::storage::{KEY_VALUE_FILE, SyncScope, describe_batch};
-use super::world::World;
+use super::world::{World, create_record};
 use crate::contract::AcknowledgementLevel;
 use crate::engine::CloseReason;
 use crate::id::EditId;
@@ -72,6 +72,11 @@ impl World {
                 self.record_answer(process, edit, Some(level));
                 EffectKind::Acknowledgement
             }
+            Effect::Notify(payload) => {
+                self.send_notification(process, payload, cause);
+                EffectKind::Any
+            }
+            Effect::Exit => return self.trigger_exit(process, cause),
             Effect::Reject(edit) => {
                 self.record_answer(process, edit, None);
                 EffectKind::Acknowledgement
@@ -88,6 +93,10 @@ impl World {
         let index = (state.running_syncs.iter()).position(|sync| sync.completion_time <= self.now);
         let sync = index.and_then(|index| state.running_syncs.remove(index));
         let sync = sync.expect("each completion of a running process has its sync");
+        if self.fail_sync(process, &sync, cause) {
+            return;
+        }
+        let state = &mut self.processes[process];
         let disk = &mut self.devices[state.get_device()].disk;
         disk.commit(sync.scope, sync.end_sequence);
         match sync.completion {
@@ -113,13 +122,16 @@ impl World {
         {
             self.apply_effect(process, effect, cause);
         }
+        self.apply_pending_eviction(process);
     }
 
     /// Forgets the effects of a stopped process that never happened.
     pub(super) fn discard_deferred_effects(&mut self, process: ProcessIndex) {
         for (effect, cause) in std::mem::take(&mut self.processes[process].deferred_effects) {
             match effect {
-                Effect::Send(_, payload) => self.payloads.discard(payload),
+                Effect::Send(_, payload) | Effect::Notify(payload) => {
+                    self.payloads.discard(payload)
+                }
                 // The engine has forgotten this connection, but its peer must still learn of the stop.
                 Effect::Close(connection, _) => {
                     self.send_close(process, connection, CloseReason::Reset, cause)
@@ -140,6 +152,9 @@ impl World {
         } = effect;
         self.get_device_mut(process).disk.issued_count += 1;
         self.activity.record_write(process);
+        if self.has_had_operation {
+            self.disturb_other_reads(process);
+        }
         let label = u64::from(offset) << 24 | u64::from(file.0 & 0x1f_ffff) << 3 | operation as u64;
         self.tracer.hasher.update(Tag::Storage, label, content_hash);
         let (operation, kind) = match operation {
@@ -189,7 +204,13 @@ impl World {
             length: effect.length.into(),
             content_hash: effect.content_hash,
         };
-        let record = self.create_record(Some(process), event);
+        let record = create_record(
+            &self.table,
+            self.event_count,
+            self.now,
+            Some(process),
+            event,
+        );
         self.tracer.observer.record_trace(&record);
     }
 
@@ -223,6 +244,7 @@ impl World {
             end_sequence,
             completion,
             completion_time,
+            has_lost_writes: false,
         });
         if is_blocking {
             self.set_device_blocked(process, true);

@@ -35,7 +35,7 @@ impl<E: Engine> Simulation<'_, E> {
 
         let ledger = &self.world.ledger;
         let coverage = &mut self.world.counters.coverage;
-        convergence::check_groups(&self.model, ledger, &settled)?;
+        convergence::check_groups(&self.model, ledger, &self.world.table, &settled)?;
         for (notebook, state) in settled.list_agreed_states() {
             self.model
                 .check_durability(notebook, state, ledger, coverage)?;
@@ -99,6 +99,9 @@ impl<E: Engine> Simulation<'_, E> {
             .iter()
             .flat_map(|&client| table.list_node_processes(client.into()));
         for &process in processes {
+            if self.world.processes[process].is_closed {
+                continue;
+            }
             let client = self.world.get_client_id(process);
             let number = self.world.processes[process].get_number();
             for notebook in self.list_accessible_notebooks(process) {

@@ -4,19 +4,22 @@ use std::ops::Range;
 
 use super::context::Context;
 use super::pending::{StorageOperation, SyncCompletion};
-use super::storage::{FileId, OpenFile, OpenTarget, SyncScope};
+use super::storage::{EntryDurability, FileId, OpenFile, OpenTarget, SyncScope};
 use super::storage_calls::MAX_FILE_BYTES;
+use super::storage_errors::StorageCall;
 use crate::engine::SyncId;
 use crate::engine::file_system::{
     Access, FileHandle, LockMode, Metadata, OpenMode, StorageError, StorageResult,
 };
 
 /// Paths. All of them start at the root of the device's disk, with or without a leading slash. Each
-/// call fails as the Linux call that it names does.
+/// call fails as the Linux call that it names does. Its change of a directory is sure to be durable only
+/// after a sync of that directory.
 impl Context<'_> {
     /// Like `mkdir`.
     pub fn create_directory(&mut self, path: &str) -> StorageResult<()> {
         let entry = self.get_disk().check_directory_creation(path)?;
+        self.check_storage_call(StorageCall::Allocation)?;
         let directory = self.get_disk_mut().create_directory(entry);
         self.emit_directory_change(StorageOperation::Create, directory, path);
         Ok(())
@@ -25,21 +28,24 @@ impl Context<'_> {
     /// Like `rmdir`.
     pub fn remove_directory(&mut self, path: &str) -> StorageResult<()> {
         let (entry, directory) = self.get_disk().check_directory_removal(path)?;
-        self.remove_entry(entry, directory, path);
+        self.check_storage_call(StorageCall::Change)?;
+        self.remove_entry(entry, directory, path, EntryDurability::DirectorySync);
         Ok(())
     }
 
     /// Like `unlink`. Open handles can still read and write the file.
     pub fn remove_file(&mut self, path: &str) -> StorageResult<()> {
         let (entry, file) = self.get_disk().check_file_removal(path)?;
-        self.remove_entry(entry, file, path);
+        self.check_storage_call(StorageCall::Change)?;
+        self.remove_entry(entry, file, path, EntryDurability::DirectorySync);
         Ok(())
     }
 
     /// Like `rename`: atomically replaces a file or an empty directory at `to`.
     pub fn rename_path(&mut self, from: &str, to: &str) -> StorageResult<()> {
         if let Some(rename) = self.get_disk().check_rename(from, to)? {
-            self.rename_entry(rename, to);
+            self.check_storage_call(StorageCall::Change)?;
+            self.rename_entry(rename, to, EntryDurability::DirectorySync);
         }
         Ok(())
     }
@@ -49,6 +55,7 @@ impl Context<'_> {
         let disk = self.read_disk();
         let entries = disk.get_entries(disk.find_path(path)?);
         let names = entries.ok_or(StorageError::NotADirectory)?.keys();
+        self.check_storage_read()?;
         Ok(names.cloned().collect())
     }
 
@@ -66,8 +73,12 @@ impl Context<'_> {
         mode: OpenMode,
     ) -> StorageResult<FileHandle> {
         let file = match self.get_disk().check_open(path, access, mode)? {
-            OpenTarget::Missing(entry) => self.create_entry(entry, path),
+            OpenTarget::Missing(entry) => {
+                self.check_storage_call(StorageCall::Allocation)?;
+                self.create_entry(entry, path, EntryDurability::DirectorySync)
+            }
             OpenTarget::Existing(file) if mode == OpenMode::CreateOrTruncate => {
+                self.check_storage_call(StorageCall::Change)?;
                 self.set_inode_length(file, 0);
                 file
             }
@@ -91,7 +102,9 @@ impl Context<'_> {
 
     /// Like `close`. It releases the handle's locks, and syncs nothing.
     pub fn close_handle(&mut self, handle: FileHandle) -> StorageResult<()> {
-        self.get_open_file(handle)?;
+        if self.get_open_file(handle)?.has_lock() {
+            self.report_released_lock();
+        }
         self.get_disk_mut().close_handle(handle);
         Ok(())
     }
@@ -115,6 +128,7 @@ impl Context<'_> {
         } else if self.get_disk().is_directory(open_file.file) {
             return Err(StorageError::IsADirectory);
         }
+        self.check_storage_read()?;
         let content = self.read_disk().read_file(open_file.file);
         let available = &content[offset.min(content.len() as u64) as usize..];
         Ok(&available[..available.len().min(max_length)])
@@ -132,8 +146,11 @@ impl Context<'_> {
             return Err(StorageError::BadHandle);
         }
         if !data.is_empty() {
-            check_length(offset.saturating_add(data.len() as u64))?;
-            self.write_inode(open_file.file, offset, data);
+            let file = open_file.file;
+            let end = offset.saturating_add(data.len() as u64);
+            check_length(end)?;
+            self.check_storage_call(self.classify_write(file, end))?;
+            self.write_inode(file, offset, data);
         }
         Ok(())
     }
@@ -145,13 +162,15 @@ impl Context<'_> {
             return Err(StorageError::InvalidArgument);
         }
         check_length(length)?;
-        self.set_inode_length(open_file.file, length);
+        let file = open_file.file;
+        self.check_storage_call(StorageCall::Change)?;
+        self.set_inode_length(file, length);
         Ok(())
     }
 
-    /// Starts a sync of the file's writes so far, and of all changes of directories so far.
-    /// `SyncCompleted` follows: after the earlier syncs of this file, but possibly before those of
-    /// others.
+    /// Starts a sync of the file's writes so far and of its creation, or of the entries of a directory.
+    /// `SyncCompleted` or `SyncFailed` follows: after the earlier syncs of this file, but possibly before
+    /// those of others.
     pub fn start_handle_sync(&mut self, handle: FileHandle) -> StorageResult<SyncId> {
         let scope = self.get_sync_scope(handle)?;
         let sync_number = self.allocate_sync_number();
@@ -162,6 +181,7 @@ impl Context<'_> {
     /// Like `fsync`: it blocks as [`Context::sync_blocking`] does.
     pub fn sync_handle_blocking(&mut self, handle: FileHandle) -> StorageResult<()> {
         let scope = self.get_sync_scope(handle)?;
+        self.check_blocking_sync(scope)?;
         self.emit_sync(scope, SyncCompletion::Blocking);
         Ok(())
     }
@@ -193,7 +213,15 @@ impl Context<'_> {
     /// Releases the parts of the handle's locks that are within `range`.
     pub fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()> {
         let owner = self.world.handler.process;
-        self.get_disk_mut().set_lock(owner, handle, range, None)
+        self.get_disk_mut().set_lock(owner, handle, range, None)?;
+        self.report_released_lock();
+        Ok(())
+    }
+
+    fn report_released_lock(&mut self) {
+        let handler = &self.world.handler;
+        self.world
+            .report_released_lock(handler.process, handler.cause);
     }
 
     fn get_open_file(&self, handle: FileHandle) -> StorageResult<&OpenFile> {
@@ -201,12 +229,7 @@ impl Context<'_> {
     }
 
     fn get_sync_scope(&self, handle: FileHandle) -> StorageResult<SyncScope> {
-        let file = self.get_open_file(handle)?.file;
-        Ok(if self.get_disk().is_directory(file) {
-            SyncScope::Directory
-        } else {
-            SyncScope::File(file)
-        })
+        Ok(SyncScope::File(self.get_open_file(handle)?.file))
     }
 }
 

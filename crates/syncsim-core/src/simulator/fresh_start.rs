@@ -76,6 +76,7 @@ impl<E: Engine> Simulation<'_, E> {
                     unsynced_writes: UnsyncedWrites::Keep,
                     downtime: DOWNTIME,
                     cause: self.derive_fresh_start_cause(process, "crash"),
+                    is_exit: false,
                 };
                 self.world.restart_process(process, crash);
             }

@@ -30,6 +30,7 @@ pub(super) enum Choice {
     Sync,
     FaultPoint,
     Segment,
+    Notification,
 }
 
 #[derive(Default)]
@@ -40,7 +41,7 @@ pub(super) struct RunningHandler {
     pub(super) is_read: bool,
     pub(super) is_edit: bool,
     pub(super) output: HandlerOutput,
-    choice_counts: [u32; 6],
+    choice_counts: [u32; 7],
 }
 
 impl RunningHandler {

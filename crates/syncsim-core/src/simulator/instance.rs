@@ -2,7 +2,7 @@
 
 use super::context::Context;
 use crate::engine::stream::StreamEvent;
-use crate::engine::{AccessChange, Engine, EngineResult, ErrorResponse, Event, Node};
+use crate::engine::{AccessChange, DeviceEvent, Engine, EngineResult, ErrorResponse, Event, Node};
 
 pub(super) enum Instance<E: Engine> {
     Stopped,
@@ -54,6 +54,18 @@ impl<E: Engine> Instance<E> {
         response: ErrorResponse,
     ) -> EngineResult<()> {
         (self.get_client_mut()).handle_error_response(context, response)
+    }
+
+    pub(super) fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        match self {
+            Self::Backend(backend) => backend.handle_device_event(context, event),
+            Self::Client(client) => client.handle_device_event(context, event),
+            Self::Stopped => unreachable!("a ready process has an instance"),
+        }
     }
 
     pub(super) fn get_client_mut(&mut self) -> &mut E::Client {

@@ -52,6 +52,9 @@ impl World {
 
     /// Applies a crash that a step or a trigger has decided on.
     pub(super) fn crash_process(&mut self, process: ProcessIndex, crash: Crash) {
+        if crash.is_exit {
+            return self.finish_exit(process, crash);
+        }
         let had_unsynced_writes = self.restart_process(process, crash);
         let is_torn = had_unsynced_writes && crash.unsynced_writes == UnsyncedWrites::Tear;
         let fault = match self.get_node_id(process) {
@@ -101,6 +104,7 @@ impl World {
         let had_unsynced_writes = device.disk.crash(crash.unsynced_writes, crash.cause.key);
         self.activity
             .record_crash(process, crash.unsynced_writes, had_unsynced_writes);
+        self.apply_pending_eviction(process);
         had_unsynced_writes
     }
 
@@ -128,6 +132,7 @@ impl World {
         });
         self.activity
             .record_disk_replacement(process, disk.change_count == 0);
+        self.get_device_mut(process).pending_eviction = None;
         self.get_device_mut(process).replace_disk(disk);
     }
 
@@ -155,7 +160,13 @@ impl World {
         self.record_trace(service, || TraceEvent::Resumed);
     }
 
-    fn stop_process(&mut self, process: ProcessIndex, downtime: VirtualDuration, cause: Cause) {
+    /// Stops `process`, if it runs, for `downtime`. Its crash has not yet reached the disk.
+    pub(super) fn stop_process(
+        &mut self,
+        process: ProcessIndex,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
         let number = self.processes[process].get_number();
         self.tracer.hasher.update(Tag::Crash, number, self.now.0);
         self.activity.record_stop(process, self.now);
@@ -169,6 +180,7 @@ impl World {
             self.set_device_blocked(process, false);
         }
         self.processes[process].stop();
+        self.report_released_lock(process, cause);
         self.schedule_internal(downtime, process, cause, Internal::EndDowntime);
     }
 }

@@ -160,6 +160,19 @@ pub(super) enum Input {
     ErrorResponse(ConnectionId, ErrorStatus),
     /// An event of the operation with this ID.
     Operation(u32, OperationEvent),
+    Device {
+        start_count: u32,
+        input: DeviceInput,
+    },
+}
+
+/// The queued form of a `DeviceEvent`.
+#[derive(Clone, Copy)]
+pub(super) enum DeviceInput {
+    SyncFailed { sync_number: u32 },
+    StorageEvicted,
+    Notification(PayloadId),
+    LockReleased,
 }
 
 /// What happens to a read or an edit that waits.
@@ -201,6 +214,9 @@ pub(super) enum Effect {
     Close(ConnectionId, CloseReason),
     Acknowledge(EditId, AcknowledgementLevel),
     Reject(EditId),
+    /// Sends to the other processes of the device.
+    Notify(PayloadId),
+    Exit,
 }
 
 /// How a process learns that a sync has completed. Each number is that of a `SyncId`.

@@ -1,10 +1,10 @@
 //! What the simulator knows about one process, apart from its engine's memory.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::idle::ReconnectMeter;
 use super::operation::Operation;
-use super::pending::{Cause, Effect, Input, SyncCompletion};
+use super::pending::{Cause, DeviceInput, Effect, Input, SyncCompletion};
 use super::storage::SyncScope;
 use crate::engine::ConnectionId;
 use crate::id::NodeId;
@@ -18,6 +18,8 @@ pub(super) struct Crash {
     pub(super) unsynced_writes: UnsyncedWrites,
     pub(super) downtime: VirtualDuration,
     pub(super) cause: Cause,
+    /// Whether the process has asked for it.
+    pub(super) is_exit: bool,
 }
 
 pub(super) struct RunningSync {
@@ -26,6 +28,25 @@ pub(super) struct RunningSync {
     pub(super) end_sequence: u64,
     pub(super) completion: SyncCompletion,
     pub(super) completion_time: VirtualTime,
+    /// Whether an earlier failure has dropped writes that the sync may cover.
+    pub(super) has_lost_writes: bool,
+}
+
+/// What the current start of a process has met of storage errors and evictions.
+#[derive(Default)]
+pub(super) struct StorageHistory {
+    pub(super) has_met_fault: bool,
+    /// The `event_count` of the latest handler that has met one.
+    pub(super) fault_event_count: u64,
+    /// Whether no failed read of the client has been attributed to the latest error.
+    pub(super) has_unreported_error: bool,
+    /// The scope of each failed sync whose writes are dropped when the process learns of the failure,
+    /// by its number.
+    pub(super) dropped_scopes: BTreeMap<u32, SyncScope>,
+    /// The scope whose writes are dropped when the process has exited.
+    pub(super) exit_scope: Option<SyncScope>,
+    /// Whether an `Effect::Exit` has been emitted.
+    pub(super) is_exiting: bool,
 }
 
 /// The fields that every event uses come first, so that they share two cache lines. Faults overlap,
@@ -63,6 +84,15 @@ pub(super) struct Process {
     /// The effects that follow a blocking sync.
     pub(super) deferred_effects: VecDeque<(Effect, Cause)>,
     pub(super) running_syncs: VecDeque<RunningSync>,
+    /// The part of `suspension_count` that concerns this process alone.
+    freeze_count: u32,
+    /// A closed process does not start, and is no replica.
+    pub(super) is_closed: bool,
+    /// The start by which the oracles know the process. A loss of stored data under a running
+    /// process counts as a new one.
+    pub(super) logical_start_count: u32,
+    pub(super) is_watching_locks: bool,
+    pub(super) storage_history: StorageHistory,
 }
 
 impl Process {
@@ -90,6 +120,11 @@ impl Process {
             inbox: VecDeque::new(),
             deferred_effects: VecDeque::new(),
             running_syncs: VecDeque::new(),
+            freeze_count: 0,
+            is_closed: row.plan.starts_closed,
+            logical_start_count: 0,
+            is_watching_locks: false,
+            storage_history: StorageHistory::default(),
         }
     }
 
@@ -125,8 +160,9 @@ impl Process {
         self.is_blocked
     }
 
+    /// Whether its device is suspended.
     pub(super) fn is_suspended(&self) -> bool {
-        self.suspension_count > 0
+        self.suspension_count > self.freeze_count
     }
 
     /// Whether the process can handle an input now.
@@ -146,6 +182,7 @@ impl Process {
             && !self.is_blocked
             && self.downtime_count == 0
             && self.suspension_count == 0
+            && !self.is_closed
     }
 
     /// Whether the process has run without interruption since its start number `start_count`.
@@ -163,6 +200,7 @@ impl Process {
         );
         self.is_running = true;
         self.start_count = start_count;
+        self.logical_start_count = start_count;
     }
 
     /// Stops the process, if it runs, and begins a downtime.
@@ -170,6 +208,8 @@ impl Process {
         self.is_running = false;
         self.running_syncs.clear();
         self.listening_ports.clear();
+        self.is_watching_locks = false;
+        self.storage_history = StorageHistory::default();
         self.begin_downtime();
     }
 
@@ -186,6 +226,34 @@ impl Process {
     pub(super) fn end_downtime(&mut self) {
         assert!(self.downtime_count > 0, "a downtime ends after it began");
         self.downtime_count -= 1;
+    }
+
+    /// Returns the logical start whose memory the process has, or 0 if it is closed.
+    pub(super) fn get_live_start_count(&self) -> u32 {
+        if self.is_closed {
+            0
+        } else {
+            self.logical_start_count
+        }
+    }
+
+    /// Returns an input that only the current start handles.
+    pub(super) fn create_device_input(&self, input: DeviceInput) -> Input {
+        let start_count = self.start_count;
+        Input::Device { start_count, input }
+    }
+
+    pub(super) fn begin_freeze(&mut self) {
+        self.freeze_count += 1;
+        self.suspension_count += 1;
+    }
+
+    /// Returns true if no other freeze remains.
+    pub(super) fn end_freeze(&mut self) -> bool {
+        assert!(self.freeze_count > 0, "a freeze ends after it began");
+        self.freeze_count -= 1;
+        self.suspension_count -= 1;
+        self.freeze_count == 0
     }
 
     pub(super) fn begin_suspension(&mut self) {

@@ -74,7 +74,7 @@ impl World {
             client,
             process,
             notebook,
-            start_count: state.get_start_count(),
+            start_count: state.logical_start_count,
             disk_replacement_count: self.get_device(process).get_disk_replacement_count(),
             time: self.now,
             edit_count: self.activity.get_edit_count(),

@@ -113,10 +113,14 @@ impl<E: Engine> Simulation<'_, E> {
         unsynced_writes: UnsyncedWrites,
     ) -> Result<(), Abort> {
         for &process in self.world.table.clone().list_node_processes(node) {
+            if self.world.processes[process].is_closed {
+                continue;
+            }
             let crash = Crash {
                 unsynced_writes,
                 downtime: RECOVERY_DOWNTIME,
                 cause: self.derive_recovery_cause("recovery", process),
+                is_exit: false,
             };
             self.world.restart_process(process, crash);
             self.advance_device(process)?;
@@ -127,6 +131,7 @@ impl<E: Engine> Simulation<'_, E> {
     fn start_with_empty_disks(&mut self, clients: &[ClientId]) -> Result<(), Abort> {
         for &client in clients {
             let process = self.world.table.get_main_process(client.into());
+            let process = self.world.find_open_process(process);
             let cause = self.derive_recovery_cause("recovery wipe", process);
             if Some(client) == self.implicit_member {
                 self.world.schedule_internal(

@@ -167,6 +167,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
     pub(super) fn advance_device(&mut self, process: ProcessIndex) -> Result<(), Abort> {
         self.finish_handler(Ok(()))?;
         self.apply_triggered_crash(process);
+        self.drop_stopped_instance(process);
         let mut current = process;
         let mut last = process;
         loop {
@@ -186,9 +187,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             if self.apply_triggered_crash(process) {
                 return Ok(true);
             }
-            if !self.world.processes[process].is_running() {
-                self.drop_instance(process);
-            }
+            self.drop_stopped_instance(process);
             let state = &mut self.world.processes[process];
             if state.can_start() {
                 self.start_instance(process)?;
@@ -211,7 +210,16 @@ impl<'a, E: Engine> Simulation<'a, E> {
             return false;
         };
         self.world.crash_process(process, crash);
+        self.drop_instance(process);
         true
+    }
+
+    /// A host frees what a process shares with others in its destructor, so that runs before they do.
+    #[inline(always)]
+    fn drop_stopped_instance(&mut self, process: ProcessIndex) {
+        if !self.world.processes[process].is_running() {
+            self.drop_instance(process);
+        }
     }
 
     fn drop_instance(&mut self, process: ProcessIndex) {
@@ -266,7 +274,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             }
         };
         let result = result.map(|instance| self.instances[process] = instance);
-        self.finish_handler(result)
+        self.finish_event_handler(result)
     }
 
     pub(super) fn list_notebooks(&self, client: ClientId) -> Vec<NotebookId> {
@@ -299,6 +307,9 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 payload,
                 is_copy,
             } => return self.handle_message(process, connection, payload, is_copy, cause),
+            Input::Device { start_count, input } => {
+                return self.handle_device_input(process, start_count, input, cause);
+            }
             Input::Edit(step_index) => return self.apply_edit(process, step_index, cause, None),
             Input::Read { message_count } => return self.apply_read(process, message_count),
             Input::Timer(timer) => return self.handle_timer(process, timer, cause),
@@ -491,6 +502,13 @@ impl<'a, E: Engine> Simulation<'a, E> {
             world: &mut self.world,
         };
         let result = self.instances[process].handle_event(context, event);
+        self.finish_event_handler(result)
+    }
+
+    /// Like `finish_handler`, for a handler whose error may be an exit.
+    #[inline(always)]
+    pub(super) fn finish_event_handler(&mut self, result: EngineResult<()>) -> Result<(), Abort> {
+        let result = result.or_else(|error| self.world.exit_after_error(error));
         self.finish_handler(result)
     }
 

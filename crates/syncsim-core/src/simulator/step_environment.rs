@@ -11,7 +11,8 @@ use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::plan::action::Environment;
 use crate::plan::{
-    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Step, UnsyncedWrites,
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Step, StorageCondition,
+    UnsyncedWrites,
 };
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
@@ -40,7 +41,7 @@ impl StepEnvironment<'_> {
     }
 
     fn queue_input(&mut self, input: Input, cause: Cause) {
-        let process = self.get_process();
+        let process = self.world.find_open_process(self.get_process());
         self.world.processes[process]
             .inbox
             .push_back((input, cause));
@@ -158,11 +159,12 @@ impl Environment for StepEnvironment<'_> {
         unsynced_writes: UnsyncedWrites,
         downtime: VirtualDuration,
     ) {
-        let process = self.get_process();
+        let process = self.world.find_open_process(self.get_process());
         let crash = Crash {
             unsynced_writes,
             downtime,
             cause: self.cause,
+            is_exit: false,
         };
         let state = &mut self.world.processes[process];
         match trigger {
@@ -245,6 +247,47 @@ impl Environment for StepEnvironment<'_> {
 
     fn end_partition(&mut self) {
         self.world.end_partition(self.get_process());
+    }
+
+    fn evict_storage(&mut self) {
+        let process = self.get_process();
+        self.world.get_device_mut(process).pending_eviction = Some(self.cause);
+        self.world.apply_pending_eviction(process);
+    }
+
+    fn add_storage_condition(&mut self, condition: StorageCondition) {
+        let now = self.world.now;
+        let device = self.world.get_device_mut(self.get_process());
+        device
+            .storage_errors
+            .add_condition(self.step.id, condition, now);
+    }
+
+    fn remove_storage_condition(&mut self) {
+        let device = self.world.get_device_mut(self.get_process());
+        device.storage_errors.remove_condition(self.step.id);
+    }
+
+    fn open_process(&mut self) -> bool {
+        let process = self.get_process();
+        std::mem::take(&mut self.world.processes[process].is_closed)
+    }
+
+    fn close_process(&mut self) -> bool {
+        self.world.close_process(self.get_process(), self.cause)
+    }
+
+    fn reload_process(&mut self, downtime: VirtualDuration) -> bool {
+        self.world
+            .reload_process(self.get_process(), downtime, self.cause)
+    }
+
+    fn freeze_process(&mut self, duration: VirtualDuration) -> bool {
+        self.world.freeze_process(self.get_process(), duration)
+    }
+
+    fn resume_frozen_process(&mut self) {
+        self.world.resume_frozen_process(self.get_process());
     }
 
     fn has_device_started(&self) -> bool {

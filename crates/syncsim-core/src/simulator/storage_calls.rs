@@ -6,18 +6,23 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::context::Context;
 use super::handler::Choice;
 use super::pending::{Effect, StorageEffect, StorageOperation, SyncCompletion};
-use super::storage::{Disk, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope};
+use super::storage::{Disk, EntryDurability, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope};
+use super::storage_errors::{FailedCall, StorageCall};
 use crate::engine::SyncId;
 
 /// The largest simulated file.
 pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 
-/// Files, the key-value store and syncs.
+/// Files, the key-value store and syncs. Under the fault `storage_error` these reads never fail, and a
+/// change or a blocking sync that fails calls [`Context::exit_process`].
 impl Context<'_> {
     /// Opens the file, and creates it if it does not exist.
     pub fn open_file(&mut self, name: &str) -> FileId {
         let entry = self.get_disk().resolve_name(name);
-        (self.get_disk().find_entry(entry)).unwrap_or_else(|| self.create_entry(entry, name))
+        (self.get_disk().find_entry(entry)).unwrap_or_else(|| {
+            self.require_storage_call(StorageCall::Allocation);
+            self.create_entry(entry, name, EntryDurability::AnySync)
+        })
     }
 
     /// Returns the file `name`, if it exists.
@@ -39,7 +44,9 @@ impl Context<'_> {
     /// A gap before `offset` is filled with zeros. A file holds at most 1 GiB.
     #[inline]
     pub fn write_file(&mut self, file: FileId, offset: u64, data: &[u8]) {
-        if self.check_file(file, offset.saturating_add(data.len() as u64)) {
+        let end = offset.saturating_add(data.len() as u64);
+        if self.check_file(file, end) {
+            self.require_storage_call(self.classify_write(file, end));
             self.write_inode(file, offset, data);
         }
     }
@@ -54,6 +61,7 @@ impl Context<'_> {
     /// Truncates `file`, or extends it with zeros.
     pub fn set_file_length(&mut self, file: FileId, length: u64) {
         if self.check_file(file, length) {
+            self.require_storage_call(StorageCall::Change);
             self.set_inode_length(file, length);
         }
     }
@@ -61,7 +69,8 @@ impl Context<'_> {
     /// Does nothing if there is no such file.
     pub fn delete_file(&mut self, name: &str) {
         if let Some((entry, file)) = self.find_named_file(name) {
-            self.remove_entry(entry, file, name);
+            self.require_storage_call(StorageCall::Change);
+            self.remove_entry(entry, file, name, EntryDurability::AnySync);
         }
     }
 
@@ -85,7 +94,8 @@ impl Context<'_> {
                 format_args!("renamed the file {from:?} to the directory {to:?}"),
             );
         }
-        self.rename_entry(rename, to);
+        self.require_storage_call(StorageCall::Change);
+        self.rename_entry(rename, to, EntryDurability::AnySync);
     }
 
     /// Returns the value of `key`, including unsynced writes.
@@ -113,6 +123,27 @@ impl Context<'_> {
 
     /// Atomically puts (`Some`) and deletes (`None`). A crash keeps a prefix of the batches.
     pub fn write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
+        self.require_storage_call(Self::classify_batch(batch));
+        self.apply_batch(batch);
+    }
+
+    pub(super) fn classify_batch(batch: &[(&[u8], Option<&[u8]>)]) -> StorageCall {
+        match batch.iter().any(|(_, value)| value.is_some()) {
+            true => StorageCall::Allocation,
+            false => StorageCall::Change,
+        }
+    }
+
+    /// Returns the kind of a write to `file` that ends at the offset `end`.
+    #[inline]
+    pub(super) fn classify_write(&self, file: FileId, end: u64) -> StorageCall {
+        match end > self.get_disk().read_file(file).len() as u64 {
+            true => StorageCall::Allocation,
+            false => StorageCall::Change,
+        }
+    }
+
+    pub(super) fn apply_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
         let world = &mut *self.world;
         let device = world.processes[world.handler.process].get_device();
         world.devices[device]
@@ -142,11 +173,18 @@ impl Context<'_> {
     /// device, wait until the sync completes.
     pub fn sync_blocking(&mut self, scope: SyncScope) {
         if self.check_scope(scope) {
+            if self
+                .require_storage_call(StorageCall::Sync)
+                .is_some_and(FailedCall::drops_writes)
+            {
+                let process = &mut self.world.processes[self.world.handler.process];
+                process.storage_history.exit_scope = Some(scope);
+            }
             self.emit_sync(scope, SyncCompletion::Blocking);
         }
     }
 
-    fn find_named_file<'n>(&self, name: &'n str) -> Option<(EntryName<'n>, FileId)> {
+    pub(super) fn find_named_file<'n>(&self, name: &'n str) -> Option<(EntryName<'n>, FileId)> {
         let disk = self.get_disk();
         let entry = disk.resolve_name(name);
         let file = disk.find_entry(entry)?;
@@ -154,26 +192,43 @@ impl Context<'_> {
     }
 
     #[inline]
-    fn check_scope(&mut self, scope: SyncScope) -> bool {
+    pub(super) fn check_scope(&mut self, scope: SyncScope) -> bool {
         !matches!(scope, SyncScope::File(file) if !self.check_file(file, 0))
     }
 }
 
 /// The changes of the disk, with their effects. The caller has validated the arguments.
 impl Context<'_> {
-    pub(super) fn create_entry(&mut self, entry: EntryName<'_>, path: &str) -> FileId {
-        let file = self.get_disk_mut().create_file(entry);
+    pub(super) fn create_entry(
+        &mut self,
+        entry: EntryName<'_>,
+        path: &str,
+        durability: EntryDurability,
+    ) -> FileId {
+        let file = self.get_disk_mut().create_file(entry, durability);
         self.emit_directory_change(StorageOperation::Create, file, path);
         file
     }
 
-    pub(super) fn remove_entry(&mut self, entry: EntryName<'_>, file: FileId, path: &str) {
-        self.get_disk_mut().remove_entry(entry);
+    pub(super) fn remove_entry(
+        &mut self,
+        entry: EntryName<'_>,
+        file: FileId,
+        path: &str,
+        durability: EntryDurability,
+    ) {
+        self.get_disk_mut().remove_entry(entry, durability);
         self.emit_directory_change(StorageOperation::Delete, file, path);
     }
 
-    pub(super) fn rename_entry(&mut self, rename: Rename<'_>, new_path: &str) {
-        self.get_disk_mut().rename_entry(rename.from, rename.to);
+    pub(super) fn rename_entry(
+        &mut self,
+        rename: Rename<'_>,
+        new_path: &str,
+        durability: EntryDurability,
+    ) {
+        self.get_disk_mut()
+            .rename_entry(rename.from, rename.to, durability);
         self.emit_directory_change(StorageOperation::Rename, rename.file, new_path);
     }
 
@@ -229,7 +284,7 @@ impl Context<'_> {
 
     /// Returns whether `file` exists and may be `length` bytes long.
     #[inline]
-    fn check_file(&mut self, file: FileId, length: u64) -> bool {
+    pub(super) fn check_file(&mut self, file: FileId, length: u64) -> bool {
         if !self.get_device().disk.is_linked_file(file) {
             self.report_misuse(
                 "missing_file",

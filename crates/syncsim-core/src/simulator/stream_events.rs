@@ -185,6 +185,6 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         let world = &mut self.world;
         let result = self.instances[process].handle_stream_event(&mut Context { world }, event);
-        self.finish_handler(result)
+        self.finish_event_handler(result)
     }
 }

@@ -139,6 +139,7 @@ impl World {
         self.visit_device_processes(process, |world, process| {
             if world.processes[process].is_running() {
                 let crash = Crash {
+                    is_exit: false,
                     unsynced_writes: UnsyncedWrites::Keep,
                     downtime,
                     cause: world.derive_process_cause(process, cause),

@@ -1,5 +1,7 @@
 //! The simulated environment: time, queue, network, devices and trace. It holds no engine code.
 
+use std::borrow::Cow;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -49,6 +51,8 @@ pub(super) struct World {
     pub(super) event_count: u64,
     /// Whether any read or edit has been deferred.
     pub(super) has_had_operation: bool,
+    /// Whether a storage read of the running handler has failed. A read cannot record that itself.
+    pub(super) unrecorded_read_failure: Cell<bool>,
     pub(super) handler: RunningHandler,
     pub(super) scheduler: Scheduler,
     pub(super) table: Rc<ProcessTable>,
@@ -85,6 +89,7 @@ impl World {
             seed_key: RandomKey::from_seed(plan.seed).derive_named("execution"),
             event_count: 0,
             has_had_operation: false,
+            unrecorded_read_failure: Cell::new(false),
             handler: RunningHandler::default(),
             scheduler: Scheduler::new(),
             processes: table.rows.map(Process::new),
@@ -222,6 +227,7 @@ impl World {
     #[inline(always)]
     pub(super) fn exit_handler(&mut self) {
         self.tracer.exit_handler();
+        self.record_read_failure();
     }
 
     #[inline(always)]
@@ -273,19 +279,6 @@ impl World {
             .derive(1 << 62 | peer_number << 32 | u64::from(*message_count))
     }
 
-    pub(super) fn create_record<'a>(
-        &self,
-        process: Option<ProcessIndex>,
-        event: TraceEvent<'a>,
-    ) -> TraceRecord<'a> {
-        TraceRecord {
-            event_index: self.event_count.saturating_sub(1),
-            time: self.now,
-            node: process.map(|process| self.get_node_id(process)),
-            event,
-        }
-    }
-
     /// `create_event` must not allocate, so that tracing does not move the engine's addresses.
     #[inline]
     pub(super) fn record_trace<'a>(
@@ -294,7 +287,13 @@ impl World {
         create_event: impl FnOnce() -> TraceEvent<'a>,
     ) {
         if self.tracer.get_interest().trace {
-            let record = self.create_record(process.into(), create_event());
+            let record = create_record(
+                &self.table,
+                self.event_count,
+                self.now,
+                process.into(),
+                create_event(),
+            );
             self.tracer.observer.record_trace(&record);
         }
     }
@@ -326,8 +325,29 @@ impl World {
         if self.violation.is_none() {
             let node = self.get_node_id(process);
             self.violation = Some(crate::oracle::engine_error::create_violation(
-                node, self.now, kind, message,
+                node,
+                &self.table.describe_process(process),
+                self.now,
+                kind,
+                message,
             ));
         }
+    }
+}
+
+/// Takes the parts of the world that it needs, so that the record can go to the world's observer.
+pub(super) fn create_record<'a>(
+    table: &'a ProcessTable,
+    event_count: u64,
+    time: VirtualTime,
+    process: Option<ProcessIndex>,
+    event: TraceEvent<'a>,
+) -> TraceRecord<'a> {
+    TraceRecord {
+        event_index: event_count.saturating_sub(1),
+        time,
+        node: process.map(|process| table.rows[process].node),
+        event,
+        process: process.and_then(|process| table.find_process_name(process).map(Cow::Borrowed)),
     }
 }

@@ -18,6 +18,7 @@ pub(crate) enum Tag {
     Timer = 11,
     Crash = 12,
     Digest = 13,
+    Device = 20,
 }
 
 /// Each update is a two-round Feistel permutation of the state, so a difference between two traces

@@ -36,6 +36,7 @@ pub enum Handler {
     ConnectivityChanged,
     AccessChanged,
     ErrorResponse,
+    DeviceEvent,
 }
 
 impl fmt::Display for Handler {
@@ -109,6 +110,7 @@ pub trait Observer {
         _event_index: u64,
         _time: VirtualTime,
         _node: NodeId,
+        _process: Option<&str>,
         _message: fmt::Arguments<'_>,
     ) {
     }

@@ -17,6 +17,9 @@ pub struct TraceRecord<'a> {
     /// `None` for what concerns the whole simulation.
     pub node: Option<NodeId>,
     pub event: TraceEvent<'a>,
+    /// The name of the process, if its node has several.
+    #[serde(default)]
+    pub process: Option<Cow<'a, str>>,
 }
 
 /// Borrowed when the simulator emits it, and owned after deserialization.
@@ -147,6 +150,26 @@ pub enum TraceEvent<'a> {
     /// Whether the service is now partitioned from the other services.
     PartitionChanged {
         is_partitioned: bool,
+    },
+    /// `operation` is `read`, `write` or `sync`.
+    StorageFailed {
+        operation: Cow<'a, str>,
+        error: Cow<'a, str>,
+    },
+    /// A failed sync has undone the unsynced writes in its scope.
+    UnsyncedWritesDropped,
+    /// The process has exited after a storage error.
+    Exited,
+    Evicted,
+    /// The process has stopped, and does not start until it is opened.
+    Closed,
+    Frozen,
+    Unfrozen,
+    NotificationSent {
+        payload: Cow<'a, [u8]>,
+    },
+    NotificationDelivered {
+        payload: Cow<'a, [u8]>,
     },
 }
 

@@ -31,6 +31,11 @@ fn create_file(context: &mut Context<'_>, path: &str) -> FileHandle {
     (context.open_path(path, Access::ReadWrite, OpenMode::Create)).unwrap()
 }
 
+fn sync_directory(context: &mut Context<'_>, path: &str) {
+    let handle = context.open_path(path, Access::Read, OpenMode::Existing);
+    context.sync_handle_blocking(handle.unwrap()).unwrap();
+}
+
 /// Calls `before` at an edit of the author, crashes it, and calls `after` at its next start.
 fn run_around_crash<T: 'static>(
     unsynced_writes: UnsyncedWrites,
@@ -89,6 +94,7 @@ fn power_loss_keeps_the_entries_before_a_sync_and_only_the_synced_content() {
         }
         let handle = create_file(context, "data/synced");
         context.sync_handle_blocking(handle).unwrap();
+        sync_directory(context, "data");
         context.rename_path("data", "moved").unwrap();
         context.remove_file("moved/synced").unwrap();
     };
@@ -96,6 +102,48 @@ fn power_loss_keeps_the_entries_before_a_sync_and_only_the_synced_content() {
         assert_eq!(context.list_files(), ["data/synced", "data/unsynced"]);
         let get_length = |path| context.get_path_metadata(path).unwrap().length;
         assert_eq!(["data/synced", "data/unsynced"].map(get_length), [7, 0]);
+    });
+}
+
+#[test]
+fn rename_is_durable_only_after_a_sync_of_its_own_directory() {
+    for (synced_path, expected) in [
+        ("other", "data/next"),
+        ("other/log", "data/next"),
+        ("/", "data/next"),
+        ("data/current", "data/next"),
+        ("data", "data/current"),
+    ] {
+        let before = move |context: &mut Context<'_>| {
+            context.create_directory("data").unwrap();
+            context.create_directory("other").unwrap();
+            for path in ["other/log", "data/next"] {
+                let handle = create_file(context, path);
+                context.sync_handle_blocking(handle).unwrap();
+            }
+            context.rename_path("data/next", "data/current").unwrap();
+            sync_directory(context, synced_path);
+        };
+        run_around_crash(UnsyncedWrites::Lose, before, move |context, ()| {
+            assert_eq!(
+                context.list_files(),
+                [expected, "other/log"],
+                "after a sync of {synced_path}"
+            );
+        });
+    }
+}
+
+#[test]
+fn any_sync_makes_the_creation_and_the_rename_of_a_named_file_durable() {
+    let before = |context: &mut Context<'_>| {
+        context.open_file("next");
+        context.rename_file("next", "current");
+        create_file(context, "unsynced");
+        context.sync_blocking(SyncScope::KeyValueStore);
+    };
+    run_around_crash(UnsyncedWrites::Lose, before, |context, ()| {
+        assert_eq!(context.list_files(), ["current"]);
     });
 }
 

@@ -34,6 +34,7 @@ fn create_topology() -> Topology {
         (3, "reader"),
     ];
     let create_process = |(device, name): (u32, &str)| ProcessPlan {
+        starts_closed: false,
         device: DeviceIndex(device),
         name: name.to_owned(),
     };

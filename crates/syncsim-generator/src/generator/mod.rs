@@ -101,6 +101,7 @@ pub fn generate_plan(
         None => generator.add_faults(duration),
     }
     generator.add_reads();
+    generator.distribute_steps_over_tabs();
     let settlement = SettlementPlan {
         timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout),
         quiescence_period: draw_duration(

@@ -46,10 +46,23 @@ impl TopologyBuilder {
         builder
     }
 
-    /// Adds a process to the device of `client`. `name` must be new to that client, and not empty.
-    #[allow(dead_code)]
-    pub fn add_client_process(&mut self, client: ClientId, name: String) -> ProcessIndex {
-        self.add_process(DeviceIndex(client.0 + 1), name)
+    /// Adds a closed process to the device of `client`. Its processes are named `tab-1`, `tab-2` and so on.
+    pub fn add_tab(&mut self, client: ClientId) -> ProcessIndex {
+        let earlier_tabs = self.list_node_processes(client.into());
+        let main_process = &mut self.topology.processes[earlier_tabs[0].0 as usize];
+        main_process.name = "tab-1".into();
+        let device = main_process.device;
+        let tab = self.add_process(device, format!("tab-{}", earlier_tabs.len() + 1));
+        self.topology.processes[tab.0 as usize].starts_closed = true;
+        tab
+    }
+
+    /// Returns the processes of `node`, its main one first.
+    pub fn list_node_processes(&self, node: NodeId) -> Vec<ProcessIndex> {
+        let processes = (0..self.topology.processes.len() as u32).map(ProcessIndex);
+        processes
+            .filter(|&process| self.topology.find_node(process) == Some(node))
+            .collect()
     }
 
     /// Returns the names of the backend's processes, the main one first.
@@ -66,7 +79,11 @@ impl TopologyBuilder {
 
     fn add_process(&mut self, device: DeviceIndex, name: String) -> ProcessIndex {
         let processes = &mut self.topology.processes;
-        processes.push(ProcessPlan { device, name });
+        processes.push(ProcessPlan {
+            device,
+            name,
+            starts_closed: false,
+        });
         ProcessIndex(processes.len() as u32 - 1)
     }
 }

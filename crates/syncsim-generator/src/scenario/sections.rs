@@ -240,6 +240,11 @@ define_section! {
         backend_restore_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
         /// The fraction of those restores that have no backup.
         empty_backend_probability: Rate = Constant(Probability::from_percent(20)) => NoRange,
+        /// The number of times that a client opens a further process.
+        tab_count: Count = Constant(0) => 0..=MAX_ENTRY_COUNT,
+        /// The number of times that a process of such a client closes, reloads or freezes.
+        tab_change_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        tab_freeze_duration: Period = span_seconds(1, HOUR) => ZERO..=MAX_DURATION,
     }
 }
 
@@ -247,6 +252,10 @@ define_section! {
     /// The disks of all nodes.
     Storage {
         sync_latency: Period = span_millis(1, 20) => ZERO..=MAX_MESSAGE_DELAY,
+        client_error_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        backend_error_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
+        error_duration: Period = span_seconds(1, 300) => ZERO..=MAX_DURATION,
+        eviction_count: Count = Constant(0) => 0..=MAX_FAULT_COUNT,
     }
 }
 

@@ -39,7 +39,7 @@ impl NotebookLog {
     ) -> EngineResult<Self> {
         let mut history = History::new(0);
         let mut versions = VersionVector::default();
-        let log_file = LogFile::open(context, notebook);
+        let log_file = LogFile::open(context, notebook)?;
         for payload in log_file.read_records(context, 0) {
             match postcard::from_bytes(payload)? {
                 Record::Snapshot(encoded) => {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel, TextOffset};
 use syncsim::{
-    AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, EditId, EngineResult,
-    ErrorResponse, ErrorStatus, Event, ItemId, Node, NotebookId,
+    AccessChange, AcknowledgementLevel, Client, ClientConfig, Context, DeviceEvent, EditId,
+    EngineResult, ErrorResponse, ErrorStatus, Event, ItemId, Node, NotebookId,
 };
 
 use super::ReferenceClient;
@@ -99,12 +99,13 @@ impl InjectingClient {
         let Ok(index) = self.client.find_index(update.notebook) else {
             return self.client.handle_message(context, payload);
         };
-        let replica = &mut self.client.subscriptions[index].replica;
-        // Own operations must come back in the log, or the client would push them for ever.
+        self.client.subscriptions[index].load_changes(context)?;
+        let replica = &mut self.client.subscriptions[index].replica; // Own operations must come back in the log, or the client would push them for ever.
         if self.granted_notebooks.remove(&update.notebook) && !replica.has_unconfirmed_operations()
         {
             replica.skip_to(context, update.head)?;
         }
+
         match update.content {
             Content::Page(page) if PAGE_BUGS.iter().any(|&bug| self.defects.has_bug(bug)) => {
                 self.handle_page(context, update, page)
@@ -236,6 +237,14 @@ impl Node for InjectingClient {
             return self.handle_with_bugs(context, event);
         }
         self.client.handle_event(context, event)
+    }
+
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        self.client.handle_device_event(context, event)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The client: routes edits and events to its connection and its notebooks.
 
 mod connection;
+mod device;
 mod injection;
 mod replica;
 mod subscription;
@@ -16,7 +17,7 @@ use syncsim::{
 use self::connection::{Connection, HEARTBEAT_TIMER, RECONNECT_TIMER};
 pub use self::injection::InjectingClient;
 use self::subscription::Subscription;
-use crate::defects::Defects;
+use crate::defects::{Bug, Defects};
 use crate::document::Document;
 use crate::operation::AuthorId;
 use crate::probes::sometimes;
@@ -62,10 +63,11 @@ impl ReferenceClient {
 
     fn read_document(
         &mut self,
-        context: &Context<'_>,
+        context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<&Document> {
         let index = self.find_index(notebook)?;
+        self.subscriptions[index].load_changes(context)?;
         self.subscriptions[index].replica.read_document(context)
     }
 
@@ -197,8 +199,16 @@ impl Client<NotebookModel> for ReferenceClient {
     ) -> EngineResult<()> {
         let index = self.find_index(notebook)?;
         let subscription = &mut self.subscriptions[index];
-        let operation =
+        subscription.load_changes(context)?;
+        let mut operation =
             (subscription.replica.read_document(context)?).create_operation(self.author, edit)?;
+        if self.defects.has_bug(Bug::TabsShareSequence) {
+            operation.id = subscription
+                .replica
+                .unannounced_id
+                .take()
+                .unwrap_or(operation.id);
+        }
         let sync = subscription.replica.apply_local(context, id, &operation)?;
         self.unsynced_edits.push_back((sync, id));
         subscription.start_request(context, &mut self.connection)

@@ -1,7 +1,7 @@
 //! A client's durable copy of one notebook.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use syncsim::{AcknowledgementLevel, Context, EditId, EngineResult, NotebookId, SyncId};
@@ -82,6 +82,9 @@ impl State {
 /// Every change is first appended to the log file and then merged from there into `state`. Remote
 /// operations are merged only when the document is next needed, because one large merge is several
 /// times faster than many small ones.
+///
+/// The processes of a device share the log file, and with it the outbox. No other handler of the
+/// device runs during one, so it is enough to call [`Replica::load_changes`] first.
 pub struct Replica {
     /// The position in the backend's log up to which the log file holds operations.
     cursor: u64,
@@ -89,6 +92,8 @@ pub struct Replica {
     /// The length of the part of the log file that `state` reflects.
     merged_bytes: usize,
     pub state: State,
+    /// The latest operation of another process whose notification has not arrived.
+    pub unannounced_id: Option<OperationId>,
     defects: Defects,
 }
 
@@ -98,9 +103,17 @@ impl Replica {
         notebook: NotebookId,
         defects: Defects,
     ) -> EngineResult<Self> {
+        let log_file = match LogFile::open(context, notebook) {
+            Err(_) if defects.has_bug(Bug::ReadErrorOverwrites) => {
+                LogFile::delete(context, notebook);
+                LogFile::open(context, notebook)?
+            }
+            result => result?,
+        };
         let mut replica = Self {
             cursor: 0,
-            log_file: LogFile::open(context, notebook),
+            log_file,
+            unannounced_id: None,
             merged_bytes: 0,
             state: State::default(),
             defects,
@@ -112,6 +125,30 @@ impl Replica {
             replica.has_unconfirmed_operations(),
         );
         Ok(replica)
+    }
+
+    /// Loads what other processes of the device have stored. Returns false if there is nothing.
+    #[inline]
+    pub fn load_changes(&mut self, context: &mut Context<'_>) -> EngineResult<bool> {
+        if self.log_file.is_current(context) {
+            return Ok(false);
+        }
+        let previous_outbox: Vec<_> = self.state.outbox.iter().map(|entry| entry.edit).collect();
+        if !self.log_file.follow_changes(context)? {
+            self.state = State::default();
+            self.merged_bytes = 0;
+        }
+        self.merge_records(context)?;
+        self.cursor = self.state.position;
+        // The process that has stored a confirmation may have stopped before it acknowledged the edit.
+        let outbox: BTreeSet<_> = self.state.outbox.iter().map(|entry| entry.edit).collect();
+        for &edit in previous_outbox.iter().filter(|edit| !outbox.contains(edit)) {
+            context.acknowledge_edit(edit, AcknowledgementLevel::Backend);
+        }
+        let new_entry =
+            (self.state.outbox.back()).filter(|entry| previous_outbox.last() != Some(&entry.edit));
+        self.unannounced_id = new_entry.map(|entry| entry.id).or(self.unannounced_id);
+        Ok(true)
     }
 
     pub fn read_document(&mut self, context: &Context<'_>) -> EngineResult<&Document> {
@@ -154,8 +191,12 @@ impl Replica {
             id: operation.id,
             encoded: operation.encode(),
         };
-        self.log_file
-            .append_record(context, &Record::Local(entry))?;
+        // The other processes push the operation too, in case this one stops.
+        context.notify_device_processes(&[]);
+        let result = self.log_file.append_record(context, &Record::Local(entry));
+        if !self.defects.has_bug(Bug::WriteErrorAcknowledged) {
+            result?;
+        }
         self.merge_records(context)?;
         self.compact_if_needed(context)?;
         Ok(self.log_file.start_sync(context))
@@ -220,6 +261,7 @@ impl Replica {
             self.cursor = 0;
         }
         self.state.epoch = epoch;
+        context.notify_device_processes(&[]);
         self.write_snapshot(context)
     }
 

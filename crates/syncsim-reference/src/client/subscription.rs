@@ -57,6 +57,15 @@ impl Subscription {
         })
     }
 
+    /// See [`Replica::load_changes`].
+    #[inline]
+    pub fn load_changes(&mut self, context: &mut Context<'_>) -> EngineResult<()> {
+        if self.replica.load_changes(context)? {
+            self.pending_pages.clear();
+        }
+        Ok(())
+    }
+
     pub fn has_pending_pages(&self) -> bool {
         !self.pending_pages.is_empty()
     }
@@ -99,6 +108,7 @@ impl Subscription {
         connection: &mut Connection,
         update: Update<'_>,
     ) -> EngineResult<()> {
+        self.load_changes(context)?;
         match update.epoch.cmp(&self.replica.state.epoch) {
             Ordering::Less => return Ok(()),
             Ordering::Equal => {}
@@ -139,6 +149,7 @@ impl Subscription {
         context: &mut Context<'_>,
         connection: &mut Connection,
     ) -> EngineResult<()> {
+        self.load_changes(context)?;
         let delay = connection.compute_backoff(self.retry_count);
         self.retry_timer = Some(context.set_timer(RETRY_TIMER, self.notebook.0.into(), delay));
         let max_count = if self.is_behind { 0 } else { MAX_PAGE_LENGTH };

@@ -36,6 +36,8 @@ pub enum Bug {
     PendingUpdateStuck,
     /// After a restore of the backend, clients keep their cursors and upload nothing again.
     RestoreNotReuploaded,
+    /// A client takes a failed load for an empty notebook, which it then saves.
+    ReadErrorOverwrites,
     /// A client's retry timer survives the end of its connection.
     RetryAfterClose,
     /// After a retried push, a client treats every response as a reason to retry again.
@@ -46,6 +48,8 @@ pub enum Bug {
     SnapshotOmitsGap,
     /// A request that was outstanding on an earlier connection blocks all later ones.
     StaleConnectionState,
+    /// A tab learns of another's operations only by notification, and until then reuses their IDs.
+    TabsShareSequence,
     /// A pull skips operations with a timestamp older than the newest one that the client has.
     TimestampCursor,
     /// A client takes an insertion's offset in UTF-16 code units for an offset in characters.
@@ -57,6 +61,8 @@ pub enum Bug {
     /// The previous version skips the operations of the counter, which it does not know, and the
     /// newer one does not fetch them again.
     UpgradeSkipsBackfill,
+    /// A client ignores that the write of an edit has failed, and acknowledges it.
+    WriteErrorAcknowledged,
 }
 
 impl Bug {

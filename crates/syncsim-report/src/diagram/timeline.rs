@@ -4,7 +4,7 @@
 //! timer, and all messages that follow from it. A chain that a timer began is idle unless it writes to
 //! storage, acknowledges an edit or meets a fault; the layout replaces idle chains with one line.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::engine::{CloseReason, ConnectionId};
 use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
@@ -95,6 +95,8 @@ pub struct Timeline {
     current_chains: BTreeMap<NodeId, usize>,
     message_chains: BTreeMap<MessageKey, usize>,
     connection_chains: BTreeMap<ConnectionId, usize>,
+    /// The names of the running processes of each node that has several.
+    running_processes: BTreeMap<NodeId, BTreeSet<String>>,
 }
 
 impl Timeline {
@@ -119,6 +121,7 @@ impl Timeline {
             current_chains: BTreeMap::new(),
             message_chains: BTreeMap::new(),
             connection_chains: BTreeMap::new(),
+            running_processes: BTreeMap::new(),
         }
     }
 
@@ -142,7 +145,7 @@ impl Timeline {
         }
         let time = record.time;
         let chain_index = if is_banner { 0 } else { chain_index };
-        let outage_changes = list_outage_changes(&record.event).iter();
+        let outage_changes = self.list_lane_changes(node, record).iter();
         let outage_changes = outage_changes
             .map(|&(outage, is_active)| EntryKind::OutageChange { outage, is_active });
         let kind = self.convert_event(node, record);
@@ -166,6 +169,31 @@ impl Timeline {
             .max(self.message_chains.len())
             >= MAX_ENTRY_COUNT
             || self.text_bytes >= MAX_TOTAL_TEXT_BYTES
+    }
+
+    /// Returns the changes of the outages of `node`, which is stopped only if all its processes are.
+    fn list_lane_changes(
+        &mut self,
+        node: NodeId,
+        record: &TraceRecord<'_>,
+    ) -> &'static [(Outage, bool)] {
+        let changes = list_outage_changes(&record.event);
+        let (Some(name), [(Outage::Stopped, is_stopped)]) = (&record.process, changes) else {
+            return changes;
+        };
+        let names = self.running_processes.entry(node).or_default();
+        if !is_stopped {
+            names.insert(name.to_string());
+        } else if matches!(record.event, TraceEvent::Wiped | TraceEvent::Restored) {
+            names.clear();
+        } else {
+            names.remove(name.as_ref());
+        }
+        if *is_stopped && !names.is_empty() {
+            &[]
+        } else {
+            changes
+        }
     }
 
     /// Returns the chain of `event`, and ends its idleness if the event changes something.
@@ -199,12 +227,14 @@ impl Timeline {
             | TraceEvent::Acknowledged { .. }
             | TraceEvent::Rejected { .. }
             | TraceEvent::MessageDuplicated { .. }
+            | TraceEvent::StorageFailed { .. }
             | TraceEvent::FaultPoint { .. } => {
                 self.chains[current].idle_timer = None;
                 current
             }
             TraceEvent::Digest { .. } | TraceEvent::Read { .. } => return 0,
             TraceEvent::AccessChanged { .. } | TraceEvent::ErrorResponse { .. } => 0,
+            TraceEvent::Evicted | TraceEvent::Frozen | TraceEvent::Unfrozen => 0,
             event if !list_outage_changes(event).is_empty() => 0,
             TraceEvent::ConnectionClosed {
                 reason: Some(CloseReason::Reset | CloseReason::TimedOut),
@@ -226,6 +256,10 @@ impl Timeline {
 
     fn convert_event(&self, node: NodeId, record: &TraceRecord<'_>) -> Option<EntryKind> {
         let note = |class, text: String| {
+            let text = match &record.process {
+                Some(name) => format!("[{name}] {text}"),
+                None => text,
+            };
             let tooltip = EventText(&record.event).to_string();
             Some(EntryKind::Note {
                 class,
@@ -282,9 +316,16 @@ impl Timeline {
             | TraceEvent::Restored
             | TraceEvent::AccessChanged { .. }
             | TraceEvent::ErrorResponse { .. }
+            | TraceEvent::StorageFailed { .. }
+            | TraceEvent::UnsyncedWritesDropped
+            | TraceEvent::Exited
+            | TraceEvent::Evicted
+            | TraceEvent::Closed
+            | TraceEvent::Frozen
             | TraceEvent::FaultPoint { .. } => note("fault", EventText(&record.event).to_string()),
             TraceEvent::Started
             | TraceEvent::Suspended
+            | TraceEvent::Unfrozen
             | TraceEvent::Resumed
             | TraceEvent::Rejected { .. }
             | TraceEvent::ConnectivityChanged { .. } => {
@@ -301,6 +342,7 @@ impl Timeline {
                     format!("connection {}", describe_close_reason(*reason)),
                 )
             }
+            TraceEvent::NotificationDelivered { .. } => note("detail", "notified".to_owned()),
             TraceEvent::TimerFired { .. } => note("detail", EventText(&record.event).to_string()),
             TraceEvent::SyncCompleted => note("detail", "storage synced".to_owned()),
             TraceEvent::Log { message } => note("detail", format!("log: {message}")),
@@ -351,9 +393,11 @@ impl Timeline {
 fn list_outage_changes(event: &TraceEvent<'_>) -> &'static [(Outage, bool)] {
     match event {
         TraceEvent::Started => &[(Outage::Stopped, false)],
-        TraceEvent::Crashed | TraceEvent::Wiped | TraceEvent::Restored => {
-            &[(Outage::Stopped, true)]
-        }
+        TraceEvent::Exited
+        | TraceEvent::Closed
+        | TraceEvent::Crashed
+        | TraceEvent::Wiped
+        | TraceEvent::Restored => &[(Outage::Stopped, true)],
         TraceEvent::Suspended => &[(Outage::Suspended, true)],
         TraceEvent::Resumed => &[(Outage::Suspended, false)],
         TraceEvent::ConnectivityChanged { is_online: false } => &[(Outage::Offline, true)],

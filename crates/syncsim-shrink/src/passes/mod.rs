@@ -22,6 +22,7 @@ mod single_item;
 mod startup;
 mod step_pairs;
 mod steps;
+mod tabs;
 mod time_gaps;
 mod truncation;
 mod weaker_faults;
@@ -131,6 +132,7 @@ fn reduce_finely(search: &mut Search<'_, '_>) -> SearchResult {
     }
     message_selectors::select_messages_by_position(search)?;
     counted_faults::postpone_counted_faults(search)?;
+    tabs::remove_tabs(search)?;
     weaker_faults::weaken_faults(search)?;
     edit_values::simplify_edits(search)?;
     startup::replace_faults_with_startup(search)?;

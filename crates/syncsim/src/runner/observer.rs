@@ -97,6 +97,7 @@ impl Observer for TaskObserver {
         event_index: u64,
         time: VirtualTime,
         node: NodeId,
+        process: Option<&str>,
         message: fmt::Arguments<'_>,
     ) {
         run_on_observer_heap(&mut || {
@@ -109,6 +110,7 @@ impl Observer for TaskObserver {
                 time,
                 node: Some(node),
                 event: TraceEvent::Log { message },
+                process: process.map(Into::into),
             }));
         });
     }

@@ -8,8 +8,9 @@ use super::operation::{Call, OperationRunner};
 use super::spawn_checked;
 use crate::model::{Model, NotebookState};
 use crate::{
-    AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine,
-    EngineError, EngineOptions, EngineResult, ErrorResponse, Event, ItemId, Node, NotebookId,
+    AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, DeviceEvent, EditId,
+    Engine, EngineError, EngineOptions, EngineResult, ErrorResponse, Event, ItemId, Node,
+    NotebookId,
 };
 
 /// The async counterpart of [`Engine`]. No future needs to be `Send`.
@@ -242,6 +243,14 @@ impl<E: AsyncEngine> Node for AsyncClientNode<E> {
 
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.node.handle_event(context, event)
+    }
+
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        self.node.handle_device_event(context, event)
     }
 }
 

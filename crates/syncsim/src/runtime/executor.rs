@@ -10,7 +10,9 @@ use std::task::{self, Poll, Wake, Waker};
 
 use super::reactor::Reactor;
 use crate::ambient::NodeScope;
-use crate::{AccessChange, Context, EngineError, EngineResult, ErrorResponse, Event, Node};
+use crate::{
+    AccessChange, Context, DeviceEvent, EngineError, EngineResult, ErrorResponse, Event, Node,
+};
 
 /// A handler that needs more polls than this has a task that never waits for an event.
 const MAX_POLL_COUNT: u32 = 1_000_000;
@@ -148,5 +150,15 @@ impl Node for AsyncNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.reactor.record_event(event);
         (self.scope).enter(context, || self.executor.run_until_stalled())
+    }
+
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        self.reactor.record_device_event(event);
+        (self.scope).enter(context, || self.executor.run_until_stalled())?;
+        self.reactor.unhandled_error.take().map_or(Ok(()), Err)
     }
 }

@@ -32,6 +32,7 @@
 mod access;
 mod adapter;
 mod connection;
+pub mod device;
 mod executor;
 mod operation;
 mod reactor;

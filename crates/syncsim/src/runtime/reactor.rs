@@ -1,14 +1,15 @@
 //! Records a node's events and wakes the tasks that wait for them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
 use crate::ambient::get_node_local;
+use crate::file_system::StorageError;
 use crate::{
-    AccessChange, CloseReason, ConnectionId, ErrorResponse, ErrorStatus, Event, NodeId, SyncId,
-    TimerId,
+    AccessChange, CloseReason, ConnectionId, DeviceEvent, EngineError, ErrorResponse, ErrorStatus,
+    Event, NodeId, SyncId, TimerId,
 };
 
 /// The tasks that wait for one condition.
@@ -49,7 +50,14 @@ pub(super) struct Reactor {
     pub(super) accept_waiters: Waiters,
     /// The syncs that a task has started and that have not completed.
     pub(super) running_syncs: RefCell<BTreeSet<SyncId>>,
+    /// The errors of the syncs that have failed, until their tasks take them.
+    pub(super) failed_syncs: RefCell<BTreeMap<SyncId, StorageError>>,
+    /// The failure of a sync that returns no `Result`. It becomes the error of its handler.
+    pub(super) unhandled_error: RefCell<Option<EngineError>>,
     pub(super) sync_waiters: Waiters,
+    pub(super) notifications: RefCell<VecDeque<Vec<u8>>>,
+    pub(super) has_unreported_eviction: Cell<bool>,
+    pub(super) device_waiters: Waiters,
     pub(super) connectivity_waiters: Waiters,
     pub(super) access_changes: RefCell<VecDeque<AccessChange>>,
     pub(super) access_waiters: Waiters,
@@ -100,6 +108,23 @@ impl Reactor {
         self.update_connection(response.connection, |state| {
             state.error_status = Some(response.status)
         });
+    }
+
+    pub(super) fn record_device_event(&self, event: DeviceEvent<'_>) {
+        match event {
+            DeviceEvent::SyncFailed { sync, error } => {
+                if self.running_syncs.borrow_mut().remove(&sync) {
+                    self.failed_syncs.borrow_mut().insert(sync, error);
+                }
+                self.sync_waiters.wake_all();
+            }
+            DeviceEvent::StorageEvicted => self.has_unreported_eviction.set(true),
+            DeviceEvent::Notification { payload } => {
+                self.notifications.borrow_mut().push_back(payload.into())
+            }
+            _ => {}
+        }
+        self.device_waiters.wake_all();
     }
 
     fn update_connection(&self, id: ConnectionId, update: impl FnOnce(&mut ConnectionState)) {

@@ -2,11 +2,14 @@
 //!
 //! Reads and writes complete at their first poll, as they do from a page cache. Only a sync takes
 //! virtual time, and other tasks run meanwhile. Only synced data is sure to survive a crash.
+//!
+//! Under the fault `storage_error`, a change or a sync that returns no `Result` ends the process if it
+//! fails. The functions whose names begin with `try_` return the error instead.
 
 use super::reactor::{Reactor, poll_reactor};
 use crate::ambient::{get_node_local, with_context};
 use crate::file_system::{FileHandle, StorageResult};
-use crate::{SyncId, SyncScope};
+use crate::{EngineError, SyncId, SyncScope};
 
 /// Returns `None` if there is no such file.
 pub async fn read_file(name: &str) -> Option<Vec<u8>> {
@@ -96,22 +99,79 @@ pub async fn sync_all() {
     sync_scope(SyncScope::All).await;
 }
 
-/// Makes the earlier writes to the file of `handle` durable, and all earlier changes of directories.
-/// It may complete before an earlier sync of another file.
+/// Like [`read_file`].
+pub async fn try_read_file(name: &str) -> StorageResult<Option<Vec<u8>>> {
+    with_context(|context| context.check_storage_read())?;
+    Ok(read_file(name).await)
+}
+
+/// Like [`write_file`].
+pub async fn try_write_file(name: &str, offset: u64, data: &[u8]) -> StorageResult<()> {
+    with_context(|context| {
+        let file = context.try_open_file(name)?;
+        context.try_write_file(file, offset, data)
+    })
+}
+
+/// Like [`append_file`].
+pub async fn try_append_file(name: &str, data: &[u8]) -> StorageResult<()> {
+    with_context(|context| {
+        let file = context.try_open_file(name)?;
+        context.try_append_file(file, data)
+    })
+}
+
+/// Like [`get_value`].
+pub async fn try_get_value(key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
+    with_context(|context| context.check_storage_read())?;
+    Ok(get_value(key).await)
+}
+
+/// Like [`scan_prefix`].
+pub async fn try_scan_prefix(prefix: &[u8]) -> StorageResult<Vec<(Vec<u8>, Vec<u8>)>> {
+    with_context(|context| context.check_storage_read())?;
+    Ok(scan_prefix(prefix).await)
+}
+
+/// Like [`write_batch`].
+pub async fn try_write_batch(batch: &[(&[u8], Option<&[u8]>)]) -> StorageResult<()> {
+    with_context(|context| context.try_write_batch(batch))
+}
+
+/// Makes the earlier changes in `scope` durable. After an error, they may have been undone.
+pub async fn try_sync(scope: SyncScope) -> StorageResult<()> {
+    wait_for_sync(with_context(|context| context.start_sync(scope))).await
+}
+
+/// Makes the earlier writes to the file of `handle` durable, or the entries of its directory. It may
+/// complete before an earlier sync of another file.
 pub async fn sync_handle(handle: FileHandle) -> StorageResult<()> {
-    wait_for_sync(with_context(|context| context.start_handle_sync(handle))?).await;
-    Ok(())
+    wait_for_sync(with_context(|context| context.start_handle_sync(handle))?).await
 }
 
 async fn sync_scope(scope: SyncScope) {
-    wait_for_sync(with_context(|context| context.start_sync(scope))).await;
+    if let Err(error) = try_sync(scope).await {
+        let message = format!(
+            "a sync failed ({error}); use `try_sync`, or set the contract's `exits_on_storage_error`"
+        );
+        let error = EngineError::with_kind("unhandled_storage_error", message);
+        get_node_local::<Reactor>()
+            .unhandled_error
+            .replace(Some(error));
+        std::future::pending().await
+    }
 }
 
-async fn wait_for_sync(sync: SyncId) {
+async fn wait_for_sync(sync: SyncId) -> StorageResult<()> {
     (get_node_local::<Reactor>().running_syncs.borrow_mut()).insert(sync);
     poll_reactor(|reactor, waker| {
         let is_completed = !reactor.running_syncs.borrow().contains(&sync);
         (reactor.sync_waiters).register_unless_ready(is_completed.then_some(()), waker)
     })
     .await;
+    let error = get_node_local::<Reactor>()
+        .failed_syncs
+        .borrow_mut()
+        .remove(&sync);
+    error.map_or(Ok(()), Err)
 }

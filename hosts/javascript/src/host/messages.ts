@@ -32,6 +32,10 @@ export type Request =
   | { type: "stream_failed"; stream: number; errno: number } & StreamData
   | { type: "timer"; timer: number }
   | { type: "sync_completed"; sync: number }
+  | { type: "sync_failed"; sync: number; errno: number }
+  | { type: "storage_evicted" }
+  | { type: "notification"; payload: Base64 }
+  | { type: "lock_released" }
   | { type: "connectivity_changed" }
   | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
   | { type: "list_items"; notebook: number }
@@ -78,6 +82,9 @@ export type Effect =
   | { type: "delete_file"; name: string }
   | { type: "start_sync"; sync: number; scope?: Scope }
   | { type: "sync_blocking"; scope?: Scope }
+  | { type: "notify_processes"; payload: Base64 }
+  | { type: "watch_locks" }
+  | { type: "exit_process" }
   | { type: "acknowledge_edit"; edit: number; level: Core.AcknowledgementLevel }
   | { type: "reject_edit"; edit: number }
   | { type: "report_loading"; is_loading: boolean }
@@ -102,6 +109,7 @@ export type Finding = { kind: string; message: string; edit?: number | null };
 export type Call =
   | { type: "get_value"; key: string }
   | { type: "scan_values"; prefix: string }
+  | { type: "write_batch"; entries: [string, Base64 | null][] }
   | { type: "list_files" }
   | { type: "read_file"; name: string }
   | { type: "create_directory"; path: string }

@@ -16,6 +16,10 @@ pub enum Call {
     ScanValues {
         prefix: String,
     },
+    /// Like the effect, but a storage error is its result.
+    WriteBatch {
+        entries: Vec<(String, Option<Bytes<'static>>)>,
+    },
     ListFiles {},
     ReadFile {
         name: String,

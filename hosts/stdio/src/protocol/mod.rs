@@ -148,6 +148,15 @@ pub enum Request<'a> {
     SyncCompleted {
         sync: u64,
     },
+    SyncFailed {
+        sync: u64,
+        errno: i32,
+    },
+    StorageEvicted,
+    Notification {
+        payload: Bytes<'a>,
+    },
+    LockReleased,
     ConnectivityChanged,
     ApplyEdit {
         notebook: NotebookId,
@@ -314,6 +323,11 @@ pub enum Effect {
         #[serde(default)]
         scope: Scope,
     },
+    NotifyProcesses {
+        payload: Bytes<'static>,
+    },
+    WatchLocks {},
+    ExitProcess {},
     AcknowledgeEdit {
         edit: EditId,
         level: AcknowledgementLevel,

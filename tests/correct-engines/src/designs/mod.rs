@@ -38,7 +38,7 @@ use syncsim::{Contract, FaultKind};
 
 use crate::background_client::BackgroundTraffic;
 use crate::gossip::BackendRole;
-use crate::log_sync::LogOptions;
+use crate::log_sync::{LogOptions, Persistence};
 
 const ALL_MODELS: &[&str] = &[NotebookModel::NAME, RowModel::NAME];
 const ROW_MODEL: &[&str] = &[RowModel::NAME];
@@ -54,6 +54,16 @@ pub enum Protocol {
     CachedRecords,
     Delta,
     Gossip(BackendRole),
+}
+
+impl Protocol {
+    /// Returns whether several clients can run on one disk: they share all their state there, or none.
+    pub fn allows_tabs(self) -> bool {
+        match self {
+            Self::Log(options) => options.persistence == Persistence::Disabled,
+            protocol => matches!(protocol, Self::StoredRecords),
+        }
+    }
 }
 
 pub struct Design {

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use syncsim::{
-    AcknowledgementLevel, ClientConfig, ConflictPolicy, ConflictScope, Context, EditId,
-    EngineResult, Event, ItemId, Node, NotebookId, RegisterPolicy, SyncScope,
+    AcknowledgementLevel, ClientConfig, ConflictPolicy, ConflictScope, Context, DeviceEvent,
+    EditId, EngineResult, Event, ItemId, Node, NotebookId, RegisterPolicy, SyncScope,
 };
 
 use super::{Message, POLL_INTERVAL, Request, Response, take_stored_edits};
@@ -134,6 +134,18 @@ impl StoringClient {
 }
 
 impl Node for StoringClient {
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        // The process that has made an edit may close before it has pushed it.
+        if matches!(event, DeviceEvent::Notification { .. }) {
+            self.push_pending_records(context);
+        }
+        Ok(())
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.link.observe_event(context, &event);
         match event {
@@ -198,6 +210,7 @@ impl RecordClient for StoringClient {
         record.apply_change(stamp, &change, self.policy.deletion);
         let mut pending_edits = load_pending_edits(context, notebook, item);
         pending_edits.push(edit);
+        context.notify_device_processes(&[]);
         write_entries(
             context,
             &[

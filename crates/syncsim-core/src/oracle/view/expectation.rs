@@ -56,8 +56,12 @@ impl ReadContext<'_> {
         } else if self.has_made(write) {
             self.evidence.is_edit_due(record, time, self.is_optimistic)
         } else {
-            // Another process of the client need not have loaded the edit.
-            record.process == self.reader.process
+            // A process that was running meanwhile need not have loaded the edit.
+            let start =
+                (self.evidence.activity).get_start(self.reader.client, self.reader.start_count);
+            let is_stored_before_start =
+                (record.acknowledged_local_at).is_some_and(|time| time < start.started_at);
+            (record.process == self.reader.process || is_stored_before_start)
                 && record.disk_replacement_count == self.reader.disk_replacement_count
                 && self
                     .evidence

@@ -21,7 +21,14 @@ fn create_violation(
     let noun = item.map_or(evidence.view_log.item_noun, |item| &item.collection.name);
     let message = format!(
         "At {}, {} read {} {} in {}: {finding}.",
-        reader.time, reader.client, noun, id.0, reader.notebook
+        reader.time,
+        evidence
+            .activity
+            .get_table()
+            .describe_process(reader.process),
+        noun,
+        id.0,
+        reader.notebook
     );
     let records = || {
         edits

@@ -5,7 +5,7 @@ use crate::distribution::Distribution;
 use crate::engine::ErrorStatus;
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::plan::parameters::{
-    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, UnsyncedWrites,
+    CrashTrigger, MessageFault, MessageSelector, NetworkCondition, StorageCondition, UnsyncedWrites,
 };
 use crate::random::Probability;
 use crate::time::{ClockOffset, VirtualDuration};
@@ -105,6 +105,32 @@ pub trait Environment {
 
     /// Ends one partition. The services reach each other after the last one.
     fn end_partition(&mut self);
+
+    /// Removes every file and key of the device as soon as no blocking sync is running, and counts that
+    /// fault when it happens.
+    fn evict_storage(&mut self);
+
+    /// Makes storage calls on the device fail, and counts each failure.
+    fn add_storage_condition(&mut self, condition: StorageCondition);
+
+    /// Removes the storage condition of this step.
+    fn remove_storage_condition(&mut self);
+
+    /// Lets the process start. Returns false if it is open.
+    fn open_process(&mut self) -> bool;
+
+    /// Stops the process until it is opened. Returns false if it is closed, or is the last open one of
+    /// the device.
+    fn close_process(&mut self) -> bool;
+
+    /// Stops the process for `downtime`. Returns false if it is not running.
+    fn reload_process(&mut self, downtime: VirtualDuration) -> bool;
+
+    /// Keeps the process from handling events, for at most `duration`. Returns false if it is closed.
+    fn freeze_process(&mut self, duration: VirtualDuration) -> bool;
+
+    /// Ends one freeze. The process continues after the last one.
+    fn resume_frozen_process(&mut self);
 
     /// Returns whether a process has ever started on the device.
     fn has_device_started(&self) -> bool;

@@ -12,6 +12,7 @@ mod crash;
 mod edit;
 mod environment;
 mod error_response;
+mod eviction;
 mod fault_point;
 mod grant;
 mod half_open_connection;
@@ -24,8 +25,10 @@ mod read;
 mod restore;
 mod revoke;
 mod service_crash;
+mod storage_error;
 mod suspension;
 mod sync_latency;
+mod tab;
 mod upgrade;
 mod values;
 mod wipe;
@@ -35,6 +38,7 @@ use serde::{Deserialize, Serialize};
 pub use self::environment::Environment;
 pub use self::kind::{ActionKind, Fields, WeakerFault};
 pub use self::service_crash::ServiceFailure;
+pub use self::tab::TabChange;
 use super::limits::{LimitError, check_duration};
 use crate::id::{ClientId, NodeId};
 use crate::time::VirtualDuration;
@@ -102,6 +106,9 @@ define_actions! {
     FailRequests(error_response::FailRequests),
     Upgrade(upgrade::Upgrade),
     ServiceCrash(service_crash::ServiceCrash),
+    StorageError(storage_error::StorageError),
+    Evict(eviction::Evict),
+    Tab(tab::Tab),
 }
 
 impl Action {

@@ -11,7 +11,7 @@ use crate::index::ProcessIndex;
 use crate::plan::MessageFault;
 use crate::simulator::payloads::PayloadId;
 use crate::simulator::pending::{Cause, Input};
-use crate::simulator::world::World;
+use crate::simulator::world::{World, create_record};
 use crate::trace::hasher::Tag;
 use crate::trace::{DropCause, FiredFault, Interest, TraceEvent};
 
@@ -68,7 +68,10 @@ impl World {
         let to = self.get_node_id(peer);
         if self.tracer.get_interest().trace {
             let payload = Cow::Borrowed(self.payloads.get(&payload));
-            let record = self.create_record(
+            let record = create_record(
+                &self.table,
+                self.event_count,
+                self.now,
                 Some(process),
                 TraceEvent::MessageSent {
                     message,

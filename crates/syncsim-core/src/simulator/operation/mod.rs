@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use serde::Serialize;
 
 use super::context::Context;
-use super::pending::{Cause, Input, OperationEvent};
+use super::pending::{Cause, DeviceInput, Input, OperationEvent};
 use super::world::World;
 use crate::id::NotebookId;
 use crate::index::ProcessIndex;
@@ -25,6 +25,9 @@ use crate::time::{VirtualDuration, VirtualTime};
 const MAX_OPERATION_TIME: VirtualDuration = VirtualDuration::from_secs(60);
 /// The attempt that determines how long timers are delayed may have lasted through a suspension.
 const MAX_ISOLATION_TIME: VirtualDuration = VirtualDuration::from_secs(10);
+
+/// After this many attempts, two equal results are accepted although another process keeps writing.
+const MAX_FOREIGN_WRITE_ATTEMPT_COUNT: u32 = 32;
 
 /// What the simulator continues with when an operation has completed.
 pub(super) enum Continuation {
@@ -58,6 +61,8 @@ struct Attempt {
     tag: u16,
     started_at: VirtualTime,
     is_disturbed: bool,
+    /// Whether something other than the process has changed its disk. No isolation prevents that.
+    has_foreign_write: bool,
     /// Whether timers and syncs that would disturb it are held too.
     is_isolated: bool,
     /// The encoded result of the previous attempt.
@@ -85,6 +90,7 @@ impl Attempt {
             tag,
             started_at,
             is_disturbed: false,
+            has_foreign_write: false,
             is_isolated: false,
             previous_result: Vec::new(),
         }
@@ -122,9 +128,7 @@ impl Context<'_> {
         let process = world.handler.process;
         match world.processes[process].operation.as_deref_mut() {
             Some(operation) if operation.progress == Progress::Waiting => {
-                operation.progress = Progress::Completed;
-                let completed = Input::Operation(operation.id, OperationEvent::Completed);
-                world.schedule_input(world.now, process, Cause::default(), completed);
+                world.schedule_operation_completion(process, VirtualDuration::ZERO);
             }
             _ => self.report_misuse(
                 "invalid_deferral",
@@ -151,6 +155,29 @@ impl World {
         }
     }
 
+    /// Continues the operation of `process`, which is waiting, after `delay`.
+    pub(super) fn schedule_operation_completion(
+        &mut self,
+        process: ProcessIndex,
+        delay: VirtualDuration,
+    ) {
+        let operation = self.get_operation(process);
+        operation.progress = Progress::Completed;
+        let completed = Input::Operation(operation.id, OperationEvent::Completed);
+        self.schedule_input(self.now + delay, process, Cause::default(), completed);
+    }
+
+    /// Records that `writer` has changed a disk that other processes may be reading.
+    pub(super) fn disturb_other_reads(&mut self, writer: ProcessIndex) {
+        self.visit_device_processes(writer, |world, process| {
+            if process != writer
+                && let Some(operation) = &mut world.processes[process].operation
+            {
+                operation.attempt.has_foreign_write = true;
+            }
+        });
+    }
+
     /// Call it after a deferred call.
     pub(super) fn set_continuation(&mut self, process: ProcessIndex, continuation: Continuation) {
         self.get_operation(process).continuation = Some(continuation);
@@ -165,10 +192,19 @@ impl World {
         let operation = self.get_operation(process);
         let attempt = &mut operation.attempt;
         let is_foreign = cause.get_read_tag() != attempt.tag;
-        let is_sync = |input: &Input| matches!(input, Input::SyncCompleted { .. });
+        // Syncs and device events keep their order.
+        let is_sync =
+            |input: &Input| matches!(input, Input::SyncCompleted { .. } | Input::Device { .. });
         let is_held = match input {
             Input::Operation(..) => false,
-            Input::Timer(_) | Input::SyncCompleted { .. } => {
+            Input::Device {
+                input: DeviceInput::StorageEvicted,
+                ..
+            } => {
+                attempt.has_foreign_write = true;
+                false
+            }
+            Input::Timer(_) | Input::SyncCompleted { .. } | Input::Device { .. } => {
                 let mut held_inputs = operation.held_inputs.iter();
                 let is_held = attempt.is_isolated
                     && (is_foreign
@@ -193,10 +229,18 @@ impl World {
             return true;
         };
         let attempt = std::mem::replace(&mut operation.attempt, next_attempt);
-        if attempt.is_disturbed {
+        if attempt.is_disturbed || attempt.has_foreign_write {
             let result = postcard::to_stdvec(state).expect("a model's items serialize");
             // A read that waits for a periodic timer is always disturbed.
-            if attempt.index < 2 || result != attempt.previous_result {
+            let min_index = if attempt.has_foreign_write {
+                MAX_FOREIGN_WRITE_ATTEMPT_COUNT
+            } else {
+                2
+            };
+            if attempt.has_foreign_write && attempt.index < min_index {
+                operation.started_at = now;
+            }
+            if attempt.index < min_index || result != attempt.previous_result {
                 operation.attempt.index = attempt.index + 1;
                 operation.attempt.previous_result = result;
                 if attempt.index == 0 {

@@ -20,6 +20,12 @@ pub(in crate::simulator) struct OpenFile {
     locks: Vec<(Range<u64>, LockMode)>,
 }
 
+impl OpenFile {
+    pub(in crate::simulator) fn has_lock(&self) -> bool {
+        !self.locks.is_empty()
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Handles {
     open_files: BTreeMap<FileHandle, OpenFile>,

@@ -13,8 +13,8 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::directory::EntryName;
-use self::directory::{DirectoryChange, Entries};
+use self::directory::{DirectoryChange, Entries, ROOT};
+pub(super) use self::directory::{EntryDurability, EntryName};
 use self::file::File;
 use self::handles::Handles;
 pub(super) use self::handles::OpenFile;
@@ -28,7 +28,7 @@ use crate::random::RandomKey;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub u32);
 
-/// What a sync makes durable, besides all earlier creations, renames and deletions of files.
+/// What a sync makes durable, besides all earlier creations, renames and deletions of named files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SyncScope {
     /// Every file and the key-value store.
@@ -37,7 +37,7 @@ pub enum SyncScope {
     File(FileId),
     /// The batches of the key-value store.
     KeyValueStore,
-    /// Nothing else, like an `fsync` of the directory.
+    /// The entries of all directories, and no content.
     Directory,
 }
 
@@ -166,11 +166,11 @@ impl Disk {
     /// Makes the changes in `scope` before `end_sequence` durable.
     pub(super) fn commit(&mut self, scope: SyncScope, end_sequence: u64) {
         match scope {
+            SyncScope::File(ROOT) | SyncScope::Directory => {}
             SyncScope::File(file) => self.inodes[file.0 as usize].file.commit(end_sequence),
             SyncScope::KeyValueStore => self.inodes[KEY_VALUE_FILE.0 as usize]
                 .file
                 .commit(end_sequence),
-            SyncScope::Directory => {}
             SyncScope::All => self.dirty_files.retain(|file| {
                 let inode = &mut self.inodes[file.0 as usize];
                 inode.file.commit(end_sequence);
@@ -178,11 +178,37 @@ impl Disk {
                 inode.is_listed_as_dirty
             }),
         }
-        self.commit_directories(end_sequence);
+        self.commit_directories(scope, end_sequence);
         let log = &mut self.inodes[KEY_VALUE_FILE.0 as usize].file;
         if log.is_synced() {
             self.key_value_index.compact_if_sparse(&mut log.content);
         }
+    }
+
+    /// Undoes the unsynced changes of the content in `scope`. Returns false if there are none, or if
+    /// some change is not issued.
+    pub(super) fn drop_unsynced_writes(&mut self, scope: SyncScope) -> bool {
+        if self.issued_count != self.change_count {
+            return false;
+        }
+        let mut has_dropped = false;
+        for &file in &self.dirty_files {
+            let is_in_scope = match scope {
+                SyncScope::All => true,
+                SyncScope::File(synced_file) => file == synced_file,
+                SyncScope::KeyValueStore => file == KEY_VALUE_FILE,
+                SyncScope::Directory => false,
+            };
+            let content = &mut self.inodes[file.0 as usize].file;
+            if is_in_scope && !content.is_synced() {
+                has_dropped = true;
+                content.roll_back(0);
+                if file == KEY_VALUE_FILE {
+                    self.key_value_index = KeyValueIndex::recover(&mut content.content);
+                }
+            }
+        }
+        has_dropped
     }
 
     /// Applies a process crash or a power loss. Returns whether an issued change was unsynced.

@@ -28,7 +28,7 @@ fn change_directory(disk: &mut Disk) {
     let nested_path = format!("y/{}", disk.change_count);
     let rename = (disk.check_rename("x", "y")).or_else(|_| disk.check_rename("x", &nested_path));
     let rename = rename.unwrap().unwrap();
-    disk.rename_entry(rename.from, rename.to);
+    disk.rename_entry(rename.from, rename.to, EntryDurability::AnySync);
 }
 
 fn apply_random_change(disk: &mut Disk, key: RandomKey) {
@@ -48,10 +48,10 @@ fn apply_random_change(disk: &mut Disk, key: RandomKey) {
             disk.write_batch(&batch, &mut Vec::new());
         }
         (None, _) if disk.find_path("x").is_err() => change_directory(disk),
-        (None, _) => _ = disk.create_file(entry),
-        (Some(_), 4) => disk.remove_entry(entry),
+        (None, _) => _ = disk.create_file(entry, EntryDurability::AnySync),
+        (Some(_), 4) => disk.remove_entry(entry, EntryDurability::AnySync),
         (Some(_), 5) if name != other_name && disk.find_path("y").is_ok() => {
-            disk.rename_entry(entry, other_entry);
+            disk.rename_entry(entry, other_entry, EntryDurability::AnySync);
         }
         (Some(file), 6) => disk.set_file_length(file, draw(5, 2_000)),
         (Some(file), _) => disk.write_file(file, draw(5, 2_000), &data),
@@ -106,8 +106,8 @@ fn crash_keeps_what_its_mode_says() {
 #[test]
 fn sync_covers_only_its_scope_and_earlier_writes() {
     let mut disk = Disk::new();
-    let first = disk.create_file(disk.resolve_name("first"));
-    let second = disk.create_file(disk.resolve_name("second"));
+    let first = disk.create_file(disk.resolve_name("first"), EntryDurability::AnySync);
+    let second = disk.create_file(disk.resolve_name("second"), EntryDurability::AnySync);
     disk.write_file(first, 0, b"synced");
     disk.write_file(second, 0, b"other file");
     let end_sequence = disk.change_count;
@@ -128,7 +128,7 @@ fn sync_covers_only_its_scope_and_earlier_writes() {
 #[test]
 fn torn_write_changes_only_its_own_range() {
     let mut disk = Disk::new();
-    let file = disk.create_file(disk.resolve_name("file"));
+    let file = disk.create_file(disk.resolve_name("file"), EntryDurability::AnySync);
     disk.write_file(file, 0, b"aaaa");
     disk.commit(SyncScope::All, disk.change_count);
     disk.write_file(file, 1, b"bb");
@@ -145,11 +145,15 @@ fn torn_write_changes_only_its_own_range() {
 #[test]
 fn tearing_often_keeps_a_rename_that_follows_many_unsynced_writes() {
     let mut disk = Disk::new();
-    let file = disk.create_file(disk.resolve_name("next"));
+    let file = disk.create_file(disk.resolve_name("next"), EntryDurability::AnySync);
     for offset in 0..100 {
         disk.write_file(file, offset, b"a");
     }
-    disk.rename_entry(disk.resolve_name("next"), disk.resolve_name("current"));
+    disk.rename_entry(
+        disk.resolve_name("next"),
+        disk.resolve_name("current"),
+        EntryDurability::AnySync,
+    );
     disk.issued_count = disk.change_count;
     let is_renamed_and_torn = |&seed: &u64| {
         let (files, _) = crash_copy(&disk, UnsyncedWrites::Tear, seed);
@@ -189,10 +193,10 @@ fn removed_file_is_freed_once_it_is_closed_and_the_removal_is_durable() {
     for is_closed_first in [false, true] {
         let mut disk = Disk::new();
         let entry = disk.resolve_name("file");
-        let file = disk.create_file(entry);
+        let file = disk.create_file(entry, EntryDurability::AnySync);
         let handle = disk.open_handle(ProcessIndex(0), file, Access::Read);
         disk.write_file(file, 0, b"content");
-        disk.remove_entry(entry);
+        disk.remove_entry(entry, EntryDurability::AnySync);
         for should_close in [is_closed_first, !is_closed_first] {
             assert_eq!(disk.read_file(file), b"content");
             if should_close {

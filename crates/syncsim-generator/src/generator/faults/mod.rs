@@ -8,13 +8,16 @@ mod conditions;
 mod connection_reset;
 mod crash;
 mod error_response;
+mod eviction;
 mod half_open_connection;
 mod late_join;
 mod message;
 mod offline;
 mod restore;
 mod service_crash;
+mod storage_error;
 mod suspension;
+mod tab;
 mod upgrade;
 mod wipe;
 
@@ -61,6 +64,8 @@ register_faults! {
     Suspension => suspension::SUSPENSION,
     Wipe => wipe::WIPE,
     Restore => restore::RESTORE,
+    Eviction => eviction::EVICTION,
+    Tab => tab::TAB,
     ConnectionReset => connection_reset::CONNECTION_RESET,
     HalfOpenConnection => half_open_connection::HALF_OPEN_CONNECTION,
     BackendCrash => crash::BACKEND_CRASH,
@@ -73,6 +78,7 @@ register_faults! {
     ErrorResponse => error_response::ERROR_RESPONSE,
     Upgrade => upgrade::UPGRADE,
     ServiceCrash => service_crash::SERVICE_CRASH,
+    StorageError => storage_error::STORAGE_ERROR,
 }
 
 /// Returns whether `scenario` asks for faults of `kind`.

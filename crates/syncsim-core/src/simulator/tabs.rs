@@ -1,0 +1,94 @@
+//! Opening, closing, reloading and freezing single processes of a device.
+
+use super::pending::{Cause, Input};
+use super::process::Crash;
+use super::world::World;
+use crate::index::ProcessIndex;
+use crate::plan::UnsyncedWrites;
+use crate::time::VirtualDuration;
+use crate::trace::TraceEvent;
+
+impl World {
+    /// Returns `process` if it is open, and otherwise the first open process of its device.
+    #[inline]
+    pub(super) fn find_open_process(&self, process: ProcessIndex) -> ProcessIndex {
+        if !self.processes[process].is_closed {
+            return process;
+        }
+        (self.find_other_open_process(process))
+            .expect("the last open process of a device does not close")
+    }
+
+    /// Returns false if `process` is closed, or is the last open one of its device.
+    pub(super) fn close_process(&mut self, process: ProcessIndex, cause: Cause) -> bool {
+        let successor = self.find_other_open_process(process);
+        let Some(successor) = successor.filter(|_| !self.processes[process].is_closed) else {
+            return false;
+        };
+        self.record_trace(process, || TraceEvent::Closed);
+        self.stop_tab(process, VirtualDuration::ZERO, cause);
+        let state = &mut self.processes[process];
+        state.is_closed = true;
+        let is_edit = |input: &Input| matches!(input, Input::Edit(_));
+        let (edits, others) = std::mem::take(&mut state.inbox)
+            .into_iter()
+            .partition(|(input, _)| is_edit(input));
+        state.inbox = others;
+        self.processes[successor].inbox.extend(edits);
+        true
+    }
+
+    /// Returns false if `process` is not running.
+    pub(super) fn reload_process(
+        &mut self,
+        process: ProcessIndex,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) -> bool {
+        let is_running = self.processes[process].is_running();
+        if is_running {
+            self.record_trace(process, || TraceEvent::Crashed);
+            self.stop_tab(process, downtime, cause);
+        }
+        is_running
+    }
+
+    /// Returns false if `process` is closed.
+    pub(super) fn freeze_process(
+        &mut self,
+        process: ProcessIndex,
+        duration: VirtualDuration,
+    ) -> bool {
+        if self.processes[process].is_closed {
+            return false;
+        }
+        self.processes[process].begin_freeze();
+        // The other processes may wait for its locks or its answers, so their timeouts stop too.
+        self.activity
+            .record_timer_delay(process, self.now, self.now + duration);
+        self.record_trace(process, || TraceEvent::Frozen);
+        true
+    }
+
+    pub(super) fn resume_frozen_process(&mut self, process: ProcessIndex) {
+        if self.processes[process].end_freeze() {
+            self.record_trace(process, || TraceEvent::Unfrozen);
+        }
+    }
+
+    fn find_other_open_process(&self, process: ProcessIndex) -> Option<ProcessIndex> {
+        let mut processes = self.table.list_device_processes(process).iter().copied();
+        processes.find(|&other| other != process && !self.processes[other].is_closed)
+    }
+
+    fn stop_tab(&mut self, process: ProcessIndex, downtime: VirtualDuration, cause: Cause) {
+        self.stop_process(process, downtime, cause);
+        let crash = Crash {
+            unsynced_writes: UnsyncedWrites::Keep,
+            downtime,
+            cause,
+            is_exit: false,
+        };
+        self.crash_device(process, crash);
+    }
+}
