@@ -180,3 +180,125 @@ The options below were weighed by argument; only the chosen ones were built.
 
 Two engines that were meant to be correct stored a rejection before they reported it. A crash between the two drops an edit that
 was acknowledged `local`, and `durability` reported that in both.
+
+## Round 3: correct and defective engines of ten designs
+
+### Problem
+
+Rounds 1 and 2 each had one design. This round has ten, written from the user docs alone as options of one program that shares
+its merge, storage and transport code. None switches a check off, and each declares every edit kind of its model.
+
+| Design | Transport | Storage |
+| --- | --- | --- |
+| Server order with rebase | Ordered, push | Keys |
+| State-based, Lamport clocks | Unordered, polling | Keys |
+| Operation log, hybrid clocks, group commit | Unordered, polling | Keys |
+| Deferred reads and eviction of notebooks | Ordered, notify and pull | Keys |
+| Rows with wall clocks and `LastWriterWins` | Ordered, push | Keys |
+| Operation log, hybrid clocks | Ordered, push | A checksummed file with compaction |
+| Server order, only `backend` acknowledgements | Ordered, push | None on clients |
+| Server order | Byte streams | Keys |
+| Rows with hybrid clocks | One connection for each exchange | The same file |
+| A start of 25 s, queued edits, debouncing | Ordered, push | Keys |
+
+### Results
+
+Each design passed 300 `quick` and 30 `release` seeds at its first run, and later 3,000 `quick` seeds. One of 300 `release` seeds
+of the notify-and-pull design was a `memory_limit` error in the backend's handler. That design pulls once for each notification without
+coalescing, which is the likely cause.
+
+Each of 53 variants ran on 100 `quick`, 1,000 `quick`, 40 `release` and 300 `release` seeds, until a step had a failure. 50 were
+found, 2 got a wrong verdict, and one was no defect.
+
+| Defect | Mistake | Result |
+| --- | --- | --- |
+| `null_parent_skipped` | A move to the top level counts as no value | `durability`, `view`, 13 of 100 `quick` |
+| `sibling_order_by_id` | Insertions at one anchor are ordered by a random ID | `model`, `view`, 75 of 100 `quick` |
+| `tombstone_expiry` | Tombstones are not served after 90 days | `convergence`, 4 of 1,000 `quick` |
+| `delete_range_limit` | A deletion removes at most 8 runs | `model`, `view`, 9 of 1,000 `quick` |
+| `counter_32_bits` | A counter has 32 bits | `durability`, 4 of 100 `quick` |
+| `wal_no_checksum` | Recovery does not verify checksums | `convergence`, 1 of 100 `quick` |
+| `wal_no_truncate` | Recovery appends behind a torn record | `durability`, `recovery`, 2 of 100 `quick` |
+| `backend_no_recovery_sync` | Recovered records are served without a sync | `convergence`, 2 of 100 `quick` |
+| `compaction_drops_outbox` | A snapshot lacks the outbox | `acknowledgement`, `convergence`, 2 of 1,000 `quick` |
+| `compaction_no_sync` | A snapshot is renamed before its sync | `durability`, 1 of 40 `release` |
+| `cursor_before_data` | The cursor is stored before its operations | `convergence`, 3 of 100 `quick` |
+| `outbox_key_unpadded` | Key `10` is recovered before key `9` | `durability`, `model`, 8 of 100 `quick` |
+| `backend_group_ack_early` | A sync acknowledges later writes too | `convergence`, `durability`, 3 of 1,000 `quick` |
+| `client_group_ack_early` | The same on a client | `durability`, 2 of 100 `quick` |
+| `duplicate_acked_before_sync` | A retry is acknowledged while the original's sync runs | `durability`, 1 of 1,000 `quick` |
+| `ack_clears_dirty_item` | An acknowledgement clears later edits of its item | `acknowledgement`, `convergence`, `durability`, `model`, 10 of 100 `quick` |
+| `dedupe_window` | The backend remembers 128 operation IDs | `durability`, `model`, 2 of 100 `quick` |
+| `stream_no_keepalive` | A client's stream has no keepalive | `convergence`, 1 of 100 `quick` |
+| `client_ignores_writable` | A short write is not continued at `Writable` | `convergence`, 4 of 40 `release` |
+| `close_unsubscribes_client` | The close of an old connection unsubscribes the new one | `convergence`, 6 of 100 `quick` |
+| `backoff_never_reset` | A successful connection does not reset the backoff | `convergence`, 2 of 100 `quick` |
+| `session_expires_silently` | Requests on a connection older than a day are ignored | `convergence`, 1 of 40 `release` |
+| `page_skips_one` | A page's cursor is one too high | `convergence`, `recovery`, 6 of 100 `quick` |
+| `version_from_backend_clock` | Row versions are the backend's wall clock | `convergence`, 10 of 100 `quick` |
+| `outbox_expiry` | Pending edits expire after 180 days | `acknowledgement`, `convergence`, 4 of 100 `quick` |
+| `wall_clock_in_seconds` | Timestamps have whole seconds | `durability`, 1 of 100 `quick` |
+| `hybrid_clock_drift_cap` | Timestamps more than 7 days ahead are ignored | `durability`, 7 of 100 `quick` |
+| `poll_deadline_wall_clock` | The next poll is due at a wall-clock time | `convergence`, 9 of 100 `quick` |
+| `push_not_chunked` | The outbox is one request, ignored above 1 MiB | `convergence`, 3 of 300 `release` |
+| `outbox_capacity` | The outbox holds 500 edits | `durability`, `view`, 10 of 40 `release` |
+| `list_limit` | The list ends after 100 rows | `durability`, 13 of 1,000 `quick` |
+| `outbox_hidden_after_restart` | A recovered outbox is shown only after connecting | `view`, 13 of 100 `quick` |
+| `ack_removes_overlay` | A pending edit is hidden between its acknowledgement and its echo | `view`, 56 of 100 `quick` |
+| `stale_render_cache` | A remote text deletion does not invalidate the view | `convergence`, 3 of 100 `quick` |
+| `no_tie_break` | Equal Lamport times keep the local value | `convergence`, 4 of 100 `quick` |
+| `edit_id_as_timestamp` | Writes are ordered by their edit ID | Passed |
+| `lamport_saturates` | A Lamport clock stops at 255 | `durability`, `view`, 6 of 40 `release` |
+| `gives_up_reconnecting` | Stops after 10 failed connection attempts | `convergence`, 12 of 1,000 `quick` |
+| `fanout_limit` | A broadcast reaches 128 subscribers | `convergence`, 1 of 40 `release` |
+| `cycle_depth_limit` | Only cycles of up to 2 notes are broken | `model`, 1 of 1,000 `quick` |
+| `tag_limit` | A note shows 32 tags | `durability`, 1 of 1,000 `quick` |
+| `anchor_offset_16_bits` | An offset into a run has 16 bits | `durability`, 1 of 1,000 `quick` |
+| `skips_write_equal_to_confirmed` | The dirty check ignores pending edits | `durability`, `model`, `view`, 11 of 100 `quick` |
+| `uptime_32_bits` | The uptime in milliseconds has 32 bits | `convergence`, 12 of 100 `quick` |
+| `gap_accepted_while_paging` | A broadcast moves the cursor past unread pages | `convergence`, 1 of 100 `quick` |
+| `drops_update_of_unknown_item` | An update that overtakes its creation is dropped | `acknowledgement`, `convergence`, `durability`, 43 of 100 `quick` |
+| `queued_edit_acked_early` | An edit is acknowledged while it waits for the start | `acknowledgement`, `durability`, 86 of 100 `quick` |
+| `connection_limit` | The backend accepts 128 connections | `convergence`, 2 of 40 `release` |
+| `recovery_scan_limit` | Recovery reads 4,096 records | `convergence`, `durability`, `recovery`, 36 of 40 `release` |
+| `client_no_recovery_sync` | A client sends its recovered outbox without a sync | Passed |
+| `compaction_stale_temporary` | A compaction appends to a leftover temporary file | Passed |
+| `compaction_deletes_first` | The log is deleted before the rename | `durability`, 1 of 40 `release` |
+| `recovered_edit_acked_unsynced` | A client acknowledges its recovered outbox `local` without a sync | `durability`, `view`, 3 of 100 `quick` |
+
+- `client_no_recovery_sync` is no defect. It acknowledges the edit only `backend`, which is true, and after a power loss it lacks
+  the edit only until it reconnects. The Rust template does the same.
+- `no_tie_break` passed in the design with eviction, where each reload merges in key order and repairs it. The table has its
+  result in another design.
+- `lamport_saturates` passed 299 `release` seeds while ties were broken by edit ID. The table has its result with hashed IDs.
+
+### Changes
+
+`compaction_stale_temporary` needs a crash between the write of a temporary file and its sync. A trigger on writes finds an
+ordinary write first, and a trigger on deletions fires before that write or after the sync. It passed 10,000 `quick` seeds too,
+and 500 seeds with 200 crashes each. The new trigger `file_start` waits for a write at offset 0 of a file. It replaces one of the backend's
+three triggers on sends, and half of a client's triggers on writes, so the other crashes of a plan stay as they were.
+
+| Version | 10,000 `quick` | 300 `release` |
+| --- | --- | --- |
+| Before | 0 | 0 |
+| With `file_start` | 2 | 1 |
+| With a second crash after the next rename too (not kept) | 2 | 1 |
+
+The guess behind the second crash was that a later compaction repairs the file before a restart reads it; it gained nothing. The
+rate is low, like those of `compaction_no_sync` and `compaction_deletes_first` (2 and 5 of 10,000 `quick` before, 3 and 6 after).
+The same defect in tests/verdicts went from 0 to 9 of 200 seeds with 8 backend crashes each, before the trigger's counts were
+lowered. An engine without files never fires the trigger, and so loses 1 in 12 of its backend's unpaired aimed crashes and 1 in 24 of its clients'.
+
+`edit_id_as_timestamp` still passes. An edit's ID is the number of its step, so it is a perfect global clock, and as a tie-breaker
+it hides defects of the real clock. To permute the IDs would break engines that follow the released guide, whose example keys
+its outbox by ID and so relies on their order. The engine guide and the template now say to use IDs for identity only.
+
+### Review of replaced tests
+
+| Test | Finding | Repair |
+| --- | --- | --- |
+| A write on a 500 ms poll passes | Right by the documented budget, but no case failed a writing poll any more | A 20 ms poll that writes fails, and so does a 500 ms write loop that an edit starts |
+| A raised `idle_budget` | It had changed from writes to sends, so nothing showed that a contract can admit a write loop | A test with a budget on each side of the limit, and with the check disabled |
+| A finite handler at a known hang | Stricter: a handler of 19 s must return, not one of 290 ms | None |
+| A stored record with a line end | It required a kind that 3 of 1,000 seeds had, while 448 failed | It requires two kinds, which 29 and 303 seeds have |

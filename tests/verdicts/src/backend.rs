@@ -8,15 +8,21 @@ use syncsim::{
     ConnectionId, Context, EditId, EngineError, EngineResult, Event, Node, NotebookId, SyncScope,
 };
 
+use crate::compacted_log::CompactedLog;
 use crate::defect::Defect;
 use crate::protocol::{Operation, Request, Response, send_message};
 use crate::static_journal::StaticJournal;
 
 const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(86_400);
 
+enum Storage {
+    Journal(StaticJournal),
+    File(CompactedLog),
+}
+
 pub struct NotesBackend {
     defect: Defect,
-    journal: StaticJournal,
+    storage: Storage,
     committed_ids: BTreeSet<EditId>,
     logs: BTreeMap<NotebookId, Vec<Operation>>,
     subscribers: BTreeMap<NotebookId, BTreeSet<ConnectionId>>,
@@ -25,14 +31,23 @@ pub struct NotesBackend {
 
 impl NotesBackend {
     pub fn start(context: &mut Context<'_>, defect: Defect) -> EngineResult<Self> {
-        let (journal, operations) = StaticJournal::open::<Operation>(context, defect)?;
+        let (storage, operations) = match defect {
+            Defect::TornTemporaryFileReused | Defect::TemporaryFileTruncated => {
+                let (log, operations) = CompactedLog::open(context, defect);
+                (Storage::File(log), operations)
+            }
+            _ => {
+                let (journal, operations) = StaticJournal::open(context, defect)?;
+                (Storage::Journal(journal), operations)
+            }
+        };
         // If only the process crashed, unsynced records are readable but not yet safe to serve.
         if defect != Defect::RecoveredLogNotSynced {
             context.sync_blocking(SyncScope::All);
         }
         let mut backend = Self {
             defect,
-            journal,
+            storage,
             committed_ids: BTreeSet::new(),
             logs: BTreeMap::new(),
             subscribers: BTreeMap::new(),
@@ -68,7 +83,10 @@ impl NotesBackend {
         if self.committed_ids.contains(&operation.id) && is_deduplicated {
             return Ok(());
         }
-        self.journal.append_record(context, &operation)?;
+        match &mut self.storage {
+            Storage::Journal(journal) => journal.append_record(context, &operation)?,
+            Storage::File(log) => log.append_record(context, &operation)?,
+        }
         context.sync_blocking(SyncScope::All);
         let response = Response::Committed(vec![operation.clone()]);
         for &connection in self

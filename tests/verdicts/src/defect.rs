@@ -83,6 +83,10 @@ pub enum Defect {
     // Storage, crashes and settlement.
     /// The backend serves the records that a process crash left in the page cache without a sync.
     RecoveredLogNotSynced,
+    /// A compaction of the backend's log appends to the temporary file that a crash left behind.
+    TornTemporaryFileReused,
+    /// No defect: the same compaction truncates that file first.
+    TemporaryFileTruncated,
     /// There is no heartbeat, and the transport reports a dead connection only after 300 days.
     NoKeepalive,
     /// A client answers each of its own operations with another one after 20 ms.

@@ -2,6 +2,7 @@
 
 mod backend;
 mod client;
+mod compacted_log;
 mod connections;
 mod defect;
 #[path = "../../../crates/syncsim-cli/templates/rust/src/journal.rs"]

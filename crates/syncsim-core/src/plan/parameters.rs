@@ -39,6 +39,8 @@ pub enum EffectKind {
     Connect,
     /// An acknowledgement or a rejection of an edit.
     Acknowledgement,
+    /// A write at offset 0 of a file, as of a new snapshot or of a header. It is a `Write` too.
+    FileStart,
 }
 
 /// What a crash does to writes that no completed sync covers. `Keep` is a process crash, and the

@@ -159,6 +159,9 @@ impl World {
         self.tracer.hasher.update(Tag::Storage, label, content_hash);
         let (operation, kind) = match operation {
             StorageOperation::Create => ("create", EffectKind::Write),
+            StorageOperation::Write if offset == 0 && file != KEY_VALUE_FILE => {
+                ("write", EffectKind::FileStart)
+            }
             StorageOperation::Write => ("write", EffectKind::Write),
             StorageOperation::WriteWithDeletion => ("write", EffectKind::Delete),
             StorageOperation::Truncate => ("truncate", EffectKind::Delete),
@@ -309,6 +312,7 @@ impl World {
         let is_storage = matches!(
             kind,
             EffectKind::Write
+                | EffectKind::FileStart
                 | EffectKind::Delete
                 | EffectKind::SyncStart
                 | EffectKind::SyncCompletion
@@ -318,6 +322,7 @@ impl World {
             let expected = trigger.after_effect;
             if expected == kind
                 || expected == EffectKind::Any
+                || expected == EffectKind::Write && kind == EffectKind::FileStart
                 || expected == EffectKind::Storage && is_storage
             {
                 trigger.count = trigger.count.saturating_sub(1);

@@ -47,6 +47,32 @@ fn crash_inside_a_handler_applies_a_prefix_of_its_effects() {
 }
 
 #[test]
+fn file_start_trigger_skips_keys_and_appends_and_other_triggers_count_such_a_write() {
+    let script = |state: &mut State, context: &mut Context<'_>, call: Call<'_>| {
+        if let Call::Edit(_) = call {
+            context.put_value(b"key", b"value");
+            let file = context.open_file("snapshot");
+            context.append_file(file, b"header");
+            context.append_file(file, b"record");
+            context.write_file(file, 0, b"HEADER");
+        }
+        run_correct_engine(state, context, call);
+    };
+    // The creation of the file is a write too.
+    for (trigger, expected_write_count) in [
+        ((EffectKind::FileStart, 1), 3),
+        ((EffectKind::FileStart, 2), 5),
+        ((EffectKind::Write, 3), 3),
+        ((EffectKind::Storage, 3), 3),
+    ] {
+        let crash = create_crash(AUTHOR_NODE, Some(trigger), UnsyncedWrites::Lose);
+        let plan = create_plan([(900, crash), (1_000, create_edit(AUTHOR))]);
+        let effects = list_effects(&execute_script(&plan, script));
+        assert_eq!(effects, vec!["write"; expected_write_count], "{trigger:?}");
+    }
+}
+
+#[test]
 fn acknowledging_before_the_sync_fails_only_if_the_write_is_lost() {
     let script = |state: &mut State, context: &mut Context<'_>, call: Call<'_>| {
         if let Call::Edit(edit) = call {

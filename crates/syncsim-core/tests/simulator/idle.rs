@@ -70,7 +70,7 @@ fn default_budget_admits_polling_and_no_livelock() {
     let backend = Trigger::Start(NodeId::Backend);
     let send_many_pings: Tick = |state, context| (0..20).for_each(|_| send_pings(state, context));
     let sync_disk: Tick = |_, context| _ = context.start_sync(SyncScope::All);
-    let cases: [(Trigger, u64, Tick, &str); 13] = [
+    let cases: [(Trigger, u64, Tick, &str); 15] = [
         (client, 100, send_pings, "pass"),
         (client, 1_000, send_many_pings, "pass"),
         (client, 1_000, write_value, "pass"),
@@ -82,6 +82,8 @@ fn default_budget_admits_polling_and_no_livelock() {
         (Trigger::Edit, 1, write_value, ENDLESS_ACTIVITY),
         (client, 20, send_pings, ENDLESS_ACTIVITY),
         (client, 500, write_value, "pass"),
+        (client, 20, write_value, ENDLESS_ACTIVITY),
+        (Trigger::Edit, 500, write_value, ENDLESS_ACTIVITY),
         (Trigger::Edit, 2_000, write_value, ENDLESS_ACTIVITY),
         (backend, 20, send_pings, ENDLESS_ACTIVITY),
     ];
@@ -136,6 +138,26 @@ fn contract_can_raise_the_idle_budget_or_disable_the_check() {
         assert_eq!(execution.describe_outcome(), "pass");
         let check_counts = &execution.result.coverage.check_counts;
         assert_eq!(check_counts.get("endless_activity"), expected_count);
+    }
+}
+
+#[test]
+fn contract_can_admit_endless_writes_by_its_idle_budget_or_by_disabling_the_check() {
+    // A timer that an edit starts and that writes gets 1/25 of the budget, and this one fires 120
+    // times a minute.
+    for (idle_budget, disabled_check, expected) in [
+        (2_500, None, ENDLESS_ACTIVITY),
+        (3_500, None, "pass"),
+        (90, Some(Check::EndlessActivity), "pass"),
+    ] {
+        let contract = Contract {
+            idle_budget,
+            disabled_checks: disabled_check.into_iter().collect(),
+            ..create_contract(TransportMode::Ordered)
+        };
+        let script = add_ticks(Trigger::Edit, 500, write_value);
+        let execution = execute_with_contract(&create_one_edit_plan(), contract, script);
+        assert_eq!(execution.describe_outcome(), expected, "{idle_budget}");
     }
 }
 

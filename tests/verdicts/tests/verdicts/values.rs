@@ -46,12 +46,13 @@ fn dropping_an_equal_increment_fails() {
 
 #[test]
 fn skipping_a_stored_record_with_a_line_end_fails() {
-    assert_defect_is_reported(
-        "multiline_record_skipped",
-        QUICK,
-        Oracle::View,
-        "own_edit_missing",
-    );
+    // The record may be one of the outbox, or one that the backend has confirmed.
+    for (oracle, kind) in [
+        (Oracle::Durability, "missing_edit"),
+        (Oracle::Recovery, "restarted_client_differs"),
+    ] {
+        assert_defect_is_reported("multiline_record_skipped", QUICK, oracle, kind);
+    }
 }
 
 #[test]

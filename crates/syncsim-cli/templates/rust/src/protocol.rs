@@ -6,7 +6,7 @@ use syncsim::{ConnectionId, Context, EditId, EngineResult, NotebookId};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Operation {
-    /// Globally unique, as a UUID would be.
+    /// Globally unique, as a UUID would be. Unlike a UUID it is chronological, so never order by it.
     pub id: EditId,
     pub notebook: NotebookId,
     pub edit: NoteEdit,

@@ -132,6 +132,7 @@ fn describe_trigger(trigger: CrashTrigger) -> String {
         EffectKind::Any => "effect",
         EffectKind::Storage => "storage operation",
         EffectKind::Write => "write",
+        EffectKind::FileStart => "write at the start of a file",
         EffectKind::Delete => "deletion, rename or truncation",
         EffectKind::SyncStart => "start of a sync",
         EffectKind::SyncCompletion => "completion of a sync",
@@ -157,7 +158,8 @@ fn describe_unsynced_writes(unsynced_writes: UnsyncedWrites) -> &'static str {
 /// Prefers no trigger, then a specific kind of effect, then a lower count.
 fn list_simpler_triggers(trigger: Option<CrashTrigger>) -> Vec<Option<CrashTrigger>> {
     use EffectKind::{
-        Acknowledgement, Any, Connect, Delete, Send, Storage, SyncCompletion, SyncStart, Write,
+        Acknowledgement, Any, Connect, Delete, FileStart, Send, Storage, SyncCompletion, SyncStart,
+        Write,
     };
     let Some(trigger) = trigger else {
         return Vec::new();
@@ -171,7 +173,8 @@ fn list_simpler_triggers(trigger: Option<CrashTrigger>) -> Vec<Option<CrashTrigg
             SyncStart,
             SyncCompletion,
         ],
-        Acknowledgement | Connect | Delete | Send | SyncCompletion | SyncStart | Write => &[],
+        Acknowledgement | Connect | Delete | FileStart | Send | SyncCompletion | SyncStart
+        | Write => &[],
     };
     let specific = specific_kinds.iter().map(|&after_effect| CrashTrigger {
         after_effect,

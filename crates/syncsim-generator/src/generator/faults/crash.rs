@@ -65,10 +65,15 @@ impl Generator<'_> {
     ) -> (VirtualTime, action::Crash) {
         let torn_probability = self.draw_torn_probability();
         let trigger = draw_trigger(node, key.derive_named("trigger")).filter(|_| moment.is_aimed);
-        // Only tearing keeps a rename or a deletion and loses the writes before it.
-        let follows_deletion =
-            trigger.is_some_and(|trigger| trigger.after_effect == EffectKind::Delete);
-        let unsynced_writes = if follows_deletion && torn_probability > Probability::ZERO {
+        // Only tearing keeps a rename or a deletion and loses the writes before it, or leaves a
+        // part of a file that one write has filled.
+        let needs_tearing = trigger.is_some_and(|trigger| {
+            matches!(
+                trigger.after_effect,
+                EffectKind::Delete | EffectKind::FileStart
+            )
+        });
+        let unsynced_writes = if needs_tearing && torn_probability > Probability::ZERO {
             UnsyncedWrites::Tear
         } else {
             draw_unsynced_writes(torn_probability, key.derive_named("writes"))
@@ -116,7 +121,8 @@ fn draw_unsynced_writes(torn_probability: Probability, key: RandomKey) -> Unsync
 /// A trigger on a rare kind of effect reaches rare code, such as compaction, however long that takes.
 fn draw_trigger(node: NodeId, key: RandomKey) -> Option<CrashTrigger> {
     use EffectKind::{
-        Acknowledgement, Any, Connect, Delete, Send, Storage, SyncCompletion, SyncStart, Write,
+        Acknowledgement, Any, Connect, Delete, FileStart, Send, Storage, SyncCompletion, SyncStart,
+        Write,
     };
     let after_effect = choose_value(
         key,
@@ -135,12 +141,19 @@ fn draw_trigger(node: NodeId, key: RandomKey) -> Option<CrashTrigger> {
             Some(Connect),
         ],
     )?;
-    // A backend answers; it rarely connects, and its acknowledgements are messages.
-    let is_backend_send =
-        node == NodeId::Backend && matches!(after_effect, Acknowledgement | Connect);
-    let after_effect = if is_backend_send { Send } else { after_effect };
+    let after_effect = match (node, after_effect) {
+        // A backend rarely connects, and its acknowledgements are messages.
+        (NodeId::Backend, Connect) => FileStart,
+        (NodeId::Backend, Acknowledgement) => Send,
+        // `Storage` reaches a client's ordinary writes too.
+        (NodeId::Client(_), Write) if key.derive_named("file_start").draw_below(2) == 0 => {
+            FileStart
+        }
+        _ => after_effect,
+    };
     let counts: &[u32] = match after_effect {
         Any | Storage => &[1, 2, 3, 4, 5, 6, 8, 12],
+        FileStart => &[1, 1, 1, 2],
         Acknowledgement | Connect | Delete | Send | SyncCompletion | SyncStart | Write => {
             &[1, 1, 1, 1, 2, 2, 3, 5]
         }

@@ -11,7 +11,15 @@ use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 
 use self::set_engine::SetEngine;
-use crate::harness::{QUICK, RELEASE, Seeds, assert_defect_is_reported, execute_seeds};
+use crate::harness::{
+    QUICK, RELEASE, Seeds, assert_defect_is_reported, assert_seeds_pass, execute_seeds,
+};
+
+/// Many writes for each crash, so that only a trigger on a rare effect reaches a compaction.
+const BACKEND_CRASHES: Seeds = Seeds {
+    scenario: "client_count = 2\nedit_count = 200\n[crashes]\nbackend_crash_count = 8\ntorn_write_probability = 0.2",
+    seed_count: 200,
+};
 
 fn generate_plans(engine: SetEngine, seeds: Seeds) -> impl Iterator<Item = Plan> {
     let scenario = Scenario::get_preset(seeds.scenario).unwrap();
@@ -46,6 +54,27 @@ fn find_failing_plan(engine: SetEngine) -> Plan {
 fn backend_that_does_not_sync_what_it_recovered_fails() {
     let defect = "recovered_log_not_synced";
     assert_defect_is_reported(defect, QUICK, Oracle::Convergence, "different_states");
+}
+
+#[test]
+fn compaction_that_reuses_a_torn_temporary_file_fails() {
+    let violation = execute_seeds("torn_temporary_file_reused", BACKEND_CRASHES)
+        .find_map(|(_, result)| match result.outcome {
+            Outcome::Fail(violation) => Some(violation),
+            _ => None,
+        })
+        .expect("no seed fails");
+    // The restarted backend has lost operations that a client has received.
+    assert_eq!(violation.oracle, Oracle::EngineError);
+    assert!(
+        violation.message.contains("past the end of the log"),
+        "{violation:?}"
+    );
+}
+
+#[test]
+fn compaction_that_truncates_its_temporary_file_passes() {
+    assert_seeds_pass("temporary_file_truncated", BACKEND_CRASHES);
 }
 
 #[test]
