@@ -299,6 +299,6 @@ its outbox by ID and so relies on their order. The engine guide and the template
 | Test | Finding | Repair |
 | --- | --- | --- |
 | A write on a 500 ms poll passes | Right by the documented budget, but no case failed a writing poll any more | A 20 ms poll that writes fails, and so does a 500 ms write loop that an edit starts |
-| A raised `idle_budget` | It had changed from writes to sends, so nothing showed that a contract can admit a write loop | A test with a budget on each side of the limit, and with the check disabled |
+| A raised `idle_budget` | It had changed from writes to sends, which hid that no budget admitted a write loop any more | The 17 s limit halves with each doubling of the budget. A test with a budget on each side of the limit, and with the check disabled |
 | A finite handler at a known hang | Stricter: a handler of 19 s must return, not one of 290 ms | None |
 | A stored record with a line end | It required a kind that 3 of 1,000 seeds had, while 448 failed | It requires two kinds, which 29 and 303 seeds have |

@@ -143,11 +143,10 @@ fn contract_can_raise_the_idle_budget_or_disable_the_check() {
 
 #[test]
 fn contract_can_admit_endless_writes_by_its_idle_budget_or_by_disabling_the_check() {
-    // A timer that an edit starts and that writes gets 1/25 of the budget, and this one fires 120
-    // times a minute.
+    // The shortest delay is 17 s by default, and 6 doublings of the budget bring it below 500 ms.
     for (idle_budget, disabled_check, expected) in [
-        (2_500, None, ENDLESS_ACTIVITY),
-        (3_500, None, "pass"),
+        (90 << 5, None, ENDLESS_ACTIVITY),
+        (90 << 6, None, "pass"),
         (90, Some(Check::EndlessActivity), "pass"),
     ] {
         let contract = Contract {

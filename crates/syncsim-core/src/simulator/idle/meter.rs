@@ -31,6 +31,9 @@ const MIN_ITEM_POLL_MAGNITUDE: u8 = 20;
 /// A timer with a delay of about 17 s or more is slow. An engine may refresh or expire each item
 /// that way, and most events of a large plan are such heartbeats.
 pub(super) const MIN_SLOW_MAGNITUDE: u8 = 25;
+/// With this budget, an edit may start endless writes only on a slow timer. Each doubling of it
+/// halves that delay.
+const SLOW_WRITE_BUDGET: u64 = 90;
 /// A timer that is active this often before the first edit is taken for a poll until settlement.
 const EARLY_POLL_COUNT: u64 = 8;
 /// The firings in one window that are admitted beyond the budget.
@@ -270,9 +273,11 @@ impl TimerLoad {
         item_count.saturating_mul((window.0 >> (self.delay_magnitude - 1)) + 1)
     }
 
-    /// Returns true if the timer descends from an edit and was active throughout `window`.
-    fn is_continuous(&self, window: VirtualDuration) -> bool {
-        self.delay_magnitude < MIN_SLOW_MAGNITUDE
+    /// Returns true if the timer descends from an edit and was active throughout `window`, with a
+    /// delay that is too short for endless writes under a budget of `firings_per_minute`.
+    fn is_continuous(&self, window: VirtualDuration, firings_per_minute: u64) -> bool {
+        let doubling_count = (firings_per_minute / SLOW_WRITE_BUDGET).max(1).ilog2();
+        u32::from(self.delay_magnitude) + doubling_count < u32::from(MIN_SLOW_MAGNITUDE)
             && (self.edit_firing_count + 1) << self.delay_magnitude >= window.0
             && self.edit_firing_count > 0
     }
@@ -360,11 +365,9 @@ impl TimerMeter {
                         (excess, count, admitted_count)
                     })
                     .find(|(_, count, admitted_count)| count > admitted_count);
-                let rewrite_limit = (is_writing && timer.is_continuous(window)).then_some((
-                    Excess::Unexplained,
-                    timer.edit_firing_count,
-                    0,
-                ));
+                let rewrite_limit = (is_writing
+                    && timer.is_continuous(window, self.firings_per_minute))
+                .then_some((Excess::Unexplained, timer.edit_firing_count, 0));
                 let Some((excess, firing_count, admitted_count)) = exceeded_limit.or(rewrite_limit)
                 else {
                     continue;
