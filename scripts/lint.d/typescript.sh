@@ -4,7 +4,7 @@ set -euo pipefail
 
 sdk=hosts/javascript
 projects=("$sdk" "$sdk/test" "$sdk/probes" "$sdk/template" tests/conformance/typescript tests/conformance/declared-faults adapters/yjs adapters/automerge-repo adapters/tinybase tests/mutation/stryker)
-scripts/install-npm-packages "$sdk" adapters/yjs adapters/automerge-repo adapters/tinybase tests/mutation/stryker
+scripts/install-npm-packages "$sdk" "$sdk/probes" adapters/yjs adapters/automerge-repo adapters/tinybase tests/mutation/stryker
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 
 # The template is checked against the SDK at the path where a build would write it.

@@ -2,7 +2,8 @@
 # Runs the conformance suite and the tests of the stdio protocol, the TypeScript SDK and its adapters.
 set -euo pipefail
 
-scripts/install-npm-packages hosts/javascript adapters/{automerge-repo,tinybase} adapters/yjs{,/13.5.10,/13.5.11}
+scripts/require-program "${CHROMIUM:-chromium}" chromium fonts-dejavu-core
+scripts/install-npm-packages hosts/javascript{,/probes} adapters/{automerge-repo,tinybase} adapters/yjs{,/13.5.10,/13.5.11}
 SYNCSIM_WASM_TOOLCHAIN=$(scripts/install-target-toolchain)
 export SYNCSIM_WASM_TOOLCHAIN
 export CARGO_TARGET_DIR="$PWD/target"

@@ -1,133 +1,111 @@
 /**
  * Bundles a project for `syncsim build`: `node bundle.js PROJECT_DIRECTORY OUTPUT_DIRECTORY`.
  *
- * It writes `host.cjs` (the child process), `watchdog.cjs` (which locates a hang), `engine.js`
- * with its source map, and the imported `.wasm` files. The output does not depend on the project's location.
+ * It writes `host.cjs` (the child process), `watchdog.cjs` (which locates a hang), each bundle with its
+ * source map and line table, the assets, and an index of both. The output does not depend on the
+ * project's location.
  */
 
-import { createHash } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
-import { isBuiltin } from "node:module";
+import { writeFileSync } from "node:fs";
+import { SourceMap } from "node:module";
 import path from "node:path";
 
 import * as esbuild from "esbuild";
 
+import { Assets, LOCATION_MARKERS } from "./locations.js";
+import { createPlugin, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
+import { readSettings } from "./settings.js";
+
 /**
- * The `syncsim` object of the project's package.json.
- * @typedef {object} Settings
- * @property {string} entry The module whose default export is the engine.
- * @property {"browser" | "node"} platform Which variant of each package to bundle.
- * @property {Record<string, string>} alias Packages to replace by other packages or files.
+ * @typedef {object} Project
+ * @property {string} directory
+ * @property {string} outputDirectory
+ * @property {import("./settings.js").Settings} settings
+ * @property {Assets} assets
  */
 
-/** @type {Settings} */
-const DEFAULT_SETTINGS = { entry: "src/engine.ts", platform: "browser", alias: {} };
-const SDK_DIRECTORY = path.dirname(import.meta.dirname);
 const NODE_TARGET = "node20";
-/** The namespace of generated modules. Stack traces omit their frames. */
-const NAMESPACE = "syncsim";
+const BACKEND_BUNDLE = "backend.js";
+/** The lookup in esbuild's helper for `require("./" + name)`, which knows no default extension. */
+const GLOB_LOOKUP_PATTERN = /(?<=^var __glob = .*\n {2}var \w+ = )(\w+)\[(\w+)\]/m;
+const GLOB_LOOKUP = '["", ".js", ".json", "/index.js"].map((end) => $1[$2 + end]).find(Boolean)';
 
-/** @param {string} projectDirectory @returns {Settings} */
-function readSettings(projectDirectory) {
-  const bytes = readFileSync(path.join(projectDirectory, "package.json"));
-  // The decoder drops a byte order mark, which npm accepts too.
-  /** @type {unknown} */
-  const manifest = JSON.parse(new TextDecoder().decode(bytes));
-  const { syncsim: settings = {} } = /** @type {{ syncsim?: Partial<Settings> }} */ (manifest);
-  const unknownKey = Object.keys(settings).find((key) => !(key in DEFAULT_SETTINGS));
-  if (unknownKey !== undefined) {
-    const keys = Object.keys(DEFAULT_SETTINGS).join(", ");
-    throw new Error(`package.json has the unknown key "syncsim.${unknownKey}"; expected ${keys}`);
-  }
-  return { ...DEFAULT_SETTINGS, ...settings };
+/**
+ * Returns the index of the source and the line in it at which each line of `code` starts.
+ * @param {string} code @param {import("node:module").SourceMapPayload} payload
+ */
+function createLineTable(code, payload) {
+  const sourceMap = new SourceMap(payload);
+  const sourceIndexes = new Map(payload.sources.map((source, index) => [source, index]));
+  const entries = code.split("\n").flatMap((text, line) => {
+    const entry = sourceMap.findEntry(line, Math.max(text.search(/\S/), 0));
+    if (!("originalSource" in entry)) return [payload.sources.length, line + 1];
+    return [sourceIndexes.get(entry.originalSource) ?? 0, entry.originalLine + 1];
+  });
+  return new Uint32Array(entries);
 }
 
 /**
- * Returns a module that instantiates `bytes` and has its exports, as the WebAssembly ESM
- * integration specifies and as the output of wasm-bindgen for bundlers expects.
- * @param {Uint8Array} bytes @param {string} fileName
+ * Writes the bundle `fileName` of the module `entry`, and returns its entry for bundles.json.
+ * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
  */
-function generateWasmModule(bytes, fileName) {
-  const module = new WebAssembly.Module(bytes);
-  const importPaths = [...new Set(WebAssembly.Module.imports(module).map((entry) => entry.module))];
-  const specifiers = importPaths.map((importPath) => JSON.stringify(importPath));
-  const imports = specifiers.map((specifier, index) => `${specifier}: import${index}`).join();
-  return [
-    ...specifiers.map((specifier, index) => `import * as import${index} from ${specifier};`),
-    `const module = syncsimImports.getWasmModule("${fileName}");`,
-    `const { exports } = new WebAssembly.Instance(module, { ${imports} });`,
-    ...WebAssembly.Module.exports(module).map(({ name }, index) => {
-      const literal = JSON.stringify(name);
-      return `const export${index} = exports[${literal}]; export { export${index} as ${literal} };`;
-    }),
-  ].join("\n");
-}
-
-/** @param {string} entry @param {string} outputDirectory @returns {esbuild.Plugin} */
-function createPlugin(entry, outputDirectory) {
-  return {
-    name: "syncsim",
-    setup(build) {
-      const resolveDir = build.initialOptions.absWorkingDir;
-      build.onResolve({ filter: /^[^./]/ }, ({ path: name }) => {
-        if (name === "syncsim") return { path: path.join(SDK_DIRECTORY, "src/index.ts") };
-        if (name !== "syncsim:entry" && name !== "ws" && !isBuiltin(name)) return undefined;
-        if (name in (build.initialOptions.alias ?? {})) return undefined;
-        return { path: name.replace(/^(node|syncsim):/, ""), namespace: NAMESPACE };
-      });
-      build.onLoad({ filter: /^entry$/, namespace: NAMESPACE }, () => ({
-        contents: `import engine from ${JSON.stringify(`./${entry}`)};
-          syncsimImports.exportEngine(engine);`,
-        resolveDir,
-      }));
-      build.onLoad({ filter: /./, namespace: NAMESPACE }, ({ path: name }) => ({
-        contents: `module.exports = syncsimImports.loadModule(${JSON.stringify(name)});`,
-      }));
-      build.onLoad({ filter: /\.wasm$/ }, ({ path: file, suffix }) => {
-        const bytes = readFileSync(file);
-        const fileName = `${createHash("sha256").update(bytes).digest("hex").slice(0, 16)}.wasm`;
-        writeFileSync(path.join(outputDirectory, fileName), bytes);
-        const contents =
-          suffix === "?module"
-            ? `export default syncsimImports.getWasmModule("${fileName}");`
-            : generateWasmModule(bytes, fileName);
-        return { contents, resolveDir: path.dirname(file) };
-      });
-    },
-  };
-}
-
-/** @param {string} projectDirectory @param {string} outputDirectory */
-async function bundleEngine(projectDirectory, outputDirectory) {
-  const { entry, platform, alias } = readSettings(projectDirectory);
+async function writeBundle(project, fileName, entry, platform) {
+  // Node runs a CommonJS module in sloppy mode, which a function in strict code cannot be in.
+  const directive = fileName === BACKEND_BUNDLE ? "" : '"use strict";';
   // Source map paths are relative to `outfile`, so it is in the project and is never written.
-  const { outputFiles } = await esbuild.build({
-    absWorkingDir: projectDirectory,
+  const { outputFiles, metafile } = await esbuild.build({
+    absWorkingDir: project.directory,
     entryPoints: ["syncsim:entry"],
-    outfile: "engine.js",
+    outfile: fileName,
     write: false,
     bundle: true,
+    metafile: true,
     format: "esm",
     // Positions in `error.stack` are then the same under every version of Node.
     target: NODE_TARGET,
     platform,
-    alias,
-    banner: { js: '(async function (syncsimImports) { "use strict";' },
+    alias: project.settings.alias,
+    external: WS_ADDONS,
+    banner: { js: `(async function (syncsimImports, require) { ${directive}` },
     footer: { js: "})" },
-    define: { "import.meta.url": '"file:///engine.js"', "import.meta": "{}" },
+    define: LOCATION_MARKERS,
     legalComments: "none",
     sourcemap: "external",
     sourcesContent: false,
     logLevel: "error",
-    plugins: [createPlugin(entry, outputDirectory)],
+    plugins: [createPlugin(entry, project.outputDirectory)],
   });
-  for (const file of outputFiles) {
-    writeFileSync(path.join(outputDirectory, path.basename(file.path)), file.contents);
-  }
+  const findOutput = (/** @type {string} */ extension) =>
+    outputFiles.find((file) => file.path.endsWith(extension))?.text ?? "";
+  const code = findOutput(".js").replace(GLOB_LOOKUP_PATTERN, GLOB_LOOKUP);
+  /** @type {unknown} */
+  const sourceMap = JSON.parse(findOutput(".map"));
+  const payload = /** @type {import("node:module").SourceMapPayload} */ (sourceMap);
+  const file = path.join(project.outputDirectory, fileName);
+  writeFileSync(file, project.assets.resolveLocations(code, new Set(Object.keys(metafile.inputs))));
+  writeFileSync(`${file}.map`, findOutput(".map"));
+  writeFileSync(`${file}.lines`, createLineTable(code, payload));
+  return { platform, sources: payload.sources };
 }
 
-/** @param {string} projectDirectory @param {string} outputDirectory */
-async function bundleHost(projectDirectory, outputDirectory) {
+/** @param {string} directory @param {string} outputDirectory */
+async function bundleProject(directory, outputDirectory) {
+  const settings = readSettings(directory);
+  const assets = new Assets(directory, outputDirectory);
+  const project = { directory, outputDirectory, settings, assets };
+  const bundles = {
+    "engine.js": await writeBundle(project, "engine.js", settings.entry, settings.platform),
+    ...(settings.backend && {
+      [BACKEND_BUNDLE]: await writeBundle(project, BACKEND_BUNDLE, settings.backend, "node"),
+    }),
+  };
+  for (const file of settings.files) assets.addPath(file);
+  writeFileSync(path.join(outputDirectory, "bundles.json"), JSON.stringify(bundles));
+  writeFileSync(path.join(outputDirectory, "assets.json"), JSON.stringify(assets));
+}
+
+/** @param {string} outputDirectory */
+async function bundleHost(outputDirectory) {
   await esbuild.build({
     absWorkingDir: SDK_DIRECTORY,
     entryPoints: { host: "src/host/main.ts", watchdog: "src/host/watchdog.ts" },
@@ -136,7 +114,7 @@ async function bundleHost(projectDirectory, outputDirectory) {
     bundle: true,
     platform: "node",
     target: NODE_TARGET,
-    define: { SYNCSIM_PLATFORM: JSON.stringify(readSettings(projectDirectory).platform) },
+    external: WS_ADDONS,
     tsconfigRaw: { compilerOptions: { strict: true } },
     logLevel: "error",
   });
@@ -144,8 +122,8 @@ async function bundleHost(projectDirectory, outputDirectory) {
 
 try {
   const [projectDirectory = ".", outputDirectory = "."] = process.argv.slice(2);
-  await bundleEngine(path.resolve(projectDirectory), path.resolve(outputDirectory));
-  await bundleHost(path.resolve(projectDirectory), path.resolve(outputDirectory));
+  await bundleProject(path.resolve(projectDirectory), path.resolve(outputDirectory));
+  await bundleHost(path.resolve(outputDirectory));
 } catch (error) {
   // esbuild has printed its own errors, with their source lines.
   if (error instanceof Error && !("errors" in error)) console.error(error.message);

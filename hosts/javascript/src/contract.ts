@@ -44,7 +44,7 @@ export interface PreviousVersion {
 }
 
 export interface Contract<EditKind extends string = string> {
-  /** The default is `ordered`, which `WebSocket` and `fetch` require. */
+  /** Whether the connections of `node.connect` deliver in order. The default is `ordered`. */
   transportMode?: TransportMode;
   /**
    * The time after which a keepalive closes a silently broken connection. It counts towards

@@ -69,8 +69,8 @@ interface EngineBase<OptionName extends string, EditKind extends string, Running
    * the client's state is empty and its edits are queued.
    */
   startClient(node: ClientNode<NoInfer<OptionName>>): Awaitable<RunningClient>;
-  /** Starts the backend from its storage. */
-  startBackend(node: BackendNode<NoInfer<OptionName>>): Awaitable<void>;
+  /** Starts the backend from its storage, unless package.json names its module in `syncsim.backend`. */
+  startBackend?(node: BackendNode<NoInfer<OptionName>>): Awaitable<void>;
 }
 
 export interface NotebookEngine<OptionName extends string = string> extends EngineBase<

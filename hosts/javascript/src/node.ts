@@ -71,10 +71,12 @@ export interface AccessChange {
 
 export interface SimulatedNode<OptionName extends string = string> {
   readonly options: EngineOptions<OptionName>;
+  /** The name of the backend's service or of the client's process. It is empty without a topology. */
+  readonly processName: string;
   readonly storage: KeyValueStore;
   readonly files: FileSystem;
   connect(peer: NodeId): Connection;
-  /** Receives every incoming connection, in place of `WebSocketServer` and `serveHttp`. */
+  /** Receives each connection that another node opens with `connect`. */
   acceptConnections(accept: (connection: Connection) => void): void;
   /** Fails the `engine_error` oracle if `condition` is false. */
   assertAlways(name: string, condition: boolean): void;

@@ -156,7 +156,10 @@ impl ChildNode {
             Effect::WriteBatch { entries } => context.write_batch(&borrow_batch(&entries)),
             Effect::WriteFile { name, offset, data } => {
                 let file = context.open_file(&name);
-                context.write_file(file, offset, &data.0);
+                match offset {
+                    Some(offset) => context.write_file(file, offset, &data.0),
+                    None => context.append_file(file, &data.0),
+                }
             }
             Effect::SetFileLength { name, length } => {
                 let file = context.open_file(&name);

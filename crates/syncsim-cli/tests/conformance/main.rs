@@ -17,6 +17,7 @@ mod project;
 mod stdio_calls;
 mod typescript;
 mod typescript_platform;
+mod typescript_probes;
 #[path = "../end_to_end/workspace.rs"]
 #[expect(dead_code, reason = "the end-to-end tests use the rest")]
 mod workspace;

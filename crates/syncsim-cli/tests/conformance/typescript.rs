@@ -123,9 +123,10 @@ fn logged_error_has_source_lines_only() {
 #[test]
 fn unsupported_api_is_a_harness_error_with_its_source_line() {
     for (misuse, expected) in [
-        ("read_file", "`readFileSync` of node:fs"),
-        ("caught_read_file", "use `node.files`"),
-        ("socket", "`connect` of node:net"),
+        ("link", "`symlinkSync` of node:fs"),
+        ("caught_link", "without links"),
+        ("file_time", "`mtime` of a file"),
+        ("socket", "the option `path` of a socket"),
         ("key_pair", "`generateKeyPairSync` of node:crypto"),
         ("ecdsa", "randomized algorithm ECDSA"),
         ("indexed_db", "`indexedDB` cannot be simulated"),
@@ -137,16 +138,8 @@ fn unsupported_api_is_a_harness_error_with_its_source_line() {
         ("caught_global", "`indexedDB` cannot be simulated"),
         ("caught_window_member", "`Worker` cannot be simulated"),
         ("caught_member", "`navigator.locks` cannot be simulated"),
-        ("zlib_stream", "`createGzip` of node:zlib"),
-        ("no_server", "the option `noServer`"),
-        ("deflate", "the option `perMessageDeflate`"),
-        ("second_server", "a second `WebSocketServer`"),
-        ("pause", "`pause` of the `WebSocket` of ws"),
-        ("upgrade_event", "the event `upgrade`"),
-        ("client_certificate", "the option `cert`"),
+        ("synchronous_request", "a synchronous `XMLHttpRequest`"),
         ("integrity", "the option `integrity`"),
-        ("stream_in_request", "a request body that is streamed"),
-        ("streamed_request", "a request body that is streamed"),
     ] {
         let Outcome::HarnessError(error) = execute_misuse(misuse) else {
             panic!("{misuse} was not a harness error");

@@ -1,8 +1,7 @@
-//! The simulated JavaScript platform against real Node, and variants of the TypeScript template.
+//! Variants of the TypeScript template.
 
 use std::fs;
 use std::ops::ControlFlow;
-use std::process::Command;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome};
@@ -11,12 +10,8 @@ use syncsim_executor::{BuildTarget, Executor, PlanSource, build_project};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
-use crate::project::{
-    Project, execute_seed, find_failure, read_scenario, resolve_path, start_executor,
-};
-use crate::typescript::{create_project, read_log};
-
-static PROBES: Project = Project::new("hosts/javascript/probes", BuildTarget::Native);
+use crate::project::{execute_seed, find_failure, read_scenario, start_executor};
+use crate::typescript::create_project;
 
 /// The template's key-value store, as one item of `localStorage`. Its `sync` waits for DELAY.
 const LOCAL_STORAGE_ADAPTER: &str = r#"
@@ -29,12 +24,6 @@ const LOCAL_STORAGE_ADAPTER: &str = r#"
   };"#;
 
 const SCENARIO_WITHOUT_FAULTS: &str = "version = 1\nclient_count = 2\nedit_count = 10\nduration = \"10m\"\n[[notebooks]]\nnotebook_count = 1";
-
-fn run_command(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    String::from_utf8(output.stdout).unwrap()
-}
 
 /// Starts the template with `replacement` in place of `original` in its source.
 fn start_template_variant(original: &str, replacement: &str) -> Executor {
@@ -55,26 +44,6 @@ fn start_template_on_local_storage(delay: &str) -> Executor {
 
 fn read_template_scenario() -> Scenario {
     read_scenario("hosts/javascript/template/scenario.toml")
-}
-
-#[test]
-fn every_probe_has_the_same_result_as_on_real_node() {
-    let directory = tempfile::tempdir().unwrap();
-    let bundle = directory.path().join("real.cjs");
-    let mut bundler = Command::new(resolve_path("hosts/javascript/node_modules/.bin/esbuild"));
-    bundler.arg(resolve_path("hosts/javascript/probes/src/real.ts"));
-    let code = run_command(bundler.args(["--bundle", "--platform=node"]));
-    fs::write(&bundle, code).unwrap();
-    let expected = run_command(
-        Command::new("node")
-            .arg("--experimental-websocket")
-            .arg(bundle),
-    );
-    let simulated = read_log(&mut PROBES.start_executor(&[]).unwrap());
-    assert!(simulated.len() >= 40, "{simulated:#?}");
-    for (index, line) in expected.lines().enumerate() {
-        assert_eq!(simulated[index], line);
-    }
 }
 
 #[test]

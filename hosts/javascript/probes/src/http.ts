@@ -1,43 +1,76 @@
-/** Probes of `fetch`. */
+/** Probes of `node:http`. */
 
-import { captureOutcome, type FindHost, type Probes } from "./probe.js";
+import { once } from "node:events";
+import {
+  Agent,
+  type ClientRequest,
+  createServer,
+  get,
+  type IncomingMessage,
+  request,
+  Server,
+} from "node:http";
+import { Server as NetServer } from "node:net";
+import { text } from "node:stream/consumers";
 
-function fetchPath(findHost: FindHost, path: string, init?: RequestInit): Promise<Response> {
-  return fetch(`http://${findHost("http")}/${path}`, init);
-}
+import { listenOnLoopback } from "./net.js";
+import type { Probes } from "./probe.js";
 
-function describeResponse(findHost: FindHost, path: string, init?: RequestInit): Promise<unknown> {
-  return captureOutcome(async () => {
-    const response = await fetchPath(findHost, path, init);
-    const { status, redirected, url, body } = response;
-    return [status, redirected, new URL(url).pathname, body !== null, await response.text()];
-  });
+async function describeResponse(outgoing: ClientRequest): Promise<unknown> {
+  try {
+    const [response] = (await once(outgoing, "response")) as [IncomingMessage];
+    return [response.statusCode, await text(response), outgoing.reusedSocket];
+  } catch (error) {
+    return (error as NodeJS.ErrnoException).code;
+  }
 }
 
 export const HTTP_PROBES: Probes = {
-  redirects: (findHost) =>
-    Promise.all(
-      [301, 302, 303, 307, 308].map((status) =>
-        describeResponse(findHost, `redirect/${status}`, { method: "POST", body: "body" }),
-      ),
-    ),
-  redirect_modes: (findHost) =>
-    Promise.all([
-      describeResponse(findHost, "redirect/302", { redirect: "manual" }),
-      describeResponse(findHost, "redirect/302", { redirect: "error" }),
-      describeResponse(findHost, "loop"),
-    ]),
-  head_request: (findHost) => describeResponse(findHost, "echo", { method: "HEAD" }),
-  empty_body: (findHost) => describeResponse(findHost, "empty"),
-  content_encoding: (findHost) => describeResponse(findHost, "gzip"),
-  async abort_after_response(findHost) {
-    const controller = new AbortController();
-    const response = await fetchPath(findHost, "echo", { signal: controller.signal });
-    controller.abort();
-    return (await Promise.allSettled([response.text()]))[0].status;
+  async keep_alive_agent(host) {
+    const agent = new Agent({ keepAlive: true, maxSockets: 1 });
+    const first = await describeResponse(get(`http://${host}/json`, { agent }));
+    await new Promise(setImmediate);
+    return [first, await describeResponse(get(new URL(`http://${host}/missing`), { agent }))];
   },
-  finite_request_stream(findHost) {
-    const init = { method: "PUT", body: new Blob(["streamed"]).stream(), duplex: "half" };
-    return describeResponse(findHost, "echo", init);
+  chunked_request(host) {
+    const outgoing = request(`http://${host}/echo`, { method: "POST", agent: false });
+    outgoing.write("first ");
+    return describeResponse(outgoing.end("second"));
+  },
+  async failed_requests(host) {
+    const signal = AbortSignal.timeout(5);
+    return [
+      await describeResponse(get(`http://${host}/never`, { agent: false, signal })),
+      await describeResponse(get(`http://${host}/drop`, { agent: false })),
+      await describeResponse(get(`http://${host}/truncated`, { agent: false })),
+    ];
+  },
+  async request_timeout(host) {
+    const outgoing = get(`http://${host}/never`, { agent: false, timeout: 5 });
+    await once(outgoing, "timeout");
+    return describeResponse(outgoing.destroy());
+  },
+  async server_close() {
+    const server = createServer((_, response) => response.end("body"));
+    const port = await listenOnLoopback(server);
+    const result = await describeResponse(get({ host: "127.0.0.1", port }));
+    await once(server.close(), "close");
+    return result;
+  },
+  async aborted_request() {
+    const server = createServer();
+    const outgoing = get({ host: "127.0.0.1", port: await listenOnLoopback(server) });
+    const [, response] = (await once(server, "request")) as [unknown, NodeJS.WritableStream];
+    outgoing.on("error", () => undefined).destroy();
+    await once(response, "close");
+    return Reflect.get(response, "writableFinished") as unknown;
+  },
+  server_classes() {
+    const server = Reflect.apply(Server, undefined, []) as unknown;
+    return [
+      server instanceof Server,
+      server instanceof NetServer,
+      new NetServer() instanceof Server,
+    ];
   },
 };

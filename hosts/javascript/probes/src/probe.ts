@@ -1,9 +1,13 @@
-/** A probe is a function whose result must be the same on real Node and in the simulation. */
+/** A probe is a function whose result must be the same on a real platform and in the simulation. */
 
-export type ServerName = "http" | "echo" | "limited" | "silent" | "refusing";
-/** Returns the `host:port` of a server of servers.ts. */
-export type FindHost = (server: ServerName) => string;
-export type Probes = Record<string, (findHost: FindHost) => unknown>;
+/** `host` is the `host:port` of the server of server.ts. */
+export type Probes = Record<string, (host: string) => unknown>;
+
+export function waitForEvent<Type = Event>(target: EventTarget, type: string): Promise<Type> {
+  return new Promise((resolve) =>
+    target.addEventListener(type, resolve as () => void, { once: true }),
+  );
+}
 
 /** Returns the name of the error that `operation` throws or rejects with, or else its result. */
 export async function captureOutcome(operation: () => unknown): Promise<unknown> {
@@ -15,10 +19,13 @@ export async function captureOutcome(operation: () => unknown): Promise<unknown>
 }
 
 /** Returns one line for each probe. Every probe waits for events, and none for a real duration. */
-export async function runProbes(probes: Probes, findHost: FindHost): Promise<string[]> {
+export async function runProbes(probes: Probes, host: string): Promise<string[]> {
   const lines: string[] = [];
   for (const [name, runProbe] of Object.entries(probes)) {
-    lines.push(`probe ${name}: ${JSON.stringify(await runProbe(findHost))}`);
+    const result = await (async () => await runProbe(host))().catch(
+      (error: unknown) => `PROBE FAILED ${String(error)}`,
+    );
+    lines.push(`probe ${name}: ${JSON.stringify(result)}`);
   }
   return lines;
 }

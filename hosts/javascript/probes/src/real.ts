@@ -1,39 +1,55 @@
-/** Prints the result of each probe on real Node, with servers on loopback ports of this process. */
+/**
+ * Prints the result of each probe on real Node, or with the arguments `CHROMIUM PAGE_SCRIPT` in that
+ * browser. The server is on a loopback port of this process, and files go to the working directory.
+ */
 
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import { readFileSync } from "node:fs";
+import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
-import { buffer } from "node:stream/consumers";
+import { resolve } from "node:path";
+import { text } from "node:stream/consumers";
 
-import { PROBES } from "./all.js";
+import { NODE_PROBES } from "./node-probes.js";
 import { runProbes } from "./probe.js";
-import { handleRequest, startWebSocketServers } from "./servers.js";
+import { createProbeServer, ROUTES } from "./server.js";
 
-const ADDRESS = { host: "127.0.0.1", port: 0 };
+const CHROMIUM_FLAGS = [
+  ...["--headless", "--no-sandbox", "--no-first-run", "--no-proxy-server", "--disable-gpu"],
+  ...["--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage"],
+  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+];
 
-async function answerRequest(incoming: IncomingMessage, outgoing: ServerResponse): Promise<void> {
-  const content = await buffer(incoming);
-  const init = {
-    method: incoming.method,
-    body: content.length > 0 ? new Uint8Array(content) : null,
-  };
-  const response = await handleRequest(new Request(`http://backend${incoming.url ?? ""}`, init));
-  const body = await buffer(response.body ?? new Blob().stream());
-  outgoing.writeHead(response.status, [...response.headers].flat()).end(body);
+async function listenOnLoopback(server: Server): Promise<string> {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return `127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-async function printResults(): Promise<void> {
-  const httpServer = createServer((incoming, outgoing) => void answerRequest(incoming, outgoing));
-  const servers = {
-    http: httpServer.listen(ADDRESS),
-    ...Object.fromEntries(startWebSocketServers(ADDRESS)),
-  };
-  await Promise.all(Object.values(servers).map((server) => once(server, "listening")));
-  const lines = await runProbes(PROBES, (name) => {
-    const { port } = servers[name as "http"].address() as AddressInfo;
-    return `${ADDRESS.host}:${port}`;
+async function runInChromium(host: string, program: string, script: string): Promise<string> {
+  ROUTES.page = (_, response) =>
+    response
+      .setHeader("content-type", "text/html; charset=utf-8")
+      .end('<script src="/script"></script>');
+  ROUTES.script = (_, response) => response.end(readFileSync(script));
+  const flags = [...CHROMIUM_FLAGS, `--user-data-dir=${resolve("profile")}`];
+  const browser = spawn(program, [...flags, `http://${host}/page`], { stdio: "ignore" });
+  const exit = once(browser, "exit");
+  const results = await new Promise<string>((resolve, reject) => {
+    ROUTES.results = (request) => resolve(text(request));
+    exit.then(() => reject(new Error(`${program} has exited`)), reject);
   });
-  process.stdout.write(`${lines.join("\n")}\n`, () => process.exit(0));
+  browser.kill();
+  await exit;
+  return results;
 }
 
-void printResults();
+async function printResults(program?: string, script = ""): Promise<void> {
+  const host = await listenOnLoopback(createProbeServer());
+  const results = program
+    ? await runInChromium(host, program, script)
+    : (await runProbes(NODE_PROBES, host)).join("\n");
+  process.stdout.write(`${results}\n`, () => process.exit(0));
+}
+
+void printResults(...process.argv.slice(2));

@@ -65,14 +65,14 @@ export const TASK_PROBES: Probes = {
       record(`hasRef ${String(timer.unref().hasRef())}`);
       timer.ref();
     }),
-  async_context(findHost) {
+  async_context(host) {
     const storage = new AsyncLocalStorage<string>();
     const schedulers: ((callback: () => void) => unknown)[] = [
       (callback) => setTimeout(callback, 1),
       (callback) => setImmediate(callback),
       (callback) => process.nextTick(callback),
       (callback) => randomBytes(1, callback),
-      (callback) => fetch(`http://${findHost("http")}/echo`).then(callback),
+      (callback) => fetch(`http://${host}/echo`).then(callback),
     ];
     const readStore = (index: number) =>
       new Promise((resolve) => schedulers[index](() => resolve(storage.getStore())));

@@ -1,7 +1,9 @@
 /** Finds the realm of the running handler, for the built-ins that all realms share. */
 
+import type { CookieJar } from "./browser/cookie-jar.js";
 import type { Network } from "./network/network.js";
 import { getActiveRuntime, type Runtime } from "./runtime.js";
+import type { Disk } from "./storage.js";
 import type { Timers } from "./timers.js";
 import type { WebCrypto } from "./web/crypto.js";
 
@@ -10,8 +12,13 @@ export interface RealmServices {
   readonly runtime: Runtime;
   readonly global: typeof globalThis;
   readonly timers: Timers;
+  readonly disk: Disk;
   readonly network: Network;
   readonly webCrypto: WebCrypto;
+  /** Whether an API that both platforms have behaves as in a browser, and not as in Node. */
+  readonly isBrowser: boolean;
+  /** Only a browser keeps cookies. */
+  getCookieJar(): CookieJar | undefined;
 }
 
 const realms = new WeakMap<Runtime, RealmServices>();

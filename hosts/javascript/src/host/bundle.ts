@@ -4,33 +4,91 @@ import { readFileSync } from "node:fs";
 import { SourceMap, type SourceMapPayload } from "node:module";
 import { Script } from "node:vm";
 
-export const BUNDLE_FILE = "engine.js";
+export type Platform = "browser" | "node";
 
-let code: string | undefined;
-let script: Script | undefined;
-let sourceMap: SourceMap | undefined;
+/** What the bundler writes to `bundles.json`, by the file name of each bundle. */
+type BundleIndex = Record<string, { platform: Platform; sources: string[] }>;
+
+/** The entry module, with the definition of the engine. */
+export const ENGINE_BUNDLE = "engine.js";
+/** The server's own entry point, if the project has one. */
+export const BACKEND_BUNDLE = "backend.js";
+/** A bundle's line table has the index of the source and the line in it, for each of its lines. */
+const LINE_ENTRY_BYTES = 8;
+
+export class Bundle {
+  readonly #sources: string[];
+  #code: string | undefined;
+  #lines: string[] | undefined;
+  #script: Script | undefined;
+  #sourceMap: SourceMap | undefined;
+  #lineTable: Buffer | undefined;
+
+  constructor(
+    readonly fileName: string,
+    readonly platform: Platform,
+    sources: string[],
+  ) {
+    this.#sources = sources;
+  }
+
+  /** The code is compiled once, and evaluated in the context of each node. */
+  getScript(): Script {
+    return (this.#script ??= new Script(this.#getCode(), { filename: this.fileName }));
+  }
+
+  /** `line` counts from 1, as all lines and columns here do. */
+  readLine(line: number): string {
+    return (this.#lines ??= this.#getCode().split("\n"))[line - 1] ?? "";
+  }
+
+  /** Returns where `text` first occurs. */
+  findPosition(text: string): [line: number, column: number] | undefined {
+    const index = this.#getCode().indexOf(text);
+    if (index < 0) return undefined;
+    const lines = this.#getCode().slice(0, index).split("\n");
+    return [lines.length, (lines.at(-1) ?? "").length + 1];
+  }
+
+  /** Returns the `file:line` of a position, unless that is generated code. */
+  findSourceLocation(line: number, column: number): string | undefined {
+    this.#sourceMap ??= new SourceMap(
+      JSON.parse(readFileSync(`${this.fileName}.map`, "utf8")) as SourceMapPayload,
+    );
+    const entry = this.#sourceMap.findEntry(line - 1, column - 1);
+    if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:"))
+      return undefined;
+    return `${entry.originalSource}:${entry.originalLine + 1}`;
+  }
+
+  /** Returns the `file:line` at which `line` starts, without the cost of parsing the source map. */
+  findLineStart(line: number): string {
+    this.#lineTable ??= readFileSync(`${this.fileName}.lines`);
+    const offset = (line - 1) * LINE_ENTRY_BYTES;
+    const source = this.#sources[this.#lineTable.readUInt32LE(offset)] ?? this.fileName;
+    return `${source}:${this.#lineTable.readUInt32LE(offset + 4)}`;
+  }
+
+  #getCode(): string {
+    return (this.#code ??= readFileSync(this.fileName, "utf8"));
+  }
+}
+
+let bundles: Map<unknown, Bundle> | undefined;
 const wasmModules = new Map<string, object>();
 
-function getCode(): string {
-  return (code ??= readFileSync(BUNDLE_FILE, "utf8"));
+/** Returns the bundle whose file is `fileName`, if the build has it. */
+export function findBundle(fileName: unknown): Bundle | undefined {
+  bundles ??= new Map(
+    Object.entries(JSON.parse(readFileSync("bundles.json", "utf8")) as BundleIndex).map(
+      ([name, { platform, sources }]) => [name, new Bundle(name, platform, sources)],
+    ),
+  );
+  return bundles.get(fileName);
 }
 
-/** `line` counts from 1. */
-export function readBundleLine(line: number): string {
-  return getCode().split("\n", line)[line - 1] ?? "";
-}
-
-/** Returns the line and column, from 1, at which `text` first occurs in the bundle. */
-export function findBundlePosition(text: string): [line: number, column: number] | undefined {
-  const index = getCode().indexOf(text);
-  if (index < 0) return undefined;
-  const lines = getCode().slice(0, index).split("\n");
-  return [lines.length, (lines.at(-1) ?? "").length + 1];
-}
-
-/** Returns the engine's code. It is compiled once and evaluated in the context of each node. */
-export function getScript(): Script {
-  return (script ??= new Script(getCode(), { filename: BUNDLE_FILE }));
+export function getEngineBundle(): Bundle {
+  return findBundle(ENGINE_BUNDLE) as Bundle;
 }
 
 /** Returns an imported `.wasm` file. All nodes share its code, but not its instances. */
@@ -38,14 +96,4 @@ export function getWasmModule(fileName: string): object {
   const module = wasmModules.get(fileName) ?? new WebAssembly.Module(readFileSync(fileName));
   wasmModules.set(fileName, module);
   return module;
-}
-
-/** Returns the `file:line` of a position in the bundle, unless that is generated code. */
-export function findSourceLocation(line: number, column: number): string | undefined {
-  sourceMap ??= new SourceMap(
-    JSON.parse(readFileSync(`${BUNDLE_FILE}.map`, "utf8")) as SourceMapPayload,
-  );
-  const entry = sourceMap.findEntry(line - 1, column - 1);
-  if (!("originalSource" in entry) || entry.originalSource.startsWith("syncsim:")) return undefined;
-  return `${entry.originalSource}:${entry.originalLine + 1}`;
 }

@@ -5,18 +5,14 @@
  * use from feature detection, so the line of the bundle decides.
  */
 
-import { readBundleLine } from "./bundle.js";
+import type { RealmServices } from "./active-realm.js";
 import { UnsupportedError } from "./failure.js";
 import { findMissingGlobal, findMissingMember, type MissingApi } from "./missing-api.js";
-import type { Runtime } from "./runtime.js";
 import { findBundleLine, mapStack } from "./stack.js";
-
-/** The bundler defines it as the project's `syncsim.platform`. */
-declare const SYNCSIM_PLATFORM: "browser" | "node";
 
 const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
 
-/** Whether a lookup throws, by its name and its line. All nodes run the same bundle. */
+/** Whether a lookup throws, by its name and its line of a bundle. */
 const throwingLookups = new Map<string, boolean>();
 
 /** Returns true if `line` evaluates the identifier `name` without a `typeof` test. */
@@ -32,15 +28,14 @@ function isUnguardedMember(line: string, name: string): boolean {
 }
 
 /** Call it after the simulated globals of a node are installed. */
-export function watchMissingApis(global: object, runtime: Runtime, isClient: boolean): void {
-  const isBrowser = isClient && SYNCSIM_PLATFORM === "browser";
+export function watchMissingApis({ global, runtime, isBrowser }: RealmServices): void {
   let hasReported = false;
 
   function checkLookup(name: string, api: MissingApi, isUnguarded: typeof isUnguardedMember): void {
     const stack = new Error().stack ?? "";
-    const line = findBundleLine(stack);
-    const key = `${isUnguarded.name} ${name} ${line}`;
-    const isThrowing = throwingLookups.get(key) ?? isUnguarded(readBundleLine(line), name);
+    const [bundle, line] = findBundleLine(stack);
+    const key = `${isUnguarded.name} ${name} ${bundle?.fileName ?? ""} ${line}`;
+    const isThrowing = throwingLookups.get(key) ?? isUnguarded(bundle?.readLine(line) ?? "", name);
     throwingLookups.set(key, isThrowing);
     if (!isThrowing) return;
     hasReported = true;

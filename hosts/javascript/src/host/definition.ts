@@ -4,6 +4,7 @@ import type { Contract } from "../contract.js";
 import type { Engine } from "../engine.js";
 import type { EditRecord } from "../models.js";
 import type { EngineOptions } from "../node.js";
+import { getEngineBundle } from "./bundle.js";
 import {
   type CheckRequest,
   type ConfigureRequest,
@@ -11,7 +12,6 @@ import {
   type Response,
 } from "./protocol.js";
 import { Realm } from "./realm.js";
-import type { Configuration } from "./running-node.js";
 import { Runtime } from "./runtime.js";
 
 function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
@@ -44,9 +44,13 @@ function convertContract(contract: Contract): object {
 }
 
 export class Definition {
-  configuration: Configuration = { options: {}, isOrdered: true };
-  readonly #runtime = new Runtime("backend");
-  readonly #realm = new Realm(this.#runtime, { services: [], values: {}, files: {} }, true);
+  options: EngineOptions = {};
+  readonly #runtime = new Runtime("node");
+  readonly #realm = new Realm(this.#runtime, getEngineBundle(), {
+    node: 0,
+    name: "",
+    services: [],
+  });
   #engine: Engine | undefined;
 
   async handleRequest(id: number, request: ConfigureRequest | CheckRequest): Promise<Response> {
@@ -64,11 +68,12 @@ export class Definition {
     const declared =
       typeof engine.contract === "function" ? engine.contract(options) : engine.contract;
     const contract: Contract = { ...declared, transportMode: declared?.transportMode ?? "ordered" };
-    this.configuration = { options, isOrdered: contract.transportMode === "ordered" };
+    this.options = options;
     const custom = engine.model === "custom" ? engine : undefined;
     return {
       protocol_version: PROTOCOL_VERSION,
       answers_stack_requests: true,
+      reads_storage_by_calls: true,
       name: engine.name,
       model: engine.model,
       contract: convertContract(contract),

@@ -2,7 +2,6 @@
 
 import { inspect } from "node:util";
 
-import { readBundleLine } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { findMissingApi, type MissingApi } from "./missing-api.js";
 import type { Failure } from "./protocol.js";
@@ -18,7 +17,10 @@ export class UnsupportedError extends Error {
 }
 
 function findApiOfError(error: Partial<Error>): MissingApi | undefined {
-  const readThrowingLine = () => readBundleLine(mapStack(getStack(error))[0]?.bundleLine ?? 0);
+  const readThrowingLine = (): string => {
+    const [frame] = mapStack(getStack(error));
+    return frame?.bundle.readLine(frame.bundleLine) ?? "";
+  };
   return findMissingApi(String(error.name), String(error.message), readThrowingLine);
 }
 

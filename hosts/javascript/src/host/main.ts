@@ -14,18 +14,29 @@ import { prepareSharedGlobals } from "./web/shared.js";
 
 async function serveRequests(): Promise<never> {
   const definition = new Definition();
-  const nodes = new Map<NodeId, RunningNode>();
+  /** By node, and then by the name of the process. */
+  const processes = new Map<NodeId, Map<string, RunningNode>>();
+  const lastProcesses = new Map<NodeId, RunningNode>();
   function handleRequest(request: Envelope): Promise<Response> {
     if (request.type === "configure" || request.type === "check") {
       return definition.handleRequest(request.id, request);
     }
+    const { node, process: name = "" } = request;
     if (request.type === "start_client" || request.type === "start_backend") {
-      nodes.set(request.node, new RunningNode(request, definition.configuration));
+      const started = new RunningNode(request, definition.options);
+      processes.set(
+        node,
+        (processes.get(node) ?? new Map<string, RunningNode>()).set(name, started),
+      );
     }
-    const node = nodes.get(request.node);
-    if (!node)
-      throw new Error(`request ${request.id} is for ${request.node}, which has not started`);
-    return node.handleRequest(request.id, request);
+    const running = processes.get(node)?.get(name);
+    if (!running) throw new Error(`request ${request.id} is for ${node}, which has not started`);
+    // A client's processes share one disk, and each service has its own.
+    if (node !== "backend" && lastProcesses.get(node) !== running) {
+      running.discardCachedStorage();
+      lastProcesses.set(node, running);
+    }
+    return running.handleRequest(request.id, request);
   }
   for (;;) writeResponse(await handleRequest(readMessage() as Envelope));
 }
@@ -50,6 +61,8 @@ function delayOptimization(): void {
 }
 
 checkNodeVersion(process.argv[2]);
+// Node makes the pipe non-blocking when it creates this stream, which every `pipe` call reads.
+Object.defineProperty(process, "stdout", { value: undefined });
 startWatchdog();
 delayOptimization();
 Error.stackTraceLimit = 30;

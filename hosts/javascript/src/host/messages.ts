@@ -76,7 +76,7 @@ export type Effect =
   | { type: "close_stream"; stream: number }
   | { type: "reset_stream"; stream: number }
   | { type: "write_batch"; entries: [string, Base64 | null][] }
-  | { type: "write_file"; name: string; offset: number; data: Base64 }
+  | { type: "write_file"; name: string; offset?: number | null; data: Base64 }
   | { type: "set_file_length"; name: string; length: number }
   | { type: "rename_file"; from: string; to: string }
   | { type: "delete_file"; name: string }

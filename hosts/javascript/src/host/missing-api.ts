@@ -14,11 +14,7 @@ const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
     /^(indexedDB|IDB[A-Z]\w+|caches|sessionStorage|cookieStore|FileSystem\w+Handle)$/,
     "give the engine a storage adapter on `node.storage`",
   ],
-  [/^XMLHttpRequest$/, "use `fetch`"],
-  [
-    /^(EventSource|WebTransport|WebSocketStream)$/,
-    "use `fetch` with a streamed body, or `WebSocket`",
-  ],
+  [/^(WebTransport|WebSocketStream)$/, "use `fetch` with a streamed body, or `WebSocket`"],
   [/^(Worker|SharedWorker|BroadcastChannel)$/, "run the code on the node's own thread"],
   [
     /^(MessageChannel|postMessage|scheduler|(request|cancel)(AnimationFrame|IdleCallback))$/,
@@ -31,10 +27,7 @@ const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
     /^(document|location|history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
     "bundle the engine without its user interface",
   ],
-  [
-    /^(__dirname|__filename|Temporal|Storage|ErrorEvent|ProgressEvent|reportError)$/,
-    DEFAULT_ADVICE,
-  ],
+  [/^(Temporal|Storage|ErrorEvent|reportError)$/, DEFAULT_ADVICE],
 ];
 const MISSING_NAVIGATOR_MEMBERS =
   /^(locks|storage|sendBeacon|serviceWorker|connection|permissions|languages|platform)$/;
@@ -71,10 +64,9 @@ export function findMissingApi(
   if (errorName === "ReferenceError") {
     return findMissingGlobal(/^(\w+) is not defined$/.exec(message)?.[1] ?? "");
   }
-  // The bundler throws this for a module name that it could not resolve.
-  if (/^Dynamic require of ".*" is not supported$/.test(message)) {
-    return { name: `require(${message.split('"')[1] ?? ""})`, advice: "import the module by name" };
-  }
+  // The bundler could not resolve this name.
+  const moduleName = /^Cannot find module '(.*)'$/.exec(message)?.[1];
+  if (moduleName) return { name: `require(${moduleName})`, advice: "import the module by name" };
   if (errorName !== "TypeError") return undefined;
   const property = /^Cannot read properties of undefined \(reading '(\w+)'\)$/.exec(message)?.[1];
   const match = property

@@ -1,58 +1,73 @@
 /**
- * One `vm` context with simulated globals. Each node start evaluates the engine's bundle in a new
- * one, so no module-level state is shared between nodes or survives a crash.
+ * One `vm` context with simulated globals. Each node start evaluates a bundle in a new one, so no
+ * module-level state is shared between nodes or survives a crash.
  */
 
+import { dirname } from "node:path/posix";
 import * as vm from "node:vm";
 
 import type { Engine } from "../engine.js";
-import { registerRealm } from "./active-realm.js";
-import { getScript, getWasmModule } from "./bundle.js";
-import { loadModule } from "./modules.js";
-import { createBrowserWebSocketClass } from "./network/browser-websocket.js";
+import { type RealmServices, registerRealm } from "./active-realm.js";
+import { CookieJar } from "./browser/cookie-jar.js";
+import { installBrowserGlobals } from "./browser/globals.js";
+import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
+import { loadFetch, loadWebSocket } from "./lazy-modules.js";
 import { CloseEvent, MessageEvent } from "./network/events.js";
-import { createFetch } from "./network/fetch.js";
-import { Network } from "./network/network.js";
-import type { StoredData } from "./protocol.js";
+import { Network, type ProcessIdentity } from "./network/network.js";
+import { createRequire, loadModule } from "./node/modules.js";
+import { createConsole, createProcess } from "./node/process.js";
 import type { Runtime } from "./runtime.js";
+import { SnapshotStore } from "./snapshot-store.js";
 import { Disk } from "./storage.js";
 import { Timers } from "./timers.js";
 import { createMonotonicClocks, replaceWallClock } from "./web/clocks.js";
 import { createWebCrypto, type WebCrypto } from "./web/crypto.js";
 import { replaceLanguageBuiltins } from "./web/language.js";
-import { createLocalStorage } from "./web/local-storage.js";
-import { createConsole, createProcess } from "./web/process.js";
-import { defineLazily, installSharedGlobals, loadSharedGlobal } from "./web/shared.js";
+import { defineLazily, installSharedGlobals } from "./web/shared.js";
 
-/** The parameter of the function that the bundler wraps the engine in. */
+/** The first parameter of the function that the bundler wraps a bundle in. */
 interface BundleImports {
   loadModule(name: string): unknown;
   getWasmModule(fileName: string): object;
-  exportEngine(engine: unknown): void;
+  /** Returns the `import.meta` of the module at `path`. */
+  getImportMeta(path: string): object;
+  exportEntry(exports: object): void;
 }
 
-export class Realm {
+type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void>;
+
+export class Realm implements RealmServices {
   /** An ordinary global object is several times faster to access than a contextified one. */
   readonly global = vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
   readonly timers: Timers;
   readonly disk: Disk;
   readonly network: Network;
   readonly webCrypto: WebCrypto;
+  readonly isBrowser: boolean;
+  #cookieJar: CookieJar | undefined;
 
   constructor(
     readonly runtime: Runtime,
-    storedData: StoredData,
-    isOrdered: boolean,
+    readonly bundle: Bundle,
+    readonly identity: ProcessIdentity,
   ) {
     registerRealm(this);
+    this.isBrowser = runtime.platform === "browser";
     this.timers = new Timers(runtime);
-    this.disk = new Disk(runtime, storedData);
-    this.network = new Network(runtime, this.timers, isOrdered);
+    this.disk = new Disk(runtime);
+    this.network = new Network(runtime, identity);
     this.webCrypto = createWebCrypto(runtime);
     installSharedGlobals(this.global);
     replaceLanguageBuiltins(this.global, runtime);
     replaceWallClock(this.global, () => runtime);
-    this.#installSimulatedGlobals();
+    this.#installPortableGlobals();
+    // The entry module has a client's code, whose imports may need them on the backend too.
+    if (bundle.fileName !== BACKEND_BUNDLE) installBrowserGlobals(this);
+  }
+
+  getCookieJar(): CookieJar | undefined {
+    if (!this.isBrowser) return undefined;
+    return (this.#cookieJar ??= new CookieJar(this.runtime, new SnapshotStore(this, "cookies")));
   }
 
   /** Returns a copy of the JSON value `value` that consists of this realm's objects. */
@@ -60,60 +75,56 @@ export class Realm {
     return this.global.JSON.parse(JSON.stringify(value)) as Value;
   }
 
-  /** Evaluates the bundle and returns the default export of its entry module. */
-  async loadEngine(): Promise<Engine> {
-    let engine: unknown;
-    const evaluate = getScript().runInContext(this.global) as (
-      imports: BundleImports,
-    ) => Promise<void>;
-    await evaluate({
+  /** Evaluates the bundle and returns the exports of its entry module. */
+  async evaluateBundle(): Promise<Record<string, unknown>> {
+    let exports = {};
+    const evaluate = this.bundle.getScript().runInContext(this.global) as BundleFunction;
+    const imports: BundleImports = {
       loadModule: (name) => loadModule(this, name),
       getWasmModule,
-      exportEngine: (exported) => (engine = exported),
-    });
-    const { startClient, startBackend } = Object(engine) as Partial<Record<keyof Engine, unknown>>;
-    if (typeof startClient !== "function" || typeof startBackend !== "function") {
+      getImportMeta: (path) => ({
+        url: encodeURI(`file://${path}`),
+        filename: path,
+        dirname: dirname(path),
+      }),
+      exportEntry: (exported) => (exports = exported),
+    };
+    await evaluate(imports, createRequire(this, `/${this.bundle.fileName}`));
+    return exports;
+  }
+
+  /** Evaluates the bundle of the entry module, and returns its default export. */
+  async loadEngine(): Promise<Engine> {
+    const engine = Object((await this.evaluateBundle()).default) as Partial<Engine>;
+    if (typeof engine.startClient !== "function") {
       throw new TypeError(
         "the entry module must have `export default defineEngine({ ... })`, " +
-          "with the functions `startClient` and `startBackend`",
+          "with the function `startClient`",
+      );
+    }
+    if (findBundle(BACKEND_BUNDLE) && engine.startBackend) {
+      throw new TypeError(
+        "package.json has `syncsim.backend`, so `startBackend` must be an export of that module",
       );
     }
     return engine as Engine;
   }
 
-  #installSimulatedGlobals(): void {
+  /** Installs what Node and a browser share, and what bundlers for browsers take from Node. */
+  #installPortableGlobals(): void {
     const { global, runtime } = this;
     const clocks = createMonotonicClocks(runtime);
-    const events = runtime.globalEvents;
+    const loadBuiltin = createRequire(this, "/");
     Object.assign(global, this.timers.functions, {
       global,
-      self: global,
-      window: global,
       console: createConsole(runtime),
-      process: createProcess(runtime, clocks),
+      process: createProcess(runtime, clocks, this.bundle.platform, loadBuiltin),
       performance: clocks.performance,
       crypto: this.webCrypto,
       CloseEvent,
       MessageEvent,
-      navigator: {
-        userAgent: "syncsim",
-        language: "en-US",
-        hardwareConcurrency: 1,
-        get onLine(): boolean {
-          return runtime.isOnline;
-        },
-      },
-      addEventListener: events.addEventListener.bind(events),
-      removeEventListener: events.removeEventListener.bind(events),
-      dispatchEvent: events.dispatchEvent.bind(events),
     });
-    defineLazily(global, "localStorage", () =>
-      createLocalStorage(runtime, this.timers, this.disk.snapshots),
-    );
-    defineLazily(global, "WebSocket", () => createBrowserWebSocketClass(this.network));
-    defineLazily(global, "fetch", () => {
-      loadSharedGlobal("Response");
-      return createFetch(this.network);
-    });
+    defineLazily(global, "WebSocket", () => loadWebSocket().createWebSocketClass(this));
+    defineLazily(global, "fetch", () => loadFetch().createFetch(this));
   }
 }

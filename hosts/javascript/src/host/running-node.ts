@@ -1,9 +1,12 @@
 /** One start of a client or of the backend. */
 
+import type { Engine } from "../engine.js";
 import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
+import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
 import { watchMissingApis } from "./caught-missing-api.js";
 import { ClientDriver, copyAsJson } from "./client-driver.js";
-import { serveHttp } from "./network/http-server.js";
+import { loadServeHttp } from "./lazy-modules.js";
+import { Connections } from "./network/connections.js";
 import { OperationRunner } from "./operations.js";
 import type {
   AccessRequest,
@@ -16,31 +19,34 @@ import type {
 } from "./protocol.js";
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
-import { loadSharedGlobal } from "./web/shared.js";
-
-export interface Configuration {
-  options: EngineOptions;
-  isOrdered: boolean;
-}
 
 type MutableBackendNode = BackendNode & { members: Map<number, readonly number[]> };
 
 export class RunningNode {
   readonly #runtime: Runtime;
   readonly #realm: Realm;
+  readonly #connections: Connections;
   readonly #driver: ClientDriver;
   readonly #operations: OperationRunner;
   readonly #options: EngineOptions;
   #backend: MutableBackendNode | undefined;
 
-  constructor(request: Frame & StartRequest, { options, isOrdered }: Configuration) {
-    this.#runtime = new Runtime(request.node === "backend" ? "backend" : "client");
+  constructor(request: Frame & StartRequest, options: EngineOptions) {
+    const { node, process: name = "", services } = request;
+    const bundle = (node === "backend" && findBundle(BACKEND_BUNDLE)) || getEngineBundle();
+    this.#runtime = new Runtime(node === "backend" ? "node" : bundle.platform);
     this.#runtime.setFrame(request);
-    this.#realm = new Realm(this.#runtime, request, isOrdered);
-    watchMissingApis(this.#realm.global, this.#runtime, request.node !== "backend");
+    this.#realm = new Realm(this.#runtime, bundle, { node, name, services });
+    this.#connections = new Connections(this.#runtime);
+    watchMissingApis(this.#realm);
     this.#driver = new ClientDriver(this.#realm);
     this.#operations = new OperationRunner(this.#runtime);
     this.#options = this.#realm.importJson(options);
+  }
+
+  /** Call it when another process of the device has run. */
+  discardCachedStorage(): void {
+    this.#realm.disk.discardValueCopy();
   }
 
   handleRequest(id: number, request: NodeRequest): Promise<Response> {
@@ -52,7 +58,13 @@ export class RunningNode {
       case "connection_opened":
       case "connection_closed":
       case "error_response":
-        return runtime.runHandler(id, () => network.connections.handleEvent(request));
+        return runtime.runHandler(id, () => this.#connections.handleEvent(request));
+      case "stream_accepted":
+      case "stream_connected":
+      case "stream_data":
+      case "stream_drained":
+      case "stream_failed":
+        return runtime.runHandler(id, () => network.handleEvent(request));
       case "timer":
         return runtime.runHandler(id, () => timers.fireTimer(request.timer));
       case "sync_completed":
@@ -74,8 +86,6 @@ export class RunningNode {
         return runtime.runHandler(id, () => {
           this.#start(request).catch((error: unknown) => runtime.fail(error));
         });
-      default:
-        throw new Error(`the request ${request.type} needs an effect that this host does not emit`);
     }
   }
 
@@ -111,7 +121,7 @@ export class RunningNode {
     if (request.type === "start_backend") {
       // Members may change while the engine's modules load.
       this.#backend = this.#createBackendNode(request.members, request.restore_count);
-      await (await this.#realm.loadEngine()).startBackend(this.#backend);
+      await this.#startBackend(this.#backend);
     } else {
       const engine = await this.#realm.loadEngine();
       const node = this.#createClientNode(Number(request.node), request.notebooks);
@@ -121,18 +131,33 @@ export class RunningNode {
     }
   }
 
+  /** A server's own entry point needs no `startBackend`, because evaluating it starts the server. */
+  async #startBackend(node: BackendNode): Promise<void> {
+    const realm = this.#realm;
+    if (realm.bundle.fileName === BACKEND_BUNDLE) {
+      const { startBackend } = (await realm.evaluateBundle()) as Pick<Engine, "startBackend">;
+      return startBackend?.(node);
+    }
+    const engine = await realm.loadEngine();
+    if (typeof engine.startBackend !== "function") {
+      throw new TypeError("the engine needs `startBackend`, or package.json `syncsim.backend`");
+    }
+    return engine.startBackend(node);
+  }
+
   #createNode(): SimulatedNode {
     const runtime = this.#runtime;
-    const { disk, network } = this.#realm;
+    const { disk, identity } = this.#realm;
     const createAssertion =
       (type: "assert_always" | "assert_sometimes") => (name: string, condition: unknown) =>
         runtime.emitEffect({ type, name, condition: Boolean(condition) });
     return {
       options: this.#options,
+      processName: identity.name,
       storage: disk.storage,
       files: disk.files,
-      connect: (peer) => network.connections.connect(peer),
-      acceptConnections: (accept) => (network.connections.acceptConnection = accept),
+      connect: (peer) => this.#connections.connect(peer),
+      acceptConnections: (accept) => (this.#connections.acceptConnection = accept),
       assertAlways: createAssertion("assert_always"),
       assertSometimes: createAssertion("assert_sometimes"),
       shouldInjectFault: (name) => runtime.shouldInjectFault(name),
@@ -159,10 +184,7 @@ export class RunningNode {
       ...this.#createNode(),
       members: new this.#realm.global.Map(entries.map(([id, clients]) => [Number(id), clients])),
       restoreCount,
-      serveHttp: (handleRequest) => {
-        loadSharedGlobal("Request");
-        serveHttp(this.#realm.network, handleRequest);
-      },
+      serveHttp: (handleRequest) => loadServeHttp().serveHttp(this.#realm, handleRequest),
     };
   }
 }

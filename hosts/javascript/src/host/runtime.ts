@@ -3,11 +3,12 @@
 import { EventEmitter } from "node:events";
 import { format } from "node:util";
 
+import type { Platform } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { readMessage, writeResponse } from "./channel.js";
 import { describeFailure, isUnsupported, UnsupportedError } from "./failure.js";
 import { pendingRequestId } from "./hang.js";
-import type { Effect, Failure, Frame, Response } from "./protocol.js";
+import type { Call, CallAnswer, Effect, Failure, Frame, Response } from "./protocol.js";
 import { Random } from "./random.js";
 import { mapLoggedFrames } from "./stack.js";
 import { type Task, TaskQueue } from "./task-queue.js";
@@ -20,7 +21,20 @@ export interface Query {
 }
 
 /** The effects whose answer comes in a later handler. */
-const WAITING_EFFECTS = new Set(["set_timer", "start_sync", "connect", "send"]);
+const WAITING_EFFECTS = new Set(["set_timer", "start_sync", "connect", "connect_stream"]);
+
+const ENOENT = 2;
+/** The answers of an empty disk that discards writes, for module-level code that runs on no node. */
+const DETACHED_ANSWERS: Partial<Record<Call["type"], CallAnswer>> = {
+  get_path_metadata: { result: null, errno: ENOENT },
+  get_handle_metadata: { result: { inode: 1, is_directory: false, is_linked: true, length: 0 } },
+  get_value: { result: null },
+  list_directory: { result: [] },
+  list_files: { result: [] },
+  read_file: { result: null },
+  read_handle: { result: "" },
+  scan_values: { result: [] },
+};
 
 /** The effects of a handler are sent in parts of about this many characters. */
 const MAX_PENDING_CHARACTER_COUNT = 8 << 20;
@@ -62,7 +76,6 @@ export class Runtime {
   /** The events of the node's `process`. */
   readonly processEvents = new EventEmitter();
 
-  readonly #role: "client" | "backend";
   #requestId = 0;
   #effects: Effect[] = [];
   #pendingCharacterCount = 0;
@@ -71,9 +84,8 @@ export class Runtime {
   /** Has the stack of the first call that the current query may be waiting for. */
   #waitError: UnsupportedError | undefined;
 
-  constructor(role: "client" | "backend") {
-    this.#role = role;
-  }
+  /** `platform` decides what an unhandled rejection does. */
+  constructor(readonly platform: Platform) {}
 
   setFrame(frame: Frame): void {
     this.monotonicMicros = frame.monotonic_micros;
@@ -132,6 +144,18 @@ export class Runtime {
     }
   }
 
+  /** Returns true if no other effect or call has followed `effect`. */
+  isLastEffect(effect: Effect): boolean {
+    return this.#effects.at(-1) === effect;
+  }
+
+  /** Costs an additional round trip. */
+  makeCall(call: Call): CallAnswer {
+    if (this.#query) return DETACHED_ANSWERS[call.type] ?? { result: 0 };
+    writeResponse({ id: this.#requestId, effects: this.#takeEffects(), call });
+    return readMessage() as CallAnswer;
+  }
+
   /** Writes `values` to the trace as `console.log` formats them. */
   writeLog(...values: unknown[]): void {
     const message = replaceLoneSurrogates(mapLoggedFrames(format(...values)));
@@ -164,13 +188,13 @@ export class Runtime {
     if (!isPrevented && !hasListener) this.fail(error);
   }
 
-  /** Without a listener, a client logs `reason` as a browser does, and the backend fails as Node does. */
+  /** Without a listener, a browser logs `reason`, and a Node process fails. */
   reportRejection(reason: unknown, promise: unknown): void {
     if (isUnsupported(reason)) return this.fail(reason);
     const fields = { reason, promise, error: reason };
     const isPrevented = this.#dispatchGlobalEvent("unhandledrejection", fields);
     if (this.#emitProcessEvent("unhandledRejection", reason, promise) || isPrevented) return;
-    if (this.#role === "client") return this.writeLog("Uncaught (in promise)", reason);
+    if (this.platform === "browser") return this.writeLog("Uncaught (in promise)", reason);
     if (this.#emitProcessEvent("uncaughtException", reason, "unhandledRejection")) return;
     this.fail(reason);
   }

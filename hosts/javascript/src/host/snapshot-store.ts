@@ -3,11 +3,9 @@
  * only when the other one is durable, so a crash leaves the old text or the new one.
  */
 
+import type { RealmServices } from "./active-realm.js";
 import { encodeBase64 } from "./bytes.js";
-import type { Base64 } from "./protocol.js";
-import type { Runtime } from "./runtime.js";
-
-export const SNAPSHOT_FILES = [".localStorage.0", ".localStorage.1"] as const;
+import { RESERVED_PREFIX } from "./storage.js";
 
 interface Snapshot {
   generation: number;
@@ -19,39 +17,37 @@ function computeChecksum(content: string): string {
 }
 
 /** A file has three lines: the checksum, the generation and the text. Old bytes may follow. */
-function decodeSnapshot(file: Base64 | undefined): Snapshot[] {
-  if (file === undefined) return [];
+function decodeSnapshot(file: unknown): Snapshot[] {
+  if (typeof file !== "string") return [];
   const [checksum, generation = "", text = ""] = Buffer.from(file, "base64").toString().split("\n");
   const isIntact = checksum === computeChecksum(`${generation}\n${text}`);
   return isIntact ? [{ generation: Number(generation), text }] : [];
 }
 
 export class SnapshotStore {
-  readonly #runtime: Runtime;
-  readonly #storedFiles: (Base64 | undefined)[];
-  readonly #syncFile: (name: string) => Promise<void>;
+  readonly #realm: RealmServices;
+  readonly #name: string;
   #generation = 0;
   /** Resolves when the file of `#generation` is durable. */
   #lastSync = Promise.resolve();
 
-  constructor(
-    runtime: Runtime,
-    storedFiles: Record<string, Base64>,
-    syncFile: (name: string) => Promise<void>,
-  ) {
-    this.#runtime = runtime;
-    this.#storedFiles = SNAPSHOT_FILES.map((name) => storedFiles[name]);
-    this.#syncFile = syncFile;
+  /** The files are named after `name`, and the engine does not see them. */
+  constructor(realm: RealmServices, name: string) {
+    this.#realm = realm;
+    this.#name = name;
   }
 
   /** Returns the text that was saved before this start of the node. It must precede `save`. */
   load(): string | undefined {
-    const snapshots = this.#storedFiles.flatMap(decodeSnapshot);
+    const readFile = (generation: number) =>
+      this.#realm.runtime.makeCall({ type: "read_file", name: this.#getFileName(generation) })
+        .result;
+    const snapshots = [0, 1].map(readFile).flatMap(decodeSnapshot);
     const [latest] = snapshots.sort((left, right) => right.generation - left.generation);
     if (!latest) return undefined;
     this.#generation = latest.generation;
     // A process crash between a write and its sync leaves the file readable but unsynced.
-    this.#lastSync = this.#syncFile(this.#getFileName());
+    this.#lastSync = this.#realm.disk.startSync({ file: this.#getFileName(this.#generation) });
     return latest.text;
   }
 
@@ -59,14 +55,14 @@ export class SnapshotStore {
   save(text: string): void {
     this.#lastSync = this.#lastSync.then(() => {
       const content = `${++this.#generation}\n${text}`;
-      const name = this.#getFileName();
+      const name = this.#getFileName(this.#generation);
       const data = encodeBase64(`${computeChecksum(content)}\n${content}\n`);
-      this.#runtime.emitEffect({ type: "write_file", name, offset: 0, data });
-      return this.#syncFile(name);
+      this.#realm.runtime.emitEffect({ type: "write_file", name, offset: 0, data });
+      return this.#realm.disk.startSync({ file: name });
     });
   }
 
-  #getFileName(): string {
-    return SNAPSHOT_FILES[this.#generation % 2 === 0 ? 0 : 1];
+  #getFileName(generation: number): string {
+    return `${RESERVED_PREFIX}${this.#name}.${generation % 2}`;
   }
 }

@@ -1,48 +1,76 @@
 /** Stack traces: equal on every host for the engine, and with source lines for its developer. */
 
-import { BUNDLE_FILE, findBundlePosition, findSourceLocation } from "./bundle.js";
+import { type Bundle, findBundle, getEngineBundle } from "./bundle.js";
 
-const FRAME_PATTERN = /^\s*at (?:(.*) \()?(?:async )?engine\.js:(\d+):(\d+)\)?$/;
+const FRAME_PATTERN = /^\s*at (?:(.*) \()?(?:async )?([\w-]+\.js):(\d+):(\d+)\)?$/;
 const LOGGED_FRAME_PATTERN = /\n( {4,})at .*\.c?js:\d+:\d+\)?(?=(?: \{|,)?$)/gm;
 
 export interface SourceFrame {
   functionName: string;
   /** `file:line`, relative to the project directory. */
   location: string;
+  bundle: Bundle;
   bundleLine: number;
 }
 
 /**
- * Formats `error.stack`, which an engine may send or store. It has the bundle's frames only,
+ * Formats `error.stack`, which an engine may send or store. It has the bundles' frames only,
  * because the others depend on the temporary directory of the build and on the version of Node.
  */
 export function formatStack(error: Error, callSites: NodeJS.CallSite[]): string {
   const lines = [Error.prototype.toString.call(error)];
   for (const callSite of callSites) {
     // eslint-disable-next-line @typescript-eslint/no-base-to-string -- V8 defines `toString`.
-    if (callSite.getFileName() === BUNDLE_FILE) lines.push(`    at ${String(callSite)}`);
+    if (findBundle(callSite.getFileName())) lines.push(`    at ${String(callSite)}`);
   }
   return lines.join("\n");
 }
 
-/** `line` and `column` are a position in the bundle, and count from 1. */
+/** The frames of the host between an engine's call and `findCaller`, and one more. */
+const CALLER_FRAME_COUNT = 8;
+
+function findFirstLocation(_: Error, callSites: NodeJS.CallSite[]): string | undefined {
+  for (const callSite of callSites) {
+    const bundle = findBundle(callSite.getFileName());
+    if (bundle) return bundle.findLineStart(callSite.getLineNumber() ?? 1);
+  }
+  return undefined;
+}
+
+/** Returns the `file:line` of the engine's innermost frame on the current stack. */
+export function findCaller(): string | undefined {
+  const { stackTraceLimit } = Error;
+  const holder: { stack?: string } = {};
+  Error.stackTraceLimit = CALLER_FRAME_COUNT;
+  Error.prepareStackTrace = findFirstLocation;
+  Error.captureStackTrace(holder, findCaller);
+  const location = holder.stack;
+  Error.prepareStackTrace = formatStack;
+  Error.stackTraceLimit = stackTraceLimit;
+  return location;
+}
+
+/** `line` and `column` are a position in `bundle`, and count from 1. */
 export function createFrame(
   functionName: string,
+  bundle: Bundle,
   line: number,
   column: number,
 ): SourceFrame | undefined {
-  const location = findSourceLocation(line, column);
-  return location ? { functionName, location, bundleLine: line } : undefined;
+  const location = bundle.findSourceLocation(line, column);
+  return location ? { functionName, location, bundle, bundleLine: line } : undefined;
 }
 
 function mapFrame(text: string): SourceFrame | undefined {
-  const [, functionName = "<anonymous>", line, column] = FRAME_PATTERN.exec(text) ?? [];
-  return line ? createFrame(functionName, Number(line), Number(column)) : undefined;
+  const [, functionName = "<anonymous>", fileName, line, column] = FRAME_PATTERN.exec(text) ?? [];
+  const bundle = findBundle(fileName);
+  return bundle && createFrame(functionName, bundle, Number(line), Number(column));
 }
 
-/** Returns the line of the bundle of the innermost frame, or 0. It does not load the source map. */
-export function findBundleLine(stack: string): number {
-  return Number(FRAME_PATTERN.exec(stack.split("\n", 2)[1] ?? "")?.[2] ?? 0);
+/** Returns the bundle and the line of the innermost frame. It does not load the source map. */
+export function findBundleLine(stack: string): [bundle: Bundle | undefined, line: number] {
+  const [, , fileName, line] = FRAME_PATTERN.exec(stack.split("\n", 2)[1] ?? "") ?? [];
+  return [findBundle(fileName), Number(line)];
 }
 
 /** By the text of the function, because a search reads the whole bundle. */
@@ -52,8 +80,9 @@ const definitions = new Map<string, SourceFrame | undefined>();
 export function findDefinition(engineFunction: { name: string }): SourceFrame | undefined {
   const text = Function.prototype.toString.call(engineFunction);
   if (!definitions.has(text)) {
-    const position = findBundlePosition(text);
-    definitions.set(text, position && createFrame(engineFunction.name, ...position));
+    const bundle = getEngineBundle();
+    const position = bundle.findPosition(text);
+    definitions.set(text, position && createFrame(engineFunction.name, bundle, ...position));
   }
   return definitions.get(text);
 }

@@ -1,50 +1,89 @@
 /**
- * A node's key-value store and files. The start request carries their content, so a read needs no
- * round trip; a write changes the copy here and becomes an effect.
+ * A node's key-value store, files and syncs. The store is read once, so that a read needs no round
+ * trip; a write changes the copy here and becomes an effect.
  */
 
 import type { Bytes, FileSystem, KeyValueStore, Syncable } from "../node.js";
 import { copyBytes, encodeBase64, toBuffer } from "./bytes.js";
-import type { Base64, Scope, StoredData } from "./protocol.js";
+import { createFileError } from "./node/system-error.js";
+import type { Base64, Call, Scope } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
-import { SNAPSHOT_FILES, SnapshotStore } from "./snapshot-store.js";
+
+/** The host's own files and directories in the root start with this, and are not listed. */
+export const RESERVED_PREFIX = ".syncsim.";
+
+export function isReservedName(name: string): boolean {
+  return name.startsWith(RESERVED_PREFIX);
+}
+
+interface ValueCopy {
+  values: Map<string, Buffer>;
+  sortedKeys: string[];
+}
 
 export class Disk {
   readonly storage: KeyValueStore;
   readonly files: FileSystem;
-  /** Holds `localStorage`, in files that the engine does not see. */
-  readonly snapshots: SnapshotStore;
   readonly #runtime: Runtime;
-  readonly #pendingSyncs = new Map<number, () => void>();
+  readonly #pendingSyncs = new Map<number, (errno?: number) => void>();
   #lastSyncId = 0;
+  #valueCopy: ValueCopy | undefined;
 
-  constructor(runtime: Runtime, data: StoredData) {
+  constructor(runtime: Runtime) {
     this.#runtime = runtime;
-    this.storage = { ...createStore(runtime, data.values), ...this.#createSyncable("values") };
-    this.files = { ...createFileSystem(runtime, data.files), ...this.#createSyncable("all") };
-    const syncFile = (file: string) => this.#createSyncable({ file }).sync();
-    this.snapshots = new SnapshotStore(runtime, data.files, syncFile);
+    const store = createStore(
+      runtime,
+      () => (this.#valueCopy ??= loadValues(runtime)),
+      () => this.#valueCopy,
+    );
+    this.storage = { ...store, ...this.#createSyncable("values") };
+    this.files = { ...createFileSystem(runtime), ...this.#createSyncable("all") };
   }
 
-  completeSync(id: number): void {
-    this.#pendingSyncs.get(id)?.();
+  /** Call it when something other than this process may have changed the key-value store. */
+  discardValueCopy(): void {
+    this.#valueCopy = undefined;
+  }
+
+  startSync(scope: Scope): Promise<void> {
+    return this.trackSync((sync) => this.#runtime.emitEffect({ type: "start_sync", sync, scope }));
+  }
+
+  /** Calls `startSync` with the number of a new sync, and returns the outcome of that sync. */
+  trackSync(startSync: (id: number) => unknown): Promise<void> {
+    const id = ++this.#lastSyncId;
+    startSync(id);
+    return new Promise((resolve, reject) => {
+      this.#pendingSyncs.set(id, (errno) =>
+        errno ? reject(createFileError(errno, "fsync")) : resolve(),
+      );
+    });
+  }
+
+  /** With an `errno`, the sync has failed. */
+  completeSync(id: number, errno?: number): void {
+    this.#pendingSyncs.get(id)?.(errno);
     this.#pendingSyncs.delete(id);
   }
 
   #createSyncable(scope: Scope): Syncable {
     return {
-      sync: () =>
-        new Promise((resolve) => {
-          this.#pendingSyncs.set(++this.#lastSyncId, resolve);
-          this.#runtime.emitEffect({ type: "start_sync", sync: this.#lastSyncId, scope });
-        }),
+      sync: () => this.startSync(scope),
       syncBlocking: () => this.#runtime.emitEffect({ type: "sync_blocking", scope }),
     };
   }
 }
 
-function decodeEntries(entries: Record<string, Base64>): Map<string, Buffer> {
-  return new Map(Object.entries(entries).map(([key, data]) => [key, Buffer.from(data, "base64")]));
+function readFromDisk(runtime: Runtime, call: Call): unknown {
+  const { result, errno } = runtime.makeCall(call);
+  if (errno) throw createFileError(errno, "read");
+  return result;
+}
+
+function loadValues(runtime: Runtime): ValueCopy {
+  const entries = readFromDisk(runtime, { type: "scan_values", prefix: "" }) as [string, Base64][];
+  const values = new Map(entries.map(([key, data]) => [key, Buffer.from(data, "base64")]));
+  return { values, sortedKeys: [...values.keys()].sort() };
 }
 
 function checkName(parameter: string, value: unknown): void {
@@ -70,43 +109,38 @@ function findLowerBound(keys: string[], key: string): number {
   return low;
 }
 
-/** Returns `content` truncated or zero-extended. Spare capacity keeps appending linear. */
-function resizeContent(content: Buffer, length: number): Buffer {
-  if (length <= content.buffer.byteLength - content.byteOffset) {
-    const resized = Buffer.from(content.buffer, content.byteOffset, length);
-    return length > content.length ? resized.fill(0, content.length) : resized;
+function updateCopy({ values, sortedKeys }: ValueCopy, key: string, value: Base64 | null): void {
+  if (value === null) {
+    if (values.delete(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 1);
+  } else {
+    if (!values.has(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 0, key);
+    values.set(key, Buffer.from(value, "base64"));
   }
-  return Buffer.concat([content], 2 * length).subarray(0, length);
 }
 
+/** `loadCopy` reads the store if there is no copy, and `findCopy` does not. */
 function createStore(
   runtime: Runtime,
-  stored: Record<string, Base64>,
+  loadCopy: () => ValueCopy,
+  findCopy: () => ValueCopy | undefined,
 ): Omit<KeyValueStore, keyof Syncable> {
-  const values = decodeEntries(stored);
-  const sortedKeys = [...values.keys()].sort();
   function writeBatch(batch: Iterable<readonly [string, Bytes | null]>): void {
     const entries = Array.from(batch, ([key, value]): [string, Base64 | null] => {
       checkName("key", key);
       return [key, value === null ? null : encodeBase64(value)];
     });
-    for (const [key, value] of entries) {
-      if (value === null) {
-        if (values.delete(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 1);
-      } else {
-        if (!values.has(key)) sortedKeys.splice(findLowerBound(sortedKeys, key), 0, key);
-        values.set(key, Buffer.from(value, "base64"));
-      }
-    }
+    const copy = findCopy();
+    if (copy) for (const [key, value] of entries) updateCopy(copy, key, value);
     runtime.emitEffect({ type: "write_batch", entries });
   }
   return {
     get(key) {
-      const value = values.get(key);
+      const value = loadCopy().values.get(key);
       return value && copyBytes(value);
     },
-    getText: (key) => values.get(key)?.toString(),
+    getText: (key) => loadCopy().values.get(key)?.toString(),
     scanPrefix(prefix) {
+      const { values, sortedKeys } = loadCopy();
       const entries: [string, Uint8Array][] = [];
       for (let index = findLowerBound(sortedKeys, prefix); ; index++) {
         const key = sortedKeys[index];
@@ -120,48 +154,42 @@ function createStore(
   };
 }
 
-function createFileSystem(
-  runtime: Runtime,
-  stored: Record<string, Base64>,
-): Omit<FileSystem, keyof Syncable> {
-  const files = decodeEntries(stored);
-  for (const name of SNAPSHOT_FILES) files.delete(name);
-  const getLength = (name: string): number => files.get(name)?.length ?? 0;
-  function resizeFile(name: string, length: number): Buffer {
-    checkName("name", name);
-    const resized = resizeContent(files.get(name) ?? Buffer.alloc(0), length);
-    files.set(name, resized);
-    return resized;
-  }
-  function write(name: string, offset: number, data: Bytes): void {
-    checkSize("offset", offset);
-    const bytes = toBuffer(data);
-    resizeFile(name, Math.max(getLength(name), offset + bytes.length)).set(bytes, offset);
-    runtime.emitEffect({ type: "write_file", name, offset, data: encodeBase64(bytes) });
-  }
+function createFileSystem(runtime: Runtime): Omit<FileSystem, keyof Syncable> {
+  const listFiles = () => readFromDisk(runtime, { type: "list_files" }) as string[];
   return {
-    list: () => [...files.keys()].sort(),
+    list: () =>
+      listFiles()
+        .filter((name) => !isReservedName(name))
+        .sort(),
     read(name) {
-      const content = files.get(name);
-      return content && copyBytes(content);
+      checkName("name", name);
+      const content = readFromDisk(runtime, { type: "read_file", name }) as Base64 | null;
+      return content === null ? undefined : copyBytes(Buffer.from(content, "base64"));
     },
-    write,
-    append: (name, data) => write(name, getLength(name), data),
+    write(name, offset, data) {
+      checkName("name", name);
+      checkSize("offset", offset);
+      runtime.emitEffect({ type: "write_file", name, offset, data: encodeBase64(data) });
+    },
+    append(name, data) {
+      checkName("name", name);
+      runtime.emitEffect({ type: "write_file", name, data: encodeBase64(data) });
+    },
     setLength(name, length) {
+      checkName("name", name);
       checkSize("length", length);
-      resizeFile(name, length);
       runtime.emitEffect({ type: "set_file_length", name, length });
     },
     rename(from, to) {
       checkName("to", to);
-      const content = files.get(from);
-      if (!content) throw new Error(`cannot rename the file "${from}", which does not exist`);
-      files.delete(from);
-      files.set(to, content);
+      if (!listFiles().includes(from)) {
+        throw new Error(`cannot rename the file "${from}", which does not exist`);
+      }
       runtime.emitEffect({ type: "rename_file", from, to });
     },
     delete(name) {
-      if (files.delete(name)) runtime.emitEffect({ type: "delete_file", name });
+      checkName("name", name);
+      runtime.emitEffect({ type: "delete_file", name });
     },
   };
 }

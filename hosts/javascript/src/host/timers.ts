@@ -4,6 +4,7 @@ import { promisify } from "node:util";
 
 import { captureAsyncContext } from "./async-context.js";
 import type { Runtime } from "./runtime.js";
+import { findCaller } from "./stack.js";
 import { createTimerPromises } from "./timer-promises.js";
 
 type Callback = (...parameters: unknown[]) => void;
@@ -14,7 +15,7 @@ const MAX_DELAY_MILLIS = 2 ** 31 - 1;
 const MAX_TASK_COUNT = 1000;
 
 /** Usable as Node's `Timeout` object and as a browser's numeric ID. */
-class Timeout {
+export class Timeout {
   isCleared = false;
   readonly #schedule: () => void;
   readonly #clear: () => void;
@@ -70,6 +71,11 @@ function checkCallback(callback: unknown): void {
   }
 }
 
+function clampDelay(delay: unknown): number {
+  const millis = Math.trunc(Number(delay));
+  return millis >= 1 && millis <= MAX_DELAY_MILLIS ? millis : 1;
+}
+
 export class Timers {
   readonly #runtime: Runtime;
   /** The timers that are pending or whose callback is running. */
@@ -103,13 +109,28 @@ export class Timers {
     this.#timers.get(id)?.fire();
   }
 
+  /** Starts a timeout of the host, which reports and traces call `name`. */
+  startNamedTimer(name: string, callback: () => void, delay: number): Timeout {
+    return this.#scheduleTimer(name, callback, [], clampDelay(delay), false);
+  }
+
   #startTimer(callback: Callback, parameters: unknown[], delay: unknown, repeats: boolean) {
     checkCallback(callback);
-    const requestedMillis = Math.trunc(Number(delay));
-    const millis =
-      requestedMillis >= 1 && requestedMillis <= MAX_DELAY_MILLIS ? requestedMillis : 1;
+    const millis = clampDelay(delay);
     // Coverage counts timers by name, so a timeout's delay, which is often random, is left out.
-    const name = `${repeats ? `setInterval(${millis})` : "setTimeout"} ${callback.name}`.trimEnd();
+    const kind = repeats ? `setInterval(${millis})` : "setTimeout";
+    const caller = findCaller();
+    const name = caller ? `${kind} at ${caller}` : kind;
+    return this.#scheduleTimer(name, callback, parameters, millis, repeats);
+  }
+
+  #scheduleTimer(
+    name: string,
+    callback: Callback,
+    parameters: unknown[],
+    millis: number,
+    repeats: boolean,
+  ) {
     const id = ++this.#lastId;
     const runInContext = captureAsyncContext();
     let isPending = false;

@@ -7,7 +7,7 @@ import { Session } from "node:inspector";
 import { Socket } from "node:net";
 import { workerData } from "node:worker_threads";
 
-import { BUNDLE_FILE } from "./bundle.js";
+import { type Bundle, findBundle } from "./bundle.js";
 import { writeResponse } from "./channel.js";
 import { createFrame, describeFrame, type SourceFrame } from "./stack.js";
 
@@ -31,17 +31,20 @@ function reportFrames(frames: SourceFrame[]): void {
 
 function pauseMainThread(): void {
   const session = new Session();
-  const bundleScriptIds = new Set<string>();
+  const bundlesByScriptId = new Map<string, Bundle | undefined>();
   let stepCount = 0;
   session.connectToMainThread();
   session.on("Debugger.scriptParsed", ({ params: { url, scriptId } }) => {
-    if (url === BUNDLE_FILE) bundleScriptIds.add(scriptId);
+    bundlesByScriptId.set(scriptId, findBundle(url));
   });
   session.on("Debugger.paused", ({ params: { callFrames } }) => {
     const frames = callFrames.flatMap(({ functionName, location }) => {
-      if (!bundleScriptIds.has(location.scriptId)) return [];
+      const bundle = bundlesByScriptId.get(location.scriptId);
+      if (!bundle) return [];
       const column = (location.columnNumber ?? 0) + 1;
-      return createFrame(functionName || "<anonymous>", location.lineNumber + 1, column) ?? [];
+      return (
+        createFrame(functionName || "<anonymous>", bundle, location.lineNumber + 1, column) ?? []
+      );
     });
     if (frames.length > 0 || ++stepCount >= MAX_STEP_COUNT) reportFrames(frames);
     else session.post("Debugger.stepInto");

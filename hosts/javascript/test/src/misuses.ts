@@ -1,15 +1,10 @@
 /** Calls that must end an execution, with a message that names their line in this file. */
 
 import { generateKeyPairSync } from "node:crypto";
-import { promises, readFileSync } from "node:fs";
+import { promises, statSync, symlinkSync, writeFileSync } from "node:fs";
 import { connect } from "node:net";
-import { createGzip } from "node:zlib";
-
-import NodeWebSocket, { WebSocketServer } from "ws";
 
 const ECDSA = { name: "ECDSA", hash: "SHA-256" };
-const SOCKET_URL = "ws://backend/echo";
-const ENDLESS_UPLOAD = { method: "POST", body: new ReadableStream(), duplex: "half" };
 
 async function ignoreError(operation: () => unknown): Promise<void> {
   await Promise.allSettled([Promise.resolve().then(operation)]);
@@ -39,8 +34,9 @@ async function awaitForever(): Promise<void> {
 }
 
 export const MISUSES: Partial<Record<string, () => unknown>> = {
-  read_file: () => readFileSync("notes.db"),
-  caught_read_file: () => ignoreError(() => promises.readFile("notes.db")),
+  link: () => symlinkSync("notes.db", "link"),
+  file_time: () => (writeFileSync("notes.db", ""), statSync("notes.db").mtimeMs),
+  caught_link: () => ignoreError(() => promises.link("notes.db", "link")),
   socket: () => connect("notes.socket"),
   key_pair: () => generateKeyPairSync("ed25519"),
   ecdsa: () => crypto.subtle.sign(ECDSA, {} as never, new Int8Array()),
@@ -57,16 +53,8 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   detected_global: () => failAfter(() => typeof indexedDB === "undefined" || indexedDB.cmp(1, 2)),
   detected_member: () => failAfter(() => "locks" in navigator || Boolean(window.indexedDB)),
   large_effects: writeLargeValues,
-  zlib_stream: () => createGzip(),
-  no_server: () => new WebSocketServer({ noServer: true }),
-  deflate: () => new WebSocketServer({ port: 443, perMessageDeflate: true }),
-  second_server: () => [1, 2].map((port) => new WebSocketServer({ port })),
-  pause: () => new NodeWebSocket(SOCKET_URL).pause(),
-  upgrade_event: () => new NodeWebSocket(SOCKET_URL).on("upgrade", () => undefined),
-  client_certificate: () => new NodeWebSocket(SOCKET_URL, { cert: "text" }),
+  synchronous_request: () => new XMLHttpRequest().open("GET", "/empty", false),
   integrity: () => fetch("/empty", { integrity: "sha256-AAAA" }),
-  streamed_request: () => fetch("/empty", ENDLESS_UPLOAD),
-  stream_in_request: () => fetch(new Request("https://backend/empty", ENDLESS_UPLOAD)),
   misspelled_member: () => (process as never as { nextTik(): void }).nextTik(),
   busy_loop: () => setTimeout(spin, 5),
   endless_microtasks: () => setTimeout(() => void awaitForever(), 5),

@@ -300,7 +300,7 @@ pub enum Effect {
     },
     WriteFile {
         name: String,
-        offset: u64,
+        offset: Option<u64>,
         data: Bytes<'static>,
     },
     SetFileLength {

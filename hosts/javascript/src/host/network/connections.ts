@@ -1,4 +1,4 @@
-/** The simulator's connections, which WebSocket and HTTP are built on. */
+/** The simulator's message connections, for `node.connect`. */
 
 import type { Bytes, CloseReason, Connection, NodeId } from "../../node.js";
 import { captureAsyncContext } from "../async-context.js";
@@ -50,11 +50,10 @@ export class Connections {
   /** The protocol gives the child the odd IDs. */
   #nextId = 1;
 
-  /** `acceptConnection` is called for each incoming connection, which is open. */
-  constructor(
-    runtime: Runtime,
-    public acceptConnection: (connection: Connection) => void,
-  ) {
+  /** It is called for each incoming connection, which is open. */
+  acceptConnection = (connection: Connection): void => connection.close();
+
+  constructor(runtime: Runtime) {
     this.#runtime = runtime;
   }
 

@@ -1,16 +1,28 @@
-/** The events of a browser's WebSocket. Node's own classes would load its whole HTTP client. */
+/** The events of the network APIs. Node's own classes would load its whole HTTP client. */
 
 export class MessageEvent extends Event {
   readonly data: unknown;
   readonly origin: string;
+  readonly lastEventId: string;
 
-  constructor(
-    type: string,
-    { data = null, origin = "" }: { data?: unknown; origin?: string } = {},
-  ) {
+  constructor(type: string, init: { data?: unknown; origin?: string; lastEventId?: string } = {}) {
     super(type);
-    this.data = data;
-    this.origin = origin;
+    this.data = init.data ?? null;
+    this.origin = init.origin ?? "";
+    this.lastEventId = init.lastEventId ?? "";
+  }
+}
+
+export class ProgressEvent extends Event {
+  readonly lengthComputable: boolean;
+  readonly loaded: number;
+  readonly total: number;
+
+  constructor(type: string, { lengthComputable = false, loaded = 0, total = 0 } = {}) {
+    super(type);
+    this.lengthComputable = lengthComputable;
+    this.loaded = loaded;
+    this.total = total;
   }
 }
 
@@ -35,8 +47,8 @@ interface ListenerTarget {
 }
 
 /** Defines `onopen` and the like. A handler runs in the order in which it was first set. */
-export function defineEventHandlers(prototype: ListenerTarget): void {
-  for (const type of ["open", "message", "error", "close"]) {
+export function defineEventHandlers(prototype: ListenerTarget, types: string[]): void {
+  for (const type of types) {
     const handlers = new WeakMap<object, EventHandler>();
     function callHandler(this: object, event: object): void {
       handlers.get(this)?.call(this, event);

@@ -1,195 +1,190 @@
-/**
- * `fetch`. Each request has its own connection, so a reset between the request and the response
- * gives "committed, but the response was lost".
- */
+/** `fetch`. A reset between the request and the response gives "committed, but the response was lost". */
 
-import type { Connection } from "../../node.js";
-import { copyBytes } from "../bytes.js";
-import { UnsupportedError } from "../failure.js";
-import type { Runtime } from "../runtime.js";
-import { decodeFrame, encodeFrame, FrameType, splitHead } from "./frame.js";
-import { BACKEND_ORIGIN, type Network } from "./network.js";
-import { refuseOptions } from "./refusals.js";
+import type { ClientRequest, IncomingMessage } from "node:http";
+import { pipeline, type Readable } from "node:stream";
+import { fileURLToPath } from "node:url";
 
-export interface RequestHead {
-  url: string;
+import type { RealmServices } from "../active-realm.js";
+import { readAsset } from "../assets.js";
+import { loadZlib } from "../lazy-modules.js";
+import { createBodyStream, listHeaders, startRequest } from "./http-client.js";
+import { BACKEND_ORIGIN } from "./network.js";
+
+/** One request of a call of `fetch`, which makes another for each redirect. */
+interface Exchange {
+  url: URL;
   method: string;
-  headers: [string, string][];
-}
-
-export interface ResponseHead {
-  status: number;
-  statusText: string;
-  headers: [string, string][];
-  /** False if `responseChunk` frames and a `responseEnd` frame follow. */
-  isComplete: boolean;
-}
-
-/** What the requests of one call of `fetch` share. */
-interface Call {
-  runtime: Runtime;
-  signal: AbortSignal | undefined;
-  /** Created in the call, so that its stack names the caller if the engine does not catch it. */
-  networkError: TypeError;
+  headers: Record<string, string>;
+  body: Buffer | ReadableStream<Uint8Array> | undefined;
 }
 
 const MAX_REDIRECT_COUNT = 20;
 const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
 const NULL_BODY_STATUSES = [204, 205, 304];
-const DECODERS = new Map<string, "gunzipSync" | "inflateSync" | "brotliDecompressSync">([
-  ["gzip", "gunzipSync"],
-  ["x-gzip", "gunzipSync"],
-  ["deflate", "inflateSync"],
-  ["br", "brotliDecompressSync"],
+const DEFAULT_HEADERS = { accept: "*/*", "accept-encoding": "gzip, deflate" };
+/** The client frames a request itself. */
+const FRAMING_HEADERS = /^(connection|content-length|host|transfer-encoding|upgrade)$/;
+const DECODERS = new Map([
+  ["gzip", "Gunzip"],
+  ["x-gzip", "Gunzip"],
+  ["deflate", "Inflate"],
+  ["br", "BrotliDecompress"],
 ]);
 
-export function createFetch(network: Network): typeof fetch {
-  const { runtime } = network;
+export function createFetch(realm: RealmServices): typeof fetch {
   return async (input, init) => {
     const target = input instanceof Request ? input : new URL(input, BACKEND_ORIGIN);
     // The signal is not passed on, because `Request` follows it through a weak reference.
     const request = new Request(target, { ...init, signal: null });
     const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
-    const call: Call = { runtime, signal, networkError: new TypeError("fetch failed") };
-    const { url, method, integrity } = request;
-    refuseOptions("`fetch`", { ...init, integrity }, ["dispatcher", "integrity"]);
-    if (/^(data|blob|file):/.test(url)) {
-      runtime.rejectUnsupported(
-        `\`fetch\` of a ${new URL(url).protocol} URL`,
-        "import the content",
-      );
+    // It is created here, so that its stack names the caller if the engine does not catch it.
+    const networkError = new TypeError(realm.isBrowser ? "Failed to fetch" : "fetch failed");
+    if (request.integrity || init?.dispatcher) {
+      const name = request.integrity ? "integrity" : "dispatcher";
+      realm.runtime.rejectUnsupported(`the option \`${name}\` of \`fetch\``, "omit it");
     }
-    let head: RequestHead = { url, method, headers: [...request.headers] };
-    const mayBeStream =
-      input instanceof Request || Symbol.asyncIterator in (Object(init?.body) as object);
-    let body = await readRequestBody(call, request, mayBeStream);
-    for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
-      signal?.throwIfAborted();
-      if (!/^https?:/.test(head.url)) break;
-      const connection = network.connectToBackend("fetch");
-      const frame = encodeFrame(FrameType.request, body, head);
-      connection.onOpen = () => connection.send(frame);
-      const response = await receiveResponse(call, connection, head.method);
-      const location =
-        REDIRECT_STATUSES.includes(response.status) && response.headers.get("location");
-      if (!location || request.redirect === "manual") {
-        const fields = {
-          url: head.url.split("#")[0],
-          redirected: redirectCount > 0,
-          type: "basic",
-        };
-        for (const [name, value] of Object.entries(fields)) {
-          Object.defineProperty(response, name, { value });
-        }
-        return response;
-      }
-      connection.close();
-      if (request.redirect === "error" || !URL.canParse(location, head.url)) break;
-      head = followRedirect(head, response.status, new URL(location, head.url));
-      if (head.method === "GET") body = new ArrayBuffer(0);
-    }
-    throw call.networkError;
+    const url = new URL(request.url);
+    if (/^(data|blob|file):/.test(url.protocol)) return fetchLocalContent(realm, url, networkError);
+    const isStreamed = Symbol.asyncIterator in (Object(init?.body) as object);
+    const content = request.body && !isStreamed && Buffer.from(await request.arrayBuffer());
+    const headers = [...request.headers].filter(([name]) => !FRAMING_HEADERS.test(name));
+    const call = new FetchCall(realm, request, signal, networkError);
+    return call.followRedirects({
+      url,
+      method: request.method,
+      headers: { ...DEFAULT_HEADERS, ...Object.fromEntries(headers) },
+      body: content || (request.body ?? undefined),
+    });
   };
 }
 
-/** A request is one frame, so a stream must end before virtual time passes. */
-function readRequestBody(call: Call, request: Request, mayBeStream: boolean): Promise<ArrayBuffer> {
-  const content = request.arrayBuffer();
-  if (!mayBeStream) return content;
-  let isRead = false;
-  const markAsRead = () => (isRead = true);
-  content.then(markAsRead, markAsRead);
-  call.runtime.tasks.queueFinalTask(() => {
-    if (!isRead) refuseCall(call, "a request body that is streamed over time", "use a `WebSocket`");
-  });
-  return content;
+/** Answers a `data:` URL, or the URL of a file that the build has. */
+function fetchLocalContent({ runtime }: RealmServices, url: URL, networkError: Error): Response {
+  if (url.protocol === "blob:")
+    runtime.rejectUnsupported("`fetch` of a blob: URL", "read the `Blob`");
+  if (url.protocol === "file:") {
+    const content = readAsset(fileURLToPath(url));
+    if (!content) throw networkError;
+    const type = url.pathname.endsWith(".wasm") ? "application/wasm" : "application/octet-stream";
+    return new Response(content, { headers: { "content-type": type } });
+  }
+  const [, type, base64, data] = /^data:([^,]*?)(;base64)?,([^#]*)/.exec(url.href) ?? [];
+  if (data === undefined) throw networkError;
+  const text = data.replace(/%([0-9a-f]{2})/gi, (_, hex: string) =>
+    String.fromCharCode(parseInt(hex, 16)),
+  );
+  const headers = { "content-type": type || "text/plain;charset=US-ASCII" };
+  return new Response(Buffer.from(text, base64 ? "base64" : "latin1"), { headers });
 }
 
-/** Ends the execution as `unsupported`, at the source line that called `fetch`. */
-function refuseCall({ runtime, networkError }: Call, api: string, advice: string): void {
-  runtime.fail(Object.assign(new UnsupportedError(api, advice), { stack: networkError.stack }));
+function defineFields(response: Response, fields: object): Response {
+  for (const [name, value] of Object.entries(fields) as [string, unknown][]) {
+    Object.defineProperty(response, name, { value });
+  }
+  return response;
 }
 
-function followRedirect(head: RequestHead, status: number, url: URL): RequestHead {
+function redirectExchange(exchange: Exchange, status: number, url: URL): Exchange {
   const dropsBody =
-    status === 303 ? head.method !== "HEAD" : status <= 302 && head.method === "POST";
-  const isCrossOrigin = url.origin !== new URL(head.url).origin;
+    status === 303 ? exchange.method !== "HEAD" : status <= 302 && exchange.method === "POST";
   const isDropped = (name: string): boolean =>
     (dropsBody && name.startsWith("content-")) ||
-    (isCrossOrigin && /^(authorization|cookie)$/.test(name));
-  const headers = head.headers.filter(([name]) => !isDropped(name));
-  return { url: url.href, method: dropsBody ? "GET" : head.method, headers };
+    (url.origin !== exchange.url.origin && /^(authorization|cookie)$/.test(name));
+  const entries = Object.entries(exchange.headers).filter(([name]) => !isDropped(name));
+  const headers = Object.fromEntries(entries);
+  return dropsBody
+    ? { url, method: "GET", headers, body: undefined }
+    : { ...exchange, url, headers };
 }
 
-function listEncodings(head: ResponseHead): string[] {
-  const header = head.headers.find(([name]) => name === "content-encoding")?.[1] ?? "";
-  const encodings = header.toLowerCase().split(/\s*,\s*/);
-  return encodings.every((encoding) => DECODERS.has(encoding)) ? encodings : [];
+function decodeContent(message: IncomingMessage): Readable {
+  const encodings = message.headers["content-encoding"]?.toLowerCase().split(/\s*,\s*/) ?? [];
+  if (!encodings.every((encoding) => DECODERS.has(encoding))) return message;
+  return encodings.reduceRight<Readable>((source, encoding) => {
+    const decoder = loadZlib().createStream(DECODERS.get(encoding) ?? "");
+    return pipeline(source, decoder, () => undefined);
+  }, message);
 }
 
-function decodeContent(encodings: string[], content: Buffer): Uint8Array {
-  let decoded = content;
-  for (const encoding of encodings.toReversed()) {
-    const decoder = DECODERS.get(encoding);
-    if (decoder) decoded = process.getBuiltinModule("node:zlib")[decoder](decoded);
+async function uploadStream(outgoing: ClientRequest, body: ReadableStream<Uint8Array>) {
+  outgoing.setHeader("transfer-encoding", "chunked").flushHeaders();
+  for await (const chunk of body) {
+    if (outgoing.destroyed) return;
+    if (!outgoing.write(chunk)) await new Promise((resolve) => outgoing.once("drain", resolve));
   }
-  return copyBytes(decoded);
+  outgoing.end();
 }
 
-/** An abort or an invalid encoding fails the read of a body, even after it has arrived. */
-function createCompleteBody({ signal }: Call, head: ResponseHead, content: Buffer) {
-  const encodings = listEncodings(head);
-  if (!signal && encodings.length === 0) return copyBytes(content);
-  const pull = (controller: ReadableStreamDefaultController<Uint8Array>): void => {
-    signal?.throwIfAborted();
-    if (content.length > 0) controller.enqueue(decodeContent(encodings, content));
-    controller.close();
-  };
-  return new ReadableStream({ pull }, { highWaterMark: 0 });
-}
+class FetchCall {
+  constructor(
+    private readonly realm: RealmServices,
+    private readonly request: Request,
+    private readonly signal: AbortSignal | undefined,
+    private readonly networkError: TypeError,
+  ) {}
 
-function receiveResponse(call: Call, connection: Connection, method: string): Promise<Response> {
-  const { signal, networkError } = call;
-  return new Promise((resolve, reject) => {
-    let stream: ReadableStreamDefaultController<Uint8Array> | undefined;
-    const closeConnection = (): void => {
-      signal?.removeEventListener("abort", abortRequest);
-      connection.close();
-    };
-    const failRequest = (error: Error): void => {
-      closeConnection();
-      reject(error);
-      stream?.error(error);
-    };
-    const abortRequest = (): void => failRequest(signal?.reason as Error);
-    const createBody = (head: ResponseHead, content: Buffer) => {
-      if (head.isComplete) {
-        closeConnection();
-        const hasBody = method !== "HEAD" && !NULL_BODY_STATUSES.includes(head.status);
-        return hasBody ? createCompleteBody(call, head, content) : null;
+  async followRedirects(first: Exchange): Promise<Response> {
+    const { redirect } = this.request;
+    let exchange = first;
+    for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
+      this.signal?.throwIfAborted();
+      if (!/^https?:/.test(exchange.url.protocol)) break;
+      const message = await this.#sendRequest(exchange);
+      const { statusCode: status = 0, headers } = message;
+      const location = REDIRECT_STATUSES.includes(status) && headers.location;
+      const fields = { url: exchange.url.href.split("#")[0], redirected: redirectCount > 0 };
+      if (!location || (redirect === "manual" && !this.realm.isBrowser)) {
+        return defineFields(this.#createResponse(exchange, message), { ...fields, type: "basic" });
       }
-      if (listEncodings(head).length > 0) {
-        refuseCall(call, "a compressed, streamed response", "omit `content-encoding`");
+      message.destroy();
+      if (redirect === "manual") {
+        return defineFields(Response.error(), { ...fields, type: "opaqueredirect" });
       }
-      const start = (controller: ReadableStreamDefaultController<Uint8Array>): void => {
-        stream = controller;
-        if (content.length > 0) controller.enqueue(copyBytes(content));
+      if (redirect === "error" || !URL.canParse(location, exchange.url.href)) break;
+      exchange = redirectExchange(exchange, status, new URL(location, exchange.url));
+      if (exchange.body instanceof ReadableStream) break;
+    }
+    throw this.networkError;
+  }
+
+  #sendRequest({ url, method, headers, body }: Exchange): Promise<IncomingMessage> {
+    const { realm, signal } = this;
+    const usesCookies = this.request.credentials !== "omit";
+    const outgoing = startRequest(realm, url, method, headers, usesCookies);
+    return new Promise((resolve, reject) => {
+      const abortRequest = (): void => {
+        reject(signal?.reason as Error);
+        outgoing.destroy();
       };
-      return new ReadableStream({ start, cancel: closeConnection });
-    };
-    signal?.addEventListener("abort", abortRequest);
-    connection.onClose = (reason) => failRequest(Object.assign(networkError, { cause: reason }));
-    connection.onMessage = (payload) => {
-      const frame = decodeFrame(payload);
-      if (frame.type === FrameType.response) {
-        const [head, content] = splitHead(frame) as [ResponseHead, Buffer];
-        resolve(new Response(createBody(head, content), head));
-      } else if (frame.type === FrameType.responseChunk) {
-        stream?.enqueue(copyBytes(frame.body));
+      signal?.addEventListener("abort", abortRequest);
+      outgoing.once("close", () => signal?.removeEventListener("abort", abortRequest));
+      outgoing.on("error", (cause) => reject(this.#convertError(cause)));
+      outgoing.once("response", resolve);
+      if (body instanceof ReadableStream) {
+        uploadStream(outgoing, body).catch((error: unknown) => outgoing.destroy(error as Error));
       } else {
-        closeConnection();
-        stream?.close();
+        if (body) outgoing.setHeader("content-length", body.length);
+        outgoing.end(body);
       }
-    };
-  });
+    });
+  }
+
+  #createResponse({ method }: Exchange, message: IncomingMessage): Response {
+    const { statusCode: status = 0, statusMessage: statusText } = message;
+    const isVisible = ([name]: string[]) =>
+      !this.realm.isBrowser || !/^set-cookie$/i.test(name ?? "");
+    const init = { status, statusText, headers: listHeaders(message).filter(isVisible) };
+    if ((method === "HEAD" && !this.realm.isBrowser) || NULL_BODY_STATUSES.includes(status)) {
+      message.resume();
+      return new Response(null, init);
+    }
+    if (method === "HEAD") return new Response(createBodyStream(message), init);
+    const convertError = (cause: Error) => this.#convertError(cause);
+    return new Response(createBodyStream(decodeContent(message), this.signal, convertError), init);
+  }
+
+  /** A browser does not say why a request failed. */
+  #convertError(cause: Error): Error {
+    return this.realm.isBrowser ? this.networkError : Object.assign(this.networkError, { cause });
+  }
 }

@@ -1,48 +1,115 @@
-/** One node's network. It routes each incoming connection by the type of its first frame. */
+/** One process's TCP: its addresses, name resolution, streams and listeners. */
 
-import type { Connection } from "../../node.js";
+import { constants } from "node:os";
+
+import type { NodeId } from "../../node.js";
+import type { StreamEvent } from "../protocol.js";
 import type { Runtime } from "../runtime.js";
-import type { Timers } from "../timers.js";
-import { Connections } from "./connections.js";
-import { decodeFrame, encodeFrame, type Frame, FrameType } from "./frame.js";
+import type { ByteStream, Endpoint } from "./byte-stream.js";
+import { ANY_PORT, Listeners } from "./listeners.js";
+import { LoopbackStream } from "./loopback-stream.js";
+import { RemoteStream } from "./remote-stream.js";
 
 /** The origin that relative URLs are resolved against. */
 export const BACKEND_ORIGIN = "https://backend";
-/** The answer of `ws` to an upgrade for a path that it does not serve. */
-const BAD_REQUEST_STATUS = "400";
+const LOOPBACK_ADDRESS = "127.0.0.1";
+const LOOPBACK_PATTERN = /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[?::1?\]?)$/;
+const FIRST_EPHEMERAL_PORT = 32_768;
+const EPHEMERAL_PORT_COUNT = 28_000;
 
-/** Takes over `connection` and returns true, or returns false if it is for another listener. */
-export type Listener = (connection: Connection, firstFrame: Frame) => boolean;
+/** Which process of the execution this is. */
+export interface ProcessIdentity {
+  node: NodeId;
+  /** The name of the service or of the client's process. */
+  name: string;
+  /** The names of the backend's services, that of its main process first. */
+  services: string[];
+}
+
+function formatAddress(node: NodeId, serviceIndex: number): string {
+  return node === "backend" ? `10.0.${serviceIndex}.1` : `10.1.${node >> 8}.${node & 0xff}`;
+}
 
 export class Network {
-  readonly connections: Connections;
-  readonly listeners = new Set<Listener>();
+  readonly listeners: Listeners;
+  readonly #runtime: Runtime;
+  readonly #identity: ProcessIdentity;
+  readonly #address: string;
+  readonly #streams = new Map<number, RemoteStream>();
+  /** The protocol gives the child the odd IDs. */
+  #nextStreamId = 1;
+  #ephemeralPortCount = 0;
 
-  constructor(
-    readonly runtime: Runtime,
-    readonly timers: Timers,
-    private readonly isOrdered: boolean,
-  ) {
-    this.connections = new Connections(runtime, (connection) => {
-      connection.onMessage = (payload) => {
-        const frame = decodeFrame(payload);
-        if ([...this.listeners].some((listen) => listen(connection, frame))) return;
-        if (frame.type === FrameType.upgrade && this.listeners.size > 0) {
-          connection.send(encodeFrame(FrameType.upgradeRefused, BAD_REQUEST_STATUS));
-        }
-        connection.close();
-      };
-    });
+  constructor(runtime: Runtime, identity: ProcessIdentity) {
+    this.listeners = new Listeners(runtime);
+    this.#runtime = runtime;
+    this.#identity = identity;
+    this.#address = formatAddress(identity.node, identity.services.indexOf(identity.name));
   }
 
-  /** Every host name and port is the backend. `api` names the caller for the error message. */
-  connectToBackend(api: string): Connection {
-    if (!this.isOrdered) {
-      this.runtime.rejectUnsupported(
-        `\`${api}\` with the transport mode "unordered"`,
-        'declare "ordered" in the contract, or use `node.connect`',
-      );
+  /** Returns a port on which this process does not listen. */
+  allocatePort(): number {
+    const port = FIRST_EPHEMERAL_PORT + (this.#ephemeralPortCount++ % EPHEMERAL_PORT_COUNT);
+    return this.listeners.hasPort(port) ? this.allocatePort() : port;
+  }
+
+  resolveHost(host: string): string {
+    if (LOOPBACK_PATTERN.test(host)) return LOOPBACK_ADDRESS;
+    return formatAddress("backend", this.#findServiceIndex(host));
+  }
+
+  /** A client's `localhost` is the backend, as in development, unless it listens on `port` itself. */
+  connect(host: string, port: number): ByteStream {
+    const { node, name, services } = this.#identity;
+    const serviceIndex = this.#findServiceIndex(host);
+    const service = serviceIndex > 0 ? services[serviceIndex] : undefined;
+    const remote = { address: this.resolveHost(host), port };
+    const local = { address: this.#address, port: this.allocatePort() };
+    const hasPort = this.listeners.hasPort(port);
+    if (remote.address === LOOPBACK_ADDRESS && (node === "backend" || hasPort)) {
+      const isAccepted = hasPort || this.listeners.hasPort(ANY_PORT);
+      return this.#connectLoopback({ ...local, address: LOOPBACK_ADDRESS }, remote, isAccepted);
     }
-    return this.connections.connect("backend");
+    if (node === "backend" && services[serviceIndex] === name) {
+      return this.#connectLoopback(local, remote, !this.listeners.isEmpty);
+    }
+    const stream = this.#nextStreamId;
+    this.#nextStreamId += 2;
+    this.#runtime.emitEffect({ type: "connect_stream", stream, peer: "backend", service, port });
+    return new RemoteStream(this.#runtime, this.#streams, stream, local, remote);
+  }
+
+  handleEvent(event: StreamEvent): void {
+    if (event.type !== "stream_accepted") {
+      return this.#streams.get(event.stream)?.handleEvent(event);
+    }
+    const local = { address: this.#address, port: event.port };
+    const remote = { address: formatAddress(event.peer, 0), port: this.allocatePort() };
+    const stream = new RemoteStream(this.#runtime, this.#streams, event.stream, local, remote);
+    this.listeners.routeStream(stream);
+  }
+
+  /** `host` selects a service by its name, first label or address. Any other is the main process. */
+  #findServiceIndex(host: string): number {
+    const { services } = this.#identity;
+    const name = host.toLowerCase();
+    const indexes = [
+      services.indexOf(name),
+      services.indexOf(name.split(".")[0] ?? ""),
+      services.findIndex((_, index) => formatAddress("backend", index) === name),
+    ];
+    return indexes.find((index) => index >= 0) ?? 0;
+  }
+
+  #connectLoopback(local: Endpoint, remote: Endpoint, isAccepted: boolean): ByteStream {
+    const { tasks } = this.#runtime;
+    const stream = new LoopbackStream(tasks, local, remote);
+    if (isAccepted) {
+      tasks.queueTask(() => this.listeners.routeStream(stream.peer));
+      tasks.queueTask(() => stream.listener?.onConnect());
+    } else {
+      tasks.queueTask(() => stream.listener?.onError(constants.errno.ECONNREFUSED));
+    }
+    return stream;
   }
 }

@@ -4,6 +4,7 @@
  */
 
 import querystring from "node:querystring";
+import { setDefaultHighWaterMark } from "node:stream";
 
 import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
@@ -99,6 +100,8 @@ export function loadSharedGlobal(name: string): unknown {
 /** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
 export function prepareSharedGlobals(): void {
   pooledBufferClass = createPooledBufferClass();
+  // Node 20 has 16 KiB, and the limit decides when a write reports backpressure.
+  setDefaultHighWaterMark(false, 64 << 10);
   Math.random = () => getActiveRuntime().random.generateFloat();
   // `path.resolve` and `url.pathToFileURL` call it.
   process.cwd = () => "/";

@@ -1,7 +1,10 @@
 /** `console` and `process` of a node. */
 
+import { EventEmitter } from "node:events";
+
+import type { Platform } from "../bundle.js";
 import type { Runtime } from "../runtime.js";
-import type { createMonotonicClocks } from "./clocks.js";
+import type { createMonotonicClocks } from "../web/clocks.js";
 
 const LOG_METHODS = ["debug", "dir", "error", "info", "log", "table", "trace", "warn"];
 const IGNORED_METHODS = [
@@ -28,24 +31,45 @@ export function createConsole(runtime: Runtime): object {
   };
 }
 
-/** It has no `versions.node` or `release`, so libraries choose their portable code. */
+/** The oldest version that a build runs on. The installed one must not reach a trace. */
+const NODE_VERSION = "20.18.0";
+
+/** In a bundle for the browser, libraries must not take the process for Node's. */
+function describePlatform(platform: Platform, getBuiltinModule: unknown): object {
+  if (platform === "browser") return { browser: true, argv: [], version: "", versions: {} };
+  return {
+    arch: "x64",
+    argv: ["/usr/bin/node", "/index.js"],
+    execArgv: [],
+    execPath: "/usr/bin/node",
+    getBuiltinModule,
+    getgid: () => 0,
+    getuid: () => 0,
+    release: { name: "node" },
+    title: "node",
+    umask: () => 0o22,
+    version: `v${NODE_VERSION}`,
+    versions: { node: NODE_VERSION },
+    [Symbol.toStringTag]: "process",
+  };
+}
+
 export function createProcess(
   runtime: Runtime,
   { hrtime, uptime }: ReturnType<typeof createMonotonicClocks>,
+  platform: Platform,
+  getBuiltinModule: (name: string) => unknown,
 ): object {
   const write = (text: unknown): boolean => {
     runtime.writeLog(String(text).trimEnd());
     return true;
   };
-  return Object.assign(runtime.processEvents, {
+  return Object.assign(runtime.processEvents, describePlatform(platform, getBuiltinModule), {
     env: {},
-    argv: [],
     pid: 1,
     platform: "linux",
-    version: "",
-    versions: {},
-    stdout: { write },
-    stderr: { write },
+    stdout: Object.assign(new EventEmitter(), { fd: 1, write }),
+    stderr: Object.assign(new EventEmitter(), { fd: 2, write }),
     hrtime,
     uptime,
     cwd: () => "/",

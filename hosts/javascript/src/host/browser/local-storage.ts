@@ -4,8 +4,9 @@
  * commit does not sync the engine's key-value store or the content of its files.
  */
 
-import type { SnapshotStore } from "../snapshot-store.js";
+import type { RealmServices } from "../active-realm.js";
 import type { Runtime } from "../runtime.js";
+import { SnapshotStore } from "../snapshot-store.js";
 import type { Timers } from "../timers.js";
 
 const MIN_COMMIT_DELAY_MILLIS = 5000;
@@ -59,16 +60,13 @@ class StorageArea {
       this.#snapshots.save(JSON.stringify([...this.items]));
     };
     const delayMillis = Math.max(MIN_COMMIT_DELAY_MILLIS, throttledMillis);
-    this.#timers.functions.setTimeout(commitLocalStorage, delayMillis);
+    this.#timers.startNamedTimer("localStorage commit", commitLocalStorage, delayMillis);
   }
 }
 
-export function createLocalStorage(
-  runtime: Runtime,
-  timers: Timers,
-  snapshots: SnapshotStore,
-): object {
-  const area = new StorageArea(runtime, timers, snapshots);
+export function createLocalStorage(realm: RealmServices): object {
+  const snapshots = new SnapshotStore(realm, "localStorage");
+  const area = new StorageArea(realm.runtime, realm.timers, snapshots);
   const listKeys = (): string[] => [...area.items.keys()].sort();
   const storage = {
     get length(): number {

@@ -1,0 +1,71 @@
+//! The simulated JavaScript platforms against real Node and real Chromium.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use syncsim_executor::BuildTarget;
+
+use crate::project::{Project, resolve_path};
+use crate::typescript::read_log;
+
+static NODE_PROBES: Project = Project::new("hosts/javascript/probes", BuildTarget::Native);
+static BROWSER_PROBES: Project =
+    Project::new("hosts/javascript/probes/browser", BuildTarget::Native);
+
+fn run_command(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Bundles the module `name` of the probes into `directory`.
+fn bundle_module(directory: &Path, name: &str, platform: &str) -> PathBuf {
+    let bundle = directory.join(format!("{name}.cjs"));
+    let mut bundler = Command::new(resolve_path("hosts/javascript/node_modules/.bin/esbuild"));
+    bundler.arg(resolve_path(&format!(
+        "hosts/javascript/probes/src/{name}.ts"
+    )));
+    bundler.args(["--bundle", &format!("--platform={platform}")]);
+    run_command(bundler.arg(format!("--outfile={}", bundle.display())));
+    bundle
+}
+
+fn create_real_command(directory: &Path) -> Command {
+    let mut command = Command::new("node");
+    command
+        .current_dir(directory)
+        .arg("--experimental-websocket");
+    command.arg(bundle_module(directory, "real", "node"));
+    command
+}
+
+fn assert_equal_results(real_output: &str, project: &Project, min_probe_count: usize) {
+    let log = read_log(&mut project.start_executor(&[]).unwrap());
+    let simulated: Vec<_> = log
+        .iter()
+        .filter(|line| line.starts_with("probe "))
+        .collect();
+    let expected: Vec<_> = real_output.lines().collect();
+    assert!(expected.len() >= min_probe_count, "{real_output}");
+    assert!(!real_output.contains("PROBE FAILED"), "{real_output}");
+    assert_eq!(simulated.len(), expected.len(), "{log:#?}");
+    for (simulated_line, expected_line) in simulated.into_iter().zip(expected) {
+        assert_eq!(simulated_line, expected_line);
+    }
+}
+
+#[test]
+fn every_probe_has_the_same_result_as_on_real_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = run_command(&mut create_real_command(directory.path()));
+    assert_equal_results(&output, &NODE_PROBES, 80);
+}
+
+#[test]
+fn every_probe_has_the_same_result_as_in_real_chromium() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_real_command(directory.path());
+    command.arg(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
+    command.arg(bundle_module(directory.path(), "page", "browser"));
+    assert_equal_results(&run_command(&mut command), &BROWSER_PROBES, 30);
+}

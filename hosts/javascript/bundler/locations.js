@@ -1,0 +1,98 @@
+/**
+ * Gives each module of a bundle its own `__dirname`, `__filename` and `import.meta`, and collects the
+ * files that it names relative to them. For the engine, the project's directory is `/`.
+ */
+
+import { readdirSync, readFileSync, statSync } from "node:fs";
+import path from "node:path";
+
+import { writeContent } from "./plugin.js";
+
+/** The value of esbuild's `define`, which marks each use in its output. */
+export const LOCATION_MARKERS = {
+  __dirname: "syncsimLocation.dirname",
+  __filename: "syncsimLocation.filename",
+  "import.meta": "syncsimLocation",
+};
+/** Matches the end of a string literal that may be a relative path, unless that is code. */
+const FILE_NAME_PATTERN = /[\w@./-]*\w\.(?![cm]?[jt]sx?\b)\w+(?=["'`])/g;
+
+export class Assets {
+  /** @type {Map<string, string>} */
+  #files = new Map();
+  #directories = new Set(["/", "/tmp"]);
+  #projectDirectory;
+  #outputDirectory;
+
+  /** @param {string} projectDirectory @param {string} outputDirectory */
+  constructor(projectDirectory, outputDirectory) {
+    this.#projectDirectory = projectDirectory;
+    this.#outputDirectory = outputDirectory;
+  }
+
+  /** Adds a file, or a directory with its content. @param {string} relativePath */
+  addPath(relativePath) {
+    const source = path.resolve(this.#projectDirectory, relativePath);
+    const target = path.posix.resolve("/", relativePath);
+    if (statSync(source).isDirectory()) {
+      this.#addDirectory(target);
+      for (const name of readdirSync(source).sort()) this.addPath(path.join(relativePath, name));
+    } else {
+      this.#addDirectory(path.dirname(target));
+      this.#files.set(target, writeContent(readFileSync(source), ".asset", this.#outputDirectory));
+    }
+  }
+
+  /**
+   * Replaces the markers in `code`, in which a comment with its path precedes each of `modulePaths`.
+   * The lines keep their numbers.
+   * @param {string} code @param {Set<string>} modulePaths
+   */
+  resolveLocations(code, modulePaths) {
+    let modulePath = "index.js";
+    const resolveSegment = (/** @type {string} */ segment) => {
+      const commentedPath = /^\/\/ (.+)/.exec(segment)?.[1] ?? "";
+      if (modulePaths.has(commentedPath)) modulePath = commentedPath;
+      if (!segment.includes("syncsimLocation")) return segment;
+      this.#addNamedFiles(segment, path.dirname(modulePath));
+      const literal = JSON.stringify(path.posix.resolve("/", modulePath));
+      return segment.replaceAll(
+        "syncsimLocation",
+        () => `syncsimImports.getImportMeta(${literal})`,
+      );
+    };
+    return code
+      .split(/^(?=\/\/ )/m)
+      .map(resolveSegment)
+      .join("");
+  }
+
+  toJSON() {
+    return { files: Object.fromEntries(this.#files), directories: [...this.#directories] };
+  }
+
+  /** @param {string} code @param {string} directory */
+  #addNamedFiles(code, directory) {
+    this.#addDirectory(path.posix.resolve("/", directory));
+    for (const name of new Set(code.match(FILE_NAME_PATTERN))) {
+      const relativePath = path.join(directory, name);
+      if (isFile(path.resolve(this.#projectDirectory, relativePath))) this.addPath(relativePath);
+    }
+  }
+
+  /** @param {string} directory */
+  #addDirectory(directory) {
+    if (this.#directories.has(directory)) return;
+    this.#directories.add(directory);
+    this.#addDirectory(path.dirname(directory));
+  }
+}
+
+/** @param {string} file */
+function isFile(file) {
+  try {
+    return statSync(file).isFile();
+  } catch {
+    return false;
+  }
+}

@@ -1,0 +1,5 @@
+/** The entry point of the simulated backend. */
+
+import { createProbeServer } from "./server.js";
+
+createProbeServer().listen(3000);

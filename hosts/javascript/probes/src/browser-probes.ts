@@ -1,0 +1,14 @@
+/** The probes whose reference is Chromium. */
+
+import { EVENT_SOURCE_PROBES } from "./event-source.js";
+import { FETCH_PROBES } from "./fetch.js";
+import { WEBSOCKET_FAILURE_PROBES, WEBSOCKET_PROBES } from "./websocket.js";
+import { XML_HTTP_REQUEST_PROBES } from "./xml-http-request.js";
+
+export const BROWSER_PROBES = {
+  ...FETCH_PROBES,
+  ...WEBSOCKET_PROBES,
+  ...WEBSOCKET_FAILURE_PROBES,
+  ...EVENT_SOURCE_PROBES,
+  ...XML_HTTP_REQUEST_PROBES,
+};

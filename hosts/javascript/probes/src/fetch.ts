@@ -1,0 +1,95 @@
+/** Probes of `fetch`. */
+
+import { captureOutcome, type Probes } from "./probe.js";
+
+function fetchPath(host: string, path: string, init?: RequestInit): Promise<Response> {
+  return fetch(`http://${host}/${path}`, init);
+}
+
+function describeResponse(host: string, path: string, init?: RequestInit): Promise<unknown> {
+  return captureOutcome(async () => {
+    const response = await fetchPath(host, path, init);
+    const { status, redirected, url, body } = response;
+    return [status, redirected, new URL(url).pathname, body !== null, await response.text()];
+  });
+}
+
+export const FETCH_PROBES: Probes = {
+  redirects: (host) =>
+    Promise.all(
+      [301, 302, 303, 307, 308].map((status) =>
+        describeResponse(host, `redirect/${status}`, { method: "POST", body: "body" }),
+      ),
+    ),
+  redirect_modes: (host) =>
+    Promise.all([
+      describeResponse(host, "redirect/302", { redirect: "manual" }),
+      describeResponse(host, "redirect/302", { redirect: "error" }),
+      describeResponse(host, "loop"),
+    ]),
+  head_request: (host) => describeResponse(host, "echo", { method: "HEAD" }),
+  empty_body: (host) => describeResponse(host, "empty"),
+  content_encoding: (host) => describeResponse(host, "gzip"),
+  async abort_after_response(host) {
+    const controller = new AbortController();
+    const response = await fetchPath(host, "echo", { signal: controller.signal });
+    controller.abort();
+    return (await Promise.allSettled([response.text()]))[0].status;
+  },
+  async response_headers(host) {
+    const { headers, statusText } = await fetchPath(host, "cookie/set");
+    const date = Date.parse(headers.get("date") ?? "");
+    return [statusText, headers.has("set-cookie"), Math.abs(date - Date.now()) < 3_600_000];
+  },
+  async cookies(host) {
+    const readCookies = async (path: string, init?: RequestInit) =>
+      (await fetchPath(host, path, init)).text();
+    await readCookies("cookie/set");
+    const results = [
+      await readCookies("cookie/get"),
+      await readCookies("cookie/get", { credentials: "omit" }),
+    ];
+    await readCookies("cookie/expire");
+    return [...results, await readCookies("cookie/get")];
+  },
+  dropped_request: (host) => describeResponse(host, "drop"),
+  truncated_body: (host) => describeResponse(host, "truncated"),
+  async large_bodies(host) {
+    const response = await fetchPath(host, "echo", { method: "PUT", body: "x".repeat(3_000_000) });
+    return (await response.text()).length;
+  },
+  async streamed_compressed_response(host) {
+    const reader = (await fetchPath(host, "endless-gzip")).body?.getReader();
+    const text = new TextDecoder().decode((await reader?.read())?.value);
+    await reader?.cancel();
+    return text;
+  },
+  async data_url() {
+    const responses = await Promise.all([
+      fetch("data:,a%20b"),
+      fetch("data:text/html;base64,YQ=="),
+    ]);
+    return Promise.all(
+      responses.map(async (response) => [
+        response.headers.get("content-type"),
+        await response.text(),
+      ]),
+    );
+  },
+};
+
+/** A browser streams a request only over HTTP/2. */
+export const UPLOAD_PROBES: Probes = {
+  request_stream(host) {
+    async function* generateChunks(): AsyncGenerator<Uint8Array> {
+      yield new TextEncoder().encode("first ");
+      await new Promise((resolve) => setTimeout(resolve, 5));
+      yield new TextEncoder().encode("second");
+    }
+    return describeResponse(host, "echo", {
+      method: "PUT",
+      body: generateChunks(),
+      duplex: "half",
+    } as never);
+  },
+};

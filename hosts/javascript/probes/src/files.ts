@@ -1,0 +1,109 @@
+/** Probes of `node:fs`, in the working directory. */
+
+import * as fs from "node:fs";
+import * as promises from "node:fs/promises";
+import { createRequire } from "node:module";
+import { text } from "node:stream/consumers";
+import { pipeline } from "node:stream/promises";
+import { promisify } from "node:util";
+
+import type { Probes } from "./probe.js";
+
+function captureError(operation: () => unknown): unknown {
+  try {
+    return operation() ?? "no error";
+  } catch (error) {
+    const { code, syscall, message } = error as NodeJS.ErrnoException;
+    return [code, syscall, message];
+  }
+}
+
+export const FILE_PROBES: Probes = {
+  directories() {
+    fs.mkdirSync("tree/a/b", { recursive: true });
+    fs.writeFileSync("tree/a/file", "text");
+    fs.copyFileSync("tree/a/file", "tree/copy");
+    const types = fs
+      .readdirSync("tree", { withFileTypes: true })
+      .map((entry) => [entry.name, entry.isFile()]);
+    const names = fs.readdirSync("tree", { recursive: true }).sort();
+    fs.rmSync("tree/a", { recursive: true });
+    return [types.sort(), names, fs.existsSync("tree/a"), fs.statSync("tree/copy").size];
+  },
+  file_errors() {
+    fs.mkdirSync("errors");
+    fs.writeFileSync("errors/file", "");
+    return [
+      () => fs.readFileSync("errors/missing"),
+      () => fs.openSync("errors/file", "wx"),
+      () => fs.mkdirSync("errors"),
+      () => fs.mkdirSync("errors/file/child"),
+      () => fs.rmdirSync("errors"),
+      () => fs.renameSync("errors/missing", "errors/other"),
+      () => fs.readdirSync("errors/file"),
+      () => fs.unlinkSync("errors/missing"),
+      () => fs.statSync("errors/missing", { throwIfNoEntry: false }),
+      () => fs.writeSync(fs.openSync("errors/file", "r"), "text"),
+      () => fs.fsyncSync(1000),
+    ].map(captureError);
+  },
+  positions() {
+    const descriptor = fs.openSync("positions", "w+");
+    fs.writeSync(descriptor, "abcdef");
+    fs.writeSync(descriptor, Buffer.from("_XY_"), 1, 2, 1);
+    fs.writevSync(descriptor, [Buffer.from("g"), Buffer.from("h")]);
+    fs.appendFileSync("positions", "6966", "hex");
+    fs.ftruncateSync(descriptor, 9);
+    const buffer = Buffer.alloc(6, ".");
+    const counts = [
+      fs.readSync(descriptor, buffer, 0, 3, 0),
+      fs.readSync(descriptor, buffer, { offset: 3 }),
+    ];
+    fs.unlinkSync("positions");
+    return [counts, String(buffer), fs.fstatSync(descriptor).nlink];
+  },
+  async file_handles() {
+    const handle = await promises.open("handle.new", "a+");
+    const { bytesWritten } = await handle.write("first ");
+    await handle.appendFile("second");
+    await handle.sync();
+    const { bytesRead, buffer } = await handle.read({ buffer: Buffer.alloc(5), position: 0 });
+    await handle.close();
+    await promises.rename("handle.new", "handle");
+    const directory = await promises.open(".");
+    await directory.sync();
+    await directory.close();
+    return [
+      bytesWritten,
+      bytesRead,
+      String(buffer),
+      handle.fd,
+      await promises.readFile("handle", "utf8"),
+    ];
+  },
+  async file_callbacks() {
+    await promisify(fs.writeFile)("callback", "text", { flush: true });
+    const order: unknown[] = [];
+    await new Promise((resolve) => {
+      fs.stat("missing", (error) => resolve(order.push(error?.code)));
+      process.nextTick(() => order.push("tick"));
+    });
+    return [order, await promisify(fs.readFile)("callback", "hex")];
+  },
+  async file_streams() {
+    await pipeline(["first ", "x".repeat(200_000), " last"], fs.createWriteStream("stream"));
+    const handle = await promises.open("stream");
+    return [
+      (await text(fs.createReadStream("stream"))).length,
+      await text(handle.createReadStream({ start: 200_007 })),
+      await text(fs.createReadStream("missing")).catch((error: unknown) => String(error)),
+    ];
+  },
+  required_builtin() {
+    const loadModule = createRequire("/index.js");
+    return [
+      typeof loadModule("node:fs"),
+      (captureError(() => loadModule("absent")) as string[])[0],
+    ];
+  },
+};

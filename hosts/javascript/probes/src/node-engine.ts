@@ -1,0 +1,4 @@
+import { defineProbeEngine } from "./engine.js";
+import { NODE_PROBES } from "./node-probes.js";
+
+export default defineProbeEngine(NODE_PROBES);

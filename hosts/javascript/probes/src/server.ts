@@ -1,0 +1,81 @@
+/** The server that the network probes talk to. */
+
+import { createServer, type IncomingMessage, type Server, type ServerResponse } from "node:http";
+import { text } from "node:stream/consumers";
+import { constants, createGzip, gzipSync } from "node:zlib";
+
+import { type ServerOptions, type WebSocket, WebSocketServer } from "ws";
+
+/** `parameter` is the second segment of the path. */
+type Route = (request: IncomingMessage, response: ServerResponse, parameter: string) => unknown;
+
+const COOKIES: Partial<Record<string, string[]>> = {
+  set: ["session=1; Path=/", "stored=2; Max-Age=600; HttpOnly", "elsewhere=3; Path=/other"],
+  expire: ["stored=; Max-Age=0"],
+};
+const EVENT_STREAM_HEADERS = { "content-type": "text/event-stream" };
+
+/** By the first segment of the path. */
+export const ROUTES: Partial<Record<string, Route>> = {
+  echo: async (request, response) => response.end(`${request.method ?? ""} ${await text(request)}`),
+  empty: (_, response) => response.end(),
+  json: (_, response) => response.setHeader("content-type", "application/json").end('{"key":[1]}'),
+  loop: (_, response) => response.writeHead(302, { location: "/loop" }).end(),
+  async redirect(request, response, status) {
+    await text(request);
+    response.writeHead(Number(status), { location: "/echo", "cache-control": "no-store" }).end();
+  },
+  gzip: (_, response) => response.setHeader("content-encoding", "gzip").end(gzipSync("compressed")),
+  "endless-gzip"(_, response) {
+    const encoder = createGzip({ flush: constants.Z_SYNC_FLUSH });
+    const headers = { "content-encoding": "gzip", "content-type": "application/json" };
+    encoder.pipe(response.writeHead(200, headers));
+    encoder.write("first");
+  },
+  cookie: (request, response, action) =>
+    response.setHeader("set-cookie", COOKIES[action] ?? []).end(request.headers.cookie),
+  drop: (request) => request.socket.destroy(),
+  truncated: (request, response) =>
+    response.writeHead(200, { "content-length": 9 }).write("part", () => request.socket.end()),
+  never: () => undefined,
+  events(request, response) {
+    const lastId = request.headers["last-event-id"];
+    if (lastId === "8") return response.writeHead(204).end();
+    response.writeHead(200, EVENT_STREAM_HEADERS);
+    if (lastId) return response.end(`data: after ${String(lastId)}\nid: 8\n\n`);
+    response.write("retry: 5\n: comment\ndata: one\r");
+    return response.end("\ndata:two\n\nevent: named\nid: 7\ndata\n\ndata: incomplete\n");
+  },
+};
+
+const SOCKET_OPTIONS: Record<string, ServerOptions> = {
+  "/echo": { handleProtocols: (protocols) => (protocols.has("known") ? "known" : false) },
+  "/compressing": { perMessageDeflate: { threshold: 0 } },
+  "/limited": { maxPayload: 8, clientTracking: false },
+  "/silent": { autoPong: false },
+  "/refusing": { verifyClient: ({ origin }, done) => (origin ? done(false, 403) : undefined) },
+};
+
+function echoMessages(socket: WebSocket, request: IncomingMessage): void {
+  socket.on("error", () => undefined);
+  socket.on("message", (data: Buffer, isBinary) => {
+    if (String(data) === "drop") socket.terminate();
+    else if (String(data) === "close") socket.close(4001, "as requested");
+    else if (String(data) === "whoami") socket.send(String(request.headers.authorization));
+    else socket.send(data, { binary: isBinary });
+  });
+}
+
+export function createProbeServer(): Server {
+  const server = createServer((request, response) => {
+    const [, name = "", parameter = ""] = request.url?.split("/") ?? [];
+    const route = ROUTES[name];
+    if (route) route(request, response, parameter);
+    else response.writeHead(404).end("missing");
+  });
+  return server.on("upgrade", (request, socket, head) => {
+    const path = request.url && request.url in SOCKET_OPTIONS ? request.url : "/echo";
+    const options = { ...SOCKET_OPTIONS[path], path, noServer: true };
+    new WebSocketServer(options).handleUpgrade(request, socket, head, echoMessages);
+  });
+}

@@ -1,0 +1,101 @@
+/**
+ * A browser's cookies. A crash ends the session, and with it each cookie that has no expiry time.
+ * All hosts are one site, so `SameSite` has no effect.
+ */
+
+import type { Runtime } from "../runtime.js";
+import type { SnapshotStore } from "../snapshot-store.js";
+import { getWallClockMillis } from "../web/clocks.js";
+
+interface Cookie {
+  name: string;
+  value: string;
+  domain: string;
+  isHostOnly: boolean;
+  path: string;
+  isSecure: boolean;
+  /** On the wall clock. */
+  expiryMillis?: number;
+}
+
+function splitPair(text: string): [name: string, value: string] {
+  const [name = "", ...parts] = text.split("=");
+  return [name.trim(), parts.join("=").trim()];
+}
+
+function matchesDomain(host: string, { domain, isHostOnly }: Cookie): boolean {
+  return host === domain || (!isHostOnly && host.endsWith(`.${domain}`));
+}
+
+function matchesUrl(url: URL, cookie: Cookie): boolean {
+  const directory = cookie.path.endsWith("/") ? cookie.path : `${cookie.path}/`;
+  const isSecure = /^(https|wss):/.test(url.protocol) || /^(localhost$|127\.)/.test(url.hostname);
+  return (
+    matchesDomain(url.hostname, cookie) &&
+    (url.pathname === cookie.path || url.pathname.startsWith(directory)) &&
+    (isSecure || !cookie.isSecure)
+  );
+}
+
+/** Parses a `Set-Cookie` header of a response from `url`. */
+function parseCookie(header: string, url: URL, nowMillis: number): Cookie {
+  const [[name, value] = ["", ""], ...pairs] = header.split(";").map(splitPair);
+  const attributes = new Map(pairs.map(([key, text]) => [key.toLowerCase(), text]));
+  const domain = attributes.get("domain")?.replace(/^\./, "").toLowerCase();
+  const path = attributes.get("path") ?? "";
+  const expiryTimes = [
+    nowMillis + parseInt(attributes.get("max-age") ?? "") * 1000,
+    Date.parse(attributes.get("expires") ?? ""),
+  ];
+  return {
+    name,
+    value,
+    domain: domain || url.hostname,
+    isHostOnly: !domain,
+    path: path.startsWith("/") ? path : url.pathname.replace(/\/[^/]*$/, "") || "/",
+    isSecure: attributes.has("secure"),
+    expiryMillis: expiryTimes.find((time) => !Number.isNaN(time)),
+  };
+}
+
+export class CookieJar {
+  readonly #runtime: Runtime;
+  readonly #snapshots: SnapshotStore;
+  #cookies: Cookie[];
+  #savedText: string;
+
+  constructor(runtime: Runtime, snapshots: SnapshotStore) {
+    this.#runtime = runtime;
+    this.#snapshots = snapshots;
+    this.#savedText = snapshots.load() ?? "[]";
+    this.#cookies = JSON.parse(this.#savedText) as Cookie[];
+  }
+
+  /** Returns the `Cookie` header of a request to `url`, which may be empty. */
+  formatHeader(url: URL): string {
+    return this.#cookies
+      .filter((cookie) => this.#isCurrent(cookie) && matchesUrl(url, cookie))
+      .sort((left, right) => right.path.length - left.path.length)
+      .map(({ name, value }) => `${name}=${value}`)
+      .join("; ");
+  }
+
+  storeCookies(url: URL, headers: string[]): void {
+    if (headers.length === 0) return;
+    for (const header of headers) {
+      const cookie = parseCookie(header, url, getWallClockMillis(this.#runtime));
+      if (!matchesDomain(url.hostname, cookie)) continue;
+      const isReplaced = ({ name, domain, path }: Cookie): boolean =>
+        name === cookie.name && domain === cookie.domain && path === cookie.path;
+      this.#cookies = [...this.#cookies.filter((other) => !isReplaced(other)), cookie];
+    }
+    this.#cookies = this.#cookies.filter((cookie) => this.#isCurrent(cookie));
+    const text = JSON.stringify(this.#cookies.filter((cookie) => cookie.expiryMillis));
+    if (text !== this.#savedText) this.#snapshots.save(text);
+    this.#savedText = text;
+  }
+
+  #isCurrent({ expiryMillis = Infinity }: Cookie): boolean {
+    return expiryMillis > getWallClockMillis(this.#runtime);
+  }
+}

@@ -1,0 +1,36 @@
+/**
+ * The modules that load large parts of Node. The bundler evaluates a required module on its first
+ * use, so an execution pays only for those that its engine needs.
+ */
+
+/* eslint-disable @typescript-eslint/no-require-imports */
+
+import { loadSharedGlobal } from "./web/shared.js";
+
+/** Returns `load` for a module that uses `Request`, `Response` and `AbortSignal`. */
+function prepareFetchClasses<Module>(load: () => Module): () => Module {
+  return () => {
+    loadSharedGlobal("Response");
+    return load();
+  };
+}
+
+export const loadFileSystem = () =>
+  require("./node/fs/module.js") as typeof import("./node/fs/module.js");
+export const loadHttp = () => require("./node/http.js") as typeof import("./node/http.js");
+export const loadNet = () => require("./node/net.js") as typeof import("./node/net.js");
+export const loadZlib = () => require("./node/zlib.js") as typeof import("./node/zlib.js");
+export const loadWebSocket = () =>
+  require("./network/websocket.js") as typeof import("./network/websocket.js");
+export const loadFetch = prepareFetchClasses(
+  () => require("./network/fetch.js") as typeof import("./network/fetch.js"),
+);
+export const loadServeHttp = prepareFetchClasses(
+  () => require("./network/serve-http.js") as typeof import("./network/serve-http.js"),
+);
+export const loadEventSource = prepareFetchClasses(
+  () => require("./network/event-source.js") as typeof import("./network/event-source.js"),
+);
+export const loadXmlHttpRequest = prepareFetchClasses(
+  () => require("./network/xml-http-request.js") as typeof import("./network/xml-http-request.js"),
+);

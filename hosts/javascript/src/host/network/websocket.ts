@@ -1,0 +1,161 @@
+/** The global `WebSocket`, as the WHATWG standard defines it. */
+
+import { inspect, types } from "node:util";
+
+import type { RealmServices } from "../active-realm.js";
+import { copyBytes, toBuffer } from "../bytes.js";
+import { CloseEvent, defineEventHandlers, MessageEvent } from "./events.js";
+import { BACKEND_ORIGIN } from "./network.js";
+import { NO_STATUS_CODE, WebSocketTransport } from "./websocket-transport.js";
+
+const READY_STATES = { CONNECTING: 0, OPEN: 1, CLOSING: 2, CLOSED: 3 };
+const { CONNECTING, OPEN, CLOSING, CLOSED } = READY_STATES;
+const NORMAL_CLOSURE_CODE = 1000;
+const ABNORMAL_CLOSURE = { code: 1006, reason: "" };
+const MAX_REASON_BYTES = 123;
+
+/** Node accepts this as the second argument, and React Native as the third. */
+interface Options {
+  protocols?: string | string[];
+  headers?: Record<string, string>;
+  dispatcher?: unknown;
+}
+
+function parseSocketUrl(address: unknown): URL {
+  const text = String(address);
+  const url = URL.canParse(text, BACKEND_ORIGIN) ? new URL(text, BACKEND_ORIGIN) : undefined;
+  if (!url || !/^(http|ws)s?:$/.test(url.protocol) || text.includes("#")) {
+    throw new DOMException(`invalid WebSocket URL ${text}`, "SyntaxError");
+  }
+  url.protocol = url.protocol.replace("http", "ws");
+  return url;
+}
+
+/** Returns a copy, because the engine may change its buffer while the frame is queued. */
+function convertPayload(data: unknown): Blob | Buffer | string {
+  if (data instanceof Blob) return data;
+  const isBinary = ArrayBuffer.isView(data) || types.isAnyArrayBuffer(data);
+  return isBinary ? Buffer.from(toBuffer(data)) : String(data);
+}
+
+/** Returns the `WebSocket` constructor of the node that owns `realm`. */
+export function createWebSocketClass(realm: RealmServices): object {
+  const { runtime } = realm;
+
+  class WebSocket extends EventTarget {
+    readonly #url: URL;
+    readonly #transport: WebSocketTransport;
+    #readyState = CONNECTING;
+    #protocol = "";
+    #binaryType: "blob" | "arraybuffer" = "blob";
+    #bufferedAmount = 0;
+    #isClosedByEngine = false;
+
+    constructor(address: unknown, protocols?: string | string[] | Options, options?: Options) {
+      super();
+      this.#url = parseSocketUrl(address);
+      const isList = typeof protocols === "string" || Array.isArray(protocols);
+      const settings: Options = { ...(isList ? { protocols } : protocols), ...options };
+      if (settings.dispatcher) {
+        runtime.rejectUnsupported("the option `dispatcher` of `WebSocket`", "omit it");
+      }
+      const protocolList = [settings.protocols ?? []].flat();
+      this.#transport = new WebSocketTransport(
+        realm,
+        this.#url,
+        protocolList,
+        settings.headers ?? {},
+        {
+          onOpen: (protocol) => runtime.tasks.queueTask(() => this.#dispatchOpen(protocol)),
+          onMessage: (data, isBinary) =>
+            runtime.tasks.queueTask(() => this.#dispatchMessage(data, isBinary)),
+          onClosing: () => runtime.tasks.queueTask(() => (this.#readyState = CLOSING)),
+          onClose: (status, hasFailed) =>
+            runtime.tasks.queueTask(() => {
+              this.#readyState = CLOSED;
+              if (hasFailed) this.dispatchEvent(new Event("error"));
+              const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
+              this.dispatchEvent(new CloseEvent("close", fields));
+            }),
+        },
+      );
+    }
+
+    get url(): string {
+      return this.#url.href;
+    }
+
+    get readyState(): number {
+      return this.#readyState;
+    }
+
+    get protocol(): string {
+      return this.#protocol;
+    }
+
+    get bufferedAmount(): number {
+      return this.#bufferedAmount;
+    }
+
+    get binaryType(): string {
+      return this.#binaryType;
+    }
+
+    set binaryType(type: string) {
+      if (type === "blob" || type === "arraybuffer") this.#binaryType = type;
+    }
+
+    send(data: unknown): void {
+      if (this.#readyState === CONNECTING) {
+        throw new DOMException(
+          "the WebSocket is still in the state CONNECTING",
+          "InvalidStateError",
+        );
+      }
+      const payload = convertPayload(data);
+      const byteCount = payload instanceof Blob ? payload.size : Buffer.byteLength(payload);
+      this.#bufferedAmount += byteCount;
+      if (this.#readyState !== OPEN) return;
+      this.#transport.send(payload, () => (this.#bufferedAmount -= byteCount));
+    }
+
+    close(code?: number, reason = ""): void {
+      if (code !== undefined && code !== NORMAL_CLOSURE_CODE && !(code >= 3000 && code <= 4999)) {
+        const message = `the close code ${code} is neither 1000 nor between 3000 and 4999`;
+        throw new DOMException(message, "InvalidAccessError");
+      }
+      if (Buffer.byteLength(reason) > MAX_REASON_BYTES) {
+        throw new DOMException(`the close reason exceeds ${MAX_REASON_BYTES} bytes`, "SyntaxError");
+      }
+      if (this.#readyState >= CLOSING) return;
+      if (this.#readyState === CONNECTING) this.#transport.abort();
+      else this.#transport.close(code ?? (reason ? NORMAL_CLOSURE_CODE : NO_STATUS_CODE), reason);
+      this.#readyState = CLOSING;
+      this.#isClosedByEngine = true;
+    }
+
+    /** Keeps the listeners and other internals out of a logged socket or event. */
+    [inspect.custom](): string {
+      return `WebSocket { url: ${inspect(this.url)}, readyState: ${this.readyState} }`;
+    }
+
+    #dispatchOpen(protocol: string): void {
+      if (this.#isClosedByEngine) return;
+      this.#readyState = OPEN;
+      this.#protocol = protocol;
+      this.dispatchEvent(new Event("open"));
+    }
+
+    #dispatchMessage(body: Buffer, isBinary: boolean): void {
+      // A browser drops the messages that arrive after `close`.
+      if (this.#isClosedByEngine) return;
+      const convertBinary = () =>
+        this.#binaryType === "blob" ? new Blob([body]) : copyBytes(body).buffer;
+      const data = isBinary ? convertBinary() : body.toString();
+      this.dispatchEvent(new MessageEvent("message", { data, origin: this.#url.origin }));
+    }
+  }
+  defineEventHandlers(WebSocket.prototype, ["open", "message", "error", "close"]);
+  Object.assign(WebSocket.prototype, READY_STATES, { extensions: "" });
+  return Object.assign(WebSocket, READY_STATES);
+}

@@ -1,0 +1,140 @@
+/**
+ * Node's built-in modules, which the bundler leaves out. A function that is neither simulated nor
+ * known to be deterministic is replaced by a trap, so importing any module is harmless.
+ */
+
+import { isBuiltin } from "node:module";
+import { dirname, resolve } from "node:path/posix";
+import { fileURLToPath } from "node:url";
+
+import type { RealmServices } from "../active-realm.js";
+import { readAsset } from "../assets.js";
+import { loadFileSystem, loadHttp, loadNet, loadZlib } from "../lazy-modules.js";
+import type { Runtime } from "../runtime.js";
+import { loadSharedGlobal } from "../web/shared.js";
+import { createCryptoExports } from "./crypto.js";
+import { createNodeError } from "./system-error.js";
+
+/** The modules that are Node's own objects. */
+const PURE_MODULES = new Set([
+  ...["assert", "assert/strict", "events", "path", "path/posix", "path/win32", "querystring"],
+  ...["stream", "stream/consumers", "stream/promises", "string_decoder", "url"],
+  ...["constants", "diagnostics_channel", "punycode", "util/types"],
+]);
+/** In the other modules, the functions whose results depend on their arguments only. */
+const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
+  async_hooks: /^Async/,
+  buffer: /^(?!resolveObjectURL$)/,
+  crypto:
+    /^(create(Hash|Hmac|Cipheriv|Decipheriv|Verify|(Secret|Public|Private)Key)|Hash|Hmac|KeyObject|hash|getHashes|timingSafeEqual|(pbkdf2|scrypt|hkdf)Sync)$/,
+  fs: /^(Dirent|Stats)$/,
+  http: /^(validateHeader|(Incoming|Outgoing)Message$|ServerResponse$)/,
+  http2: /^Http2Server(Request|Response)$/,
+  module: /^isBuiltin$/,
+  net: /^(isIP|BlockList$|SocketAddress$)/,
+  readline: /^(createInterface|Interface)$/,
+  "stream/web": /^(?!(Dec|C)ompressionStream$)/,
+  util: /^(?!getCallSites?$|setTraceSigInt$)/,
+  v8: /^(serialize|deserialize)$/,
+  zlib: /^crc32$/,
+};
+const ADVICE: [modules: RegExp, advice: string][] = [
+  [/^fs/, "use files and directories without links, times or watchers"],
+  [/^sqlite/, "run the server in the process host"],
+  [/^(net|tls|dgram|dns|http)/, "use TCP, HTTP/1.1 or WebSocket"],
+  [/^(child_process|cluster|worker_threads)/, "run the server in the process host"],
+  [/^crypto/, "use a deterministic function or `crypto.subtle`"],
+  [/^stream/, "use the streams of node:zlib"],
+  [/^async_hooks/, "use `AsyncLocalStorage`"],
+];
+
+/** Every node is the same machine, with one core. */
+const OS_FUNCTIONS = {
+  arch: () => "x64",
+  availableParallelism: () => 1,
+  cpus: () => [],
+  endianness: () => "LE",
+  homedir: () => "/",
+  hostname: () => "syncsim",
+  networkInterfaces: () => ({ lo: [{ address: "127.0.0.1", family: "IPv4", internal: true }] }),
+  platform: () => "linux",
+  release: () => "6.1.0",
+  tmpdir: () => "/tmp",
+  type: () => "Linux",
+};
+
+/** The exports that the simulation provides in place of Node's. */
+const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object>> = {
+  buffer: () => ({ Buffer: loadSharedGlobal("Buffer"), File: loadSharedGlobal("File") }),
+  crypto: createCryptoExports,
+  dns: (realm) => loadNet().createDnsExports(realm),
+  fs: (realm) => loadFileSystem().createFileSystemExports(realm),
+  http: () => loadHttp().createHttpExports("http"),
+  https: () => loadHttp().createHttpExports("https"),
+  module: (realm) => ({ createRequire: (origin: unknown) => createRequire(realm, origin) }),
+  net: () => loadNet().NET_EXPORTS,
+  os: () => OS_FUNCTIONS,
+  perf_hooks: (realm) => ({ performance: realm.global.performance }),
+  timers: ({ timers }) => ({ ...timers.functions, promises: timers.promises }),
+  tls: () => loadNet().TLS_EXPORTS,
+  tty: () => ({ isatty: () => false }),
+  zlib: () => loadZlib().ZLIB_EXPORTS,
+};
+
+const loadedModules = new WeakMap<RealmServices, Map<string, object>>();
+
+/** Returns `simulated`, with each other member of `exports` that is pure, and traps for the rest. */
+function mergeExports(runtime: Runtime, name: string, exports: object, simulated = {}): object {
+  const advice = ADVICE.find(([modules]) => modules.test(name))?.[1] ?? "replace it in the adapter";
+  const merged: Record<string, unknown> = { ...simulated };
+  for (const key of Object.keys(exports)) {
+    // These getters of node:http load all of Node's `fetch`.
+    const isLazyClass = name === "http" && /^(WebSocket|\w+Event)$/.test(key);
+    if (isLazyClass || (key in merged && key !== "promises")) continue;
+    const value: unknown = Reflect.get(exports, key);
+    if (key === "promises") {
+      merged[key] = mergeExports(runtime, name, value as object, merged[key] as object);
+    } else if (typeof value === "function" && !PURE_FUNCTIONS[name]?.test(key)) {
+      merged[key] = function trap(): never {
+        runtime.rejectUnsupported(`\`${key}\` of node:${name}`, advice);
+      };
+    } else {
+      merged[key] = value;
+    }
+  }
+  return merged;
+}
+
+function createModule(realm: RealmServices, name: string): object {
+  if (name === "process" || name === "console") return realm.global[name];
+  const exports = process.getBuiltinModule(`node:${name}`) ?? {};
+  if (PURE_MODULES.has(name)) return exports;
+  const [parent = "", child] = name.split("/");
+  if (child === "promises" && SIMULATED_EXPORTS[parent]) {
+    return (loadModule(realm, parent) as { promises: object }).promises;
+  }
+  return mergeExports(realm.runtime, name, exports, SIMULATED_EXPORTS[name]?.(realm));
+}
+
+/** `name` is a built-in module without the `node:` prefix. */
+export function loadModule(realm: RealmServices, name: string): object {
+  const modules = loadedModules.get(realm) ?? new Map<string, object>();
+  const exports = modules.get(name) ?? createModule(realm, name);
+  loadedModules.set(realm, modules.set(name, exports));
+  return exports;
+}
+
+/**
+ * Returns the `require` of the module at the path or URL `origin`, for the calls that the bundler
+ * could not resolve. It finds built-in modules, and JSON files among the assets.
+ */
+export function createRequire(realm: RealmServices, origin: unknown): (name: string) => unknown {
+  const text = String(origin);
+  const directory = dirname(text.startsWith("file:") ? fileURLToPath(text) : text);
+  return (name) => {
+    if (isBuiltin(name)) return loadModule(realm, name.replace(/^node:/, ""));
+    const content = name.endsWith(".json") && readAsset(resolve(directory, name));
+    if (content) return realm.global.JSON.parse(content.toString()) as unknown;
+    throw createNodeError("MODULE_NOT_FOUND", `Cannot find module '${name}'`);
+  };
+}
