@@ -12,6 +12,7 @@ import {
   type Response,
 } from "./protocol.js";
 import { Realm } from "./realm.js";
+import type { Configuration } from "./running-node.js";
 import { Runtime } from "./runtime.js";
 
 function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
@@ -44,7 +45,7 @@ function convertContract(contract: Contract): object {
 }
 
 export class Definition {
-  options: EngineOptions = {};
+  configuration: Configuration = { options: {}, contract: {} };
   readonly #runtime = new Runtime("node");
   readonly #realm = new Realm(this.#runtime, getEngineBundle(), {
     node: 0,
@@ -68,7 +69,7 @@ export class Definition {
     const declared =
       typeof engine.contract === "function" ? engine.contract(options) : engine.contract;
     const contract: Contract = { ...declared, transportMode: declared?.transportMode ?? "ordered" };
-    this.options = options;
+    this.configuration = { options, contract };
     const custom = engine.model === "custom" ? engine : undefined;
     return {
       protocol_version: PROTOCOL_VERSION,

@@ -23,7 +23,7 @@ async function serveRequests(): Promise<never> {
     }
     const { node, process: name = "" } = request;
     if (request.type === "start_client" || request.type === "start_backend") {
-      const started = new RunningNode(request, definition.options);
+      const started = new RunningNode(request, definition.configuration);
       processes.set(
         node,
         (processes.get(node) ?? new Map<string, RunningNode>()).set(name, started),

@@ -1,5 +1,6 @@
 /** One start of a client or of the backend. */
 
+import type { Contract } from "../contract.js";
 import type { Engine } from "../engine.js";
 import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
 import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
@@ -20,6 +21,11 @@ import type {
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
 
+export interface Configuration {
+  options: EngineOptions;
+  contract: Contract;
+}
+
 type MutableBackendNode = BackendNode & { members: Map<number, readonly number[]> };
 
 export class RunningNode {
@@ -31,10 +37,11 @@ export class RunningNode {
   readonly #options: EngineOptions;
   #backend: MutableBackendNode | undefined;
 
-  constructor(request: Frame & StartRequest, options: EngineOptions) {
+  constructor(request: Frame & StartRequest, { options, contract }: Configuration) {
     const { node, process: name = "", services } = request;
     const bundle = (node === "backend" && findBundle(BACKEND_BUNDLE)) || getEngineBundle();
     this.#runtime = new Runtime(node === "backend" ? "node" : bundle.platform);
+    this.#runtime.exitsOnStorageError = contract.exitsOnStorageError ?? false;
     this.#runtime.setFrame(request);
     this.#realm = new Realm(this.#runtime, bundle, { node, name, services });
     this.#connections = new Connections(this.#runtime);
@@ -69,6 +76,19 @@ export class RunningNode {
         return runtime.runHandler(id, () => timers.fireTimer(request.timer));
       case "sync_completed":
         return runtime.runHandler(id, () => disk.completeSync(request.sync));
+      case "sync_failed":
+        runtime.hasMetStorageFault = true;
+        return runtime.runHandler(id, () => disk.completeSync(request.sync, request.errno));
+      case "storage_evicted":
+        runtime.hasMetStorageFault = true;
+        disk.discardValueCopy();
+        return runtime.runHandler(id, () => runtime.deviceEvents.emit(request.type));
+      case "lock_released":
+        return runtime.runHandler(id, () => runtime.deviceEvents.emit(request.type));
+      case "notification":
+        return runtime.runHandler(id, () =>
+          runtime.deviceEvents.emit(request.type, Buffer.from(request.payload, "base64")),
+        );
       case "connectivity_changed":
         return runtime.runHandler(id, () => {
           runtime.globalEvents.dispatchEvent(new Event(request.is_online ? "online" : "offline"));

@@ -1,6 +1,7 @@
 /** The execution state of one node start: its clocks, its task queue and its effects. */
 
 import { EventEmitter } from "node:events";
+import { constants } from "node:os";
 import { format } from "node:util";
 
 import type { Platform } from "./bundle.js";
@@ -23,7 +24,7 @@ export interface Query {
 /** The effects whose answer comes in a later handler. */
 const WAITING_EFFECTS = new Set(["set_timer", "start_sync", "connect", "connect_stream"]);
 
-const ENOENT = 2;
+const { EIO, ENOENT, ENOSPC } = constants.errno;
 /** The answers of an empty disk that discards writes, for module-level code that runs on no node. */
 const DETACHED_ANSWERS: Partial<Record<Call["type"], CallAnswer>> = {
   get_path_metadata: { result: null, errno: ENOENT },
@@ -75,11 +76,22 @@ export class Runtime {
   readonly globalEvents = new EventTarget();
   /** The events of the node's `process`. */
   readonly processEvents = new EventEmitter();
+  /** What other processes and faults do to the device. */
+  readonly deviceEvents = new EventEmitter<{
+    lock_released: [];
+    notification: [payload: Buffer];
+    storage_evicted: [];
+  }>();
+  /** The contract's key of that name. */
+  exitsOnStorageError = false;
+  /** Whether this start has met a storage error or an eviction. */
+  hasMetStorageFault = false;
 
   #requestId = 0;
   #effects: Effect[] = [];
   #pendingCharacterCount = 0;
   #failure: Failure | undefined;
+  #hasExited = false;
   #query: Query | undefined;
   /** Has the stack of the first call that the current query may be waiting for. */
   #waitError: UnsupportedError | undefined;
@@ -103,7 +115,7 @@ export class Runtime {
     for (let task: Task | undefined = { run: handler }; task; task = this.tasks.takeTask()) {
       if (task.prerequisite) await task.prerequisite;
       await this.#runTask(task);
-      if (this.#failure) break;
+      if (this.#failure || this.#hasExited) break;
       this.handlerTaskCount++;
       this.totalTaskCount++;
     }
@@ -153,7 +165,9 @@ export class Runtime {
   makeCall(call: Call): CallAnswer {
     if (this.#query) return DETACHED_ANSWERS[call.type] ?? { result: 0 };
     writeResponse({ id: this.#requestId, effects: this.#takeEffects(), call });
-    return readMessage() as CallAnswer;
+    const answer = readMessage() as CallAnswer;
+    this.hasMetStorageFault ||= answer.errno === EIO || answer.errno === ENOSPC;
+    return answer;
   }
 
   /** Writes `values` to the trace as `console.log` formats them. */
@@ -168,9 +182,19 @@ export class Runtime {
     return (readMessage() as { inject: boolean }).inject;
   }
 
-  /** Fails the execution. Only the first failure is reported. */
+  /**
+   * Fails the execution. Only the first failure is reported. After a storage fault that the contract
+   * answers with an exit, it ends only this process.
+   */
   fail(error: unknown): void {
-    this.#failure ??= describeFailure(error);
+    if (this.#hasExited) return;
+    if (this.exitsOnStorageError && this.hasMetStorageFault && !isUnsupported(error)) {
+      this.writeLog("The process exits with", error);
+      this.emitEffect({ type: "exit_process" });
+      this.#hasExited = true;
+    } else {
+      this.#failure ??= describeFailure(error);
+    }
   }
 
   /** Ends the execution as `unsupported`, even if the engine catches the exception. */

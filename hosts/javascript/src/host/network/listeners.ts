@@ -72,7 +72,9 @@ export class Listeners {
       const listeners = ports.map((port) => this.#byPort.get(port));
       const [exact] = listeners;
       const isOwnRequest = !isUpgrade && exact && !exact.shouldUpgrade;
-      const routed = listeners.find((listener) => listener?.hasUpgradeHandler(url) === isUpgrade);
+      const routed =
+        listeners.find((listener) => listener?.hasUpgradeHandler(url) === isUpgrade) ??
+        listeners.find((listener) => isUpgrade && listener?.hasUpgradeHandler());
       this.#acceptStream(stream, isOwnRequest ? exact : (routed ?? exact));
       stream.listener?.onData(received);
     };
