@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use syncsim_core::engine::EngineOptions;
-use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, build_project};
+use syncsim_executor::{
+    Build, BuildTarget, CargoOptions, Executor, ExecutorError, build_project, combine_versions,
+};
 use syncsim_runner::{ContainmentLevel, EngineDescription};
 
 use crate::arguments::EngineArguments;
@@ -39,6 +41,36 @@ fn get_default_engine() -> CliResult<&'static Path> {
     }
 }
 
+fn is_project(path: &Path) -> bool {
+    path.as_os_str() != REFERENCE_ENGINE_NAME && path.is_dir()
+}
+
+fn open_engine(path: &Path, options: &CargoOptions) -> CliResult<Build> {
+    if path.as_os_str() == REFERENCE_ENGINE_NAME {
+        Ok(Build::open_reference()?)
+    } else if path.is_dir() {
+        Ok(build_project(path, BuildTarget::Native, options)?)
+    } else if path.exists() {
+        Ok(Build::open(path)?)
+    } else {
+        Err(CliError::InvalidInput(format!(
+            "engine {} does not exist; pass {REFERENCE_ENGINE_NAME}, a project directory or a file made by syncsim build",
+            path.display()
+        )))
+    }
+}
+
+/// Returns `build` with the values of `--previous-engine` as its older versions, the newest first.
+pub fn add_previous_engines(
+    build: Build,
+    paths: &[PathBuf],
+    options: &CargoOptions,
+) -> CliResult<Build> {
+    paths.iter().try_fold(build, |build, path| {
+        Ok(combine_versions(&build, &open_engine(path, options)?)?)
+    })
+}
+
 impl EngineArguments {
     /// Returns the build of `--engine`. Each `--engine-option` overrides an option of a build file.
     pub fn load_build(&self) -> CliResult<Build> {
@@ -46,20 +78,21 @@ impl EngineArguments {
             Some(path) => path,
             None => get_default_engine()?,
         };
-        let build = if path.as_os_str() == REFERENCE_ENGINE_NAME {
+        if !(self
+            .previous_engine
+            .iter()
+            .map(PathBuf::as_path)
+            .chain([path]))
+        .any(is_project)
+        {
             self.cargo.check_unused()?;
-            Build::open_reference()?
-        } else if path.is_dir() {
-            build_project(path, BuildTarget::Native, &self.cargo.to_options())?
-        } else if path.exists() {
-            self.cargo.check_unused()?;
-            Build::open(path)?
-        } else {
-            return Err(CliError::InvalidInput(format!(
-                "engine {} does not exist; pass {REFERENCE_ENGINE_NAME}, a project directory or a file made by syncsim build",
-                path.display()
-            )));
-        };
+        }
+        let options = self.cargo.to_options();
+        let build = add_previous_engines(
+            open_engine(path, &options)?,
+            &self.previous_engine,
+            &options,
+        )?;
         add_engine_options(build, &self.engine_options)
     }
 

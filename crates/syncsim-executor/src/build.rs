@@ -206,6 +206,10 @@ impl Build {
         &self.0.runner_file
     }
 
+    pub(crate) fn find_file(&self, path: &str) -> Option<&[u8]> {
+        Some(&self.0.bytes[self.0.files.get(path)?.clone()])
+    }
+
     pub(crate) fn list_files(&self) -> impl Iterator<Item = (&str, &[u8])> {
         (self.0.files.iter()).map(|(path, range)| (path.as_str(), &self.0.bytes[range.clone()]))
     }

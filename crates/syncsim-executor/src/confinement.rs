@@ -1,11 +1,13 @@
 //! Starts every native runner confined. A wasm runner needs nothing: it has no import for the host.
 
+use std::collections::BTreeMap;
 use std::process::Command;
 
 use syncsim_confinement::{
     HostSupport, Policy, RUNTIME_PATHS_VARIABLE, UnsupportedHost, confine_command,
 };
 
+use crate::composition::find_composition;
 use crate::extraction::Extraction;
 use crate::{Build, ExecutorError};
 
@@ -22,10 +24,19 @@ pub(crate) fn create_runner_command(
     build: &Build,
     extraction: &Extraction,
 ) -> Result<Command, ExecutorError> {
-    let words = build.get_metadata().get("command");
-    let words: Option<Vec<String>> = words.and_then(|text| serde_json::from_str(text).ok());
-    let program = words.iter().flatten().next().map(String::as_str);
-    let policy = Policy::for_build(extraction.get_directory(), program);
+    let create_policy = |metadata: &BTreeMap<String, String>, default_program| {
+        let words = metadata.get("command");
+        let words: Option<Vec<String>> = words.and_then(|text| serde_json::from_str(text).ok());
+        let program = words.iter().flatten().next().map(String::as_str);
+        Policy::for_build(extraction.get_directory(), program.or(default_program))
+    };
+    let mut policy = create_policy(build.get_metadata(), None);
+    for part in find_composition(build).into_iter().flat_map(|it| it.parts) {
+        // A guest is a child process among the build's own files.
+        let part_policy = create_policy(&part.metadata, Some("./guest"));
+        policy.readable_paths.extend(part_policy.readable_paths);
+        policy.has_child_processes = true;
+    }
     let mut command = Command::new(extraction.get_runner_path());
     command.current_dir(extraction.get_files_directory());
     confine_command(&mut command, &policy, HostSupport::get_current())

@@ -1,6 +1,7 @@
 //! Starts a build, native or wasm, and executes plans on it. All calls block.
 
 mod build;
+mod composition;
 mod confinement;
 mod diagnosis;
 mod executor;
@@ -19,6 +20,7 @@ pub use syncsim_runner::protocol::RunnerError as ExecutorError;
 pub use syncsim_runner::session::PlanSource;
 
 pub use self::build::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
+pub use self::composition::combine_versions;
 pub use self::confinement::check_confinement;
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use syncsim_runner::ContainmentLevel;
+use syncsim_runner::guest::split_guest_address;
 use syncsim_runner::layout::Codec;
 use syncsim_runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
 use syncsim_runner::session::{TaskRunner, TaskStream};
@@ -92,7 +93,8 @@ impl TaskRunner for NativeRunner {
     ) -> Result<Termination, ExecutorError> {
         let mut termination = self.call_process(|process| process.run_task(request, stream))?;
         if let Some((_, extraction)) = &self.process {
-            for address in &mut termination.backtrace {
+            let addresses = termination.backtrace.iter_mut();
+            for address in addresses.filter(|address| split_guest_address(**address).is_none()) {
                 *address = address.saturating_sub(extraction.base_address);
             }
         }

@@ -2,14 +2,18 @@
 //!
 //! The frames become part of a result, so they may depend only on the build and the plan.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
+use syncsim_runner::composition::get_guest_path;
+use syncsim_runner::guest::split_guest_address;
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::{Termination, TerminationCause};
 
 use crate::Build;
+use crate::runner_file::RunnerFile;
 
 const MAX_FRAME_COUNT: usize = 24;
 /// Parts of the paths and names of functions that are syncsim's, or switch to its stack.
@@ -37,7 +41,8 @@ type Reader = gimli::EndianArcSlice<gimli::LittleEndian>;
 /// Loads the tables on first use, which most campaigns never need.
 pub struct Symbolizer {
     build: Build,
-    tables: Option<Tables>,
+    /// By the part whose runner they describe. `None` is the build's own.
+    tables: BTreeMap<Option<usize>, Tables>,
 }
 
 struct Tables {
@@ -59,12 +64,19 @@ impl Symbolizer {
     pub fn new(build: &Build) -> Self {
         Self {
             build: build.clone(),
-            tables: None,
+            tables: BTreeMap::new(),
         }
     }
 
-    fn get_tables(&mut self) -> &Tables {
-        (self.tables).get_or_insert_with(|| Tables::load(self.build.get_runner()))
+    /// Returns the tables of the runner in which `termination` happened.
+    fn get_tables(&mut self, termination: &Termination) -> &Tables {
+        let guest_address = (termination.backtrace.first()).and_then(|&it| split_guest_address(it));
+        let part_index = guest_address.map(|(part_index, _)| part_index);
+        self.tables.entry(part_index).or_insert_with(|| {
+            let guest = part_index.and_then(|index| self.build.find_file(&get_guest_path(index)));
+            let guest = guest.filter(|bytes| RunnerFile::inspect(bytes).is_ok());
+            Tables::load(guest.unwrap_or(self.build.get_runner()))
+        })
     }
 
     /// Makes a crash the harness's if it happened in a call from the engine into the simulator.
@@ -77,7 +89,7 @@ impl Symbolizer {
         {
             return;
         }
-        let tables = self.get_tables();
+        let tables = self.get_tables(termination);
         let frames = (termination.backtrace.iter()).flat_map(|&it| tables.resolve_address(it));
         if is_in_simulator_call(frames.map(|(origin, _)| origin)) {
             termination.cause = termination.cause.clone().attribute_crash(true);
@@ -89,7 +101,7 @@ impl Symbolizer {
         if termination.backtrace.is_empty() {
             return Vec::new();
         }
-        let tables = self.get_tables();
+        let tables = self.get_tables(termination);
         let mut frames = match termination.cause {
             TerminationCause::HandlerTimeout(_) => {
                 let samples = termination
@@ -179,6 +191,7 @@ impl Tables {
 
     /// Returns the inlined frames at `address` and the function that contains them.
     fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
+        let address = split_guest_address(address).map_or(address, |(_, address)| address);
         let mut frames = self.list_source_lines(address).unwrap_or_default();
         let index = self
             .functions

@@ -1,10 +1,12 @@
 //! What an executor and a runner share: their messages, the session that exchanges them, the
 //! classification of a termination, and the failure file. This crate does no I/O.
 
+pub mod composition;
 mod digest;
 mod divergence;
 mod encoding;
 pub mod failure;
+pub mod guest;
 pub mod hang;
 pub mod layout;
 pub mod protocol;

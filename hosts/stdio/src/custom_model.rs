@@ -93,7 +93,9 @@ impl CustomModel {
                 .get(&STATE_ITEM)
                 .map_or(Value::Null, |item| item.0.clone()),
             edits: list_records(ledger, notebook)
-                .map(|record| self.summarize_edit(record, session.edit_data.get(&record.id)))
+                .map(|record| {
+                    self.summarize_edit(record, session.edit_data.borrow().get(&record.id))
+                })
                 .collect(),
         };
         let finding: Option<Finding> = (session.send_query(&request))

@@ -91,18 +91,27 @@ pub enum ContractError {
     },
 }
 
+/// Returns the `Model::NAME` of `model`.
+pub fn get_model_name(model: ModelName) -> &'static str {
+    match model {
+        ModelName::Notebook => NotebookModel::NAME,
+        ModelName::Rows => RowModel::NAME,
+        ModelName::Custom => CustomModel::NAME,
+    }
+}
+
 /// Parses the contract of a `configure` result, in which `edit_kinds` is a list of names whose
 /// default and meaning depend on `model`.
 pub fn parse_contract(
     model: ModelName,
     mut fields: Map<String, Value>,
 ) -> Result<Contract, ContractError> {
-    let (default_kinds, model_name): (&[EditKind], _) = match model {
-        ModelName::Notebook => (&EditKind::NOTEBOOK_KINDS, NotebookModel::NAME),
-        ModelName::Rows => (&EditKind::ROW_KINDS, RowModel::NAME),
-        ModelName::Custom => (&[], CustomModel::NAME),
+    let default_kinds: &[EditKind] = match model {
+        ModelName::Notebook => &EditKind::NOTEBOOK_KINDS,
+        ModelName::Rows => &EditKind::ROW_KINDS,
+        ModelName::Custom => &[],
     };
-    let model_kinds = EditKind::list_model_kinds(model_name);
+    let model_kinds = EditKind::list_model_kinds(get_model_name(model));
     let declared_names = fields.remove("edit_kinds").unwrap_or(json!(default_kinds));
     let names: Vec<String> =
         serde_json::from_value(declared_names).map_err(ContractError::MalformedEditKinds)?;

@@ -4,6 +4,7 @@
 //! request carries the event, the clocks and a random key, and the response carries the effects.
 
 mod calls;
+mod child;
 mod custom_model;
 mod engine;
 mod node;
@@ -15,106 +16,75 @@ mod stack;
 mod streams;
 mod usage;
 
-use std::cell::RefCell;
-use std::process::Command;
-use std::rc::Rc;
+use std::path::Path;
 
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim_core::model::Model;
 use syncsim_core::model::notebook::NotebookModel;
 use syncsim_core::model::rows::RowModel;
+use syncsim_core::model::schema::SchemaModel;
 
+pub use self::child::ChildSession;
 use self::custom_model::CustomModel;
-use self::engine::{ChildEngine, ModelFactory, parse_contract};
-use self::process::ChildProcess;
-use self::protocol::{
-    Configuration, INCOMPATIBLE_HOST_STATUS, ModelName, PROTOCOL_VERSION, Request,
-};
-use self::session::{Session, SharedSession};
+pub use self::engine::ModelFactory;
+pub use self::process::pin_to_current_core;
+
+/// What continues a task once the type of its model is known.
+pub trait ModelVisitor {
+    /// Runs the task with the model that `model_factory` creates.
+    fn visit_model<M: Model>(
+        self,
+        model_factory: ModelFactory<M>,
+        checks_convergence_only: bool,
+    ) -> Result<TaskOutput, RunnerError>;
+}
+
+/// Calls `visitor` with the model `name`. `child` is the engine that named it, if that is a child.
+pub fn visit_model(
+    name: &str,
+    child: Option<&ChildSession>,
+    visitor: impl ModelVisitor,
+) -> Result<TaskOutput, RunnerError> {
+    match (name, child) {
+        (NotebookModel::NAME, _) => visitor.visit_model(Box::new(NotebookModel::new), false),
+        (RowModel::NAME, _) => visitor.visit_model(Box::new(RowModel::new), false),
+        (SchemaModel::NAME, _) => visitor.visit_model(Box::new(SchemaModel::new), false),
+        (CustomModel::NAME, Some(child)) => {
+            let (model_factory, has_no_check) = child.create_custom_model_factory();
+            visitor.visit_model(model_factory, has_no_check)
+        }
+        _ => Err(RunnerError::InvalidInput(format!(
+            "the model `{name}` is linked into its engine's runner, so it cannot judge other builds; \
+             declare a schema, or link all versions and services into one engine"
+        ))),
+    }
+}
+
+struct SingleChildRun<'a>(Task, &'a ChildSession);
+
+impl ModelVisitor for SingleChildRun<'_> {
+    fn visit_model<M: Model>(
+        self,
+        model_factory: ModelFactory<M>,
+        checks_convergence_only: bool,
+    ) -> Result<TaskOutput, RunnerError> {
+        let Self(task, child) = self;
+        let engine = child.create_engine(model_factory, checks_convergence_only);
+        task.run(&engine, &child.name)
+    }
+}
 
 /// Starts the build's command, configures it and runs `task` on it.
 pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
-    let mut session = Session::new(spawn_process(&task)?);
-    let request = Request::Configure {
-        protocol_version: PROTOCOL_VERSION,
-        options: task.get_options(),
-    };
-    let configuration: Configuration =
-        session
-            .send_query(&request)
-            .map_err(|error| match session.exit_status {
-                Some(INCOMPATIBLE_HOST_STATUS) => RunnerError::IncompatibleHost(error.to_string()),
-                _ => error.into(),
-            })?;
-    if configuration.protocol_version != PROTOCOL_VERSION {
-        return Err(RunnerError::InvalidInput(format!(
-            "the engine implements version {} of the stdio protocol, but this runner implements \
-             version {PROTOCOL_VERSION}",
-            configuration.protocol_version
-        )));
-    }
-    session.end_configuration(configuration.answers_stack_requests);
-    session.reads_storage_by_calls = configuration.reads_storage_by_calls;
-    let session = Rc::new(RefCell::new(session));
-    match configuration.model {
-        ModelName::Notebook => {
-            run_engine(task, session, configuration, Box::new(NotebookModel::new))
-        }
-        ModelName::Rows => run_engine(task, session, configuration, Box::new(RowModel::new)),
-        ModelName::Custom => {
-            let checker = session.clone();
-            let checks = configuration.checks.clone();
-            let model_factory: ModelFactory<CustomModel> =
-                Box::new(move |_, _| CustomModel::with_checks(checker.clone(), checks.clone()));
-            run_engine(task, session, configuration, model_factory)
-        }
-    }
-}
-
-fn run_engine<M: Model>(
-    task: Task,
-    session: SharedSession,
-    configuration: Configuration,
-    model_factory: ModelFactory<M>,
-) -> Result<TaskOutput, RunnerError> {
-    let Configuration {
-        name,
-        model,
-        contract,
-        checks,
-        ..
-    } = configuration;
-    let contract = parse_contract(model, contract).map_err(|problem| {
-        RunnerError::InvalidInput(format!("the contract of {name} is invalid: {problem}"))
-    })?;
-    session.borrow_mut().transport_timeout = contract.transport_timeout.into();
-    let engine = ChildEngine {
-        session,
-        contract,
-        checks_convergence_only: model == ModelName::Custom && checks.is_empty(),
-        model_factory,
-    };
-    task.run(&engine, &name)
-}
-
-fn spawn_process(task: &Task) -> Result<ChildProcess, RunnerError> {
-    let words = task.get_metadata().get("command");
-    let words: Vec<String> =
-        (words.and_then(|text| serde_json::from_str(text).ok())).unwrap_or_default();
-    let Some((program, arguments)) = words.split_first() else {
-        return Err(RunnerError::InvalidInput(
-            "the stdio runner has no command; make a build with `syncsim build`".to_owned(),
-        ));
-    };
-    let mut command = Command::new(program);
-    // Python randomizes the order of sets of strings unless it is told not to.
-    command.args(arguments).env("PYTHONHASHSEED", "0");
-    // This makes Python print its stack when it is aborted at a hang.
-    command.env("PYTHONFAULTHANDLER", "1");
-    ChildProcess::spawn(&mut command, task).map_err(|error| {
-        RunnerError::IncompatibleHost(format!(
-            "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \
-             every machine that runs this build"
-        ))
-    })
+    let child = ChildSession::start(
+        &task,
+        task.get_metadata(),
+        task.get_options(),
+        Path::new("."),
+    )?;
+    visit_model(
+        child.get_model_name(),
+        Some(&child),
+        SingleChildRun(task, &child),
+    )
 }

@@ -186,7 +186,11 @@ impl ChildNode {
             }
             Effect::CompleteOperation {} => context.complete_operation(),
             Effect::RecordEdit { edit, data } => {
-                self.session.borrow_mut().edit_data.insert(edit, data);
+                self.session
+                    .borrow()
+                    .edit_data
+                    .borrow_mut()
+                    .insert(edit, data);
             }
             Effect::AssertAlways { name, condition } => context.assert_always(&name, condition),
             Effect::AssertSometimes { name, condition } => {

@@ -347,7 +347,7 @@ fn wait_for_descriptors(descriptors: &mut [PollFd<'_>]) -> std::io::Result<usize
 
 /// The runner and its child never run at the same time, and a wake-up on the same core costs a
 /// fraction of one across cores. The child inherits the mask. Failure costs only speed.
-fn pin_to_current_core() {
+pub fn pin_to_current_core() {
     #[cfg(target_os = "linux")]
     {
         let mut cores = rustix::thread::CpuSet::new();

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,8 +32,10 @@ pub struct Session {
     request_id: u64,
     line: Vec<u8>,
     timer_names: BTreeSet<&'static str>,
-    /// The data of the `record_edit` effects.
-    pub edit_data: BTreeMap<EditId, Value>,
+    /// The data of the `record_edit` effects of all children.
+    pub edit_data: Rc<RefCell<BTreeMap<EditId, Value>>>,
+    /// The child's working directory.
+    directory: PathBuf,
     /// Set once the child has exited by itself.
     pub exit_status: Option<i32>,
     /// From the result of `configure`.
@@ -42,13 +45,14 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(process: ChildProcess) -> Self {
+    pub fn new(process: ChildProcess, directory: PathBuf) -> Self {
         Self {
             process,
             request_id: 0,
             line: Vec::new(),
             timer_names: BTreeSet::new(),
-            edit_data: BTreeMap::new(),
+            edit_data: Rc::default(),
+            directory,
             exit_status: None,
             reads_storage_by_calls: false,
             transport_timeout: Duration::MAX,
@@ -143,8 +147,7 @@ impl Session {
             Some(failure) => failure.details.join("\n"),
             None => self.process.abort_for_dump(),
         };
-        let directory = std::env::current_dir().unwrap_or_default();
-        report_child_stack(&parse_stack(&dump, &directory))
+        report_child_stack(&parse_stack(&dump, &self.directory))
     }
 
     /// What depends on the host, such as an external kill, is a failed attempt and never a result.

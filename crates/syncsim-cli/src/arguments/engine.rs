@@ -21,6 +21,9 @@ pub struct EngineArguments {
     /// except in a project directory]
     #[arg(long)]
     pub engine: Option<PathBuf>,
+    /// The version that users have, in any form that --engine takes; devices are upgraded from it
+    #[arg(long, value_name = "ENGINE", requires = "engine")]
+    pub previous_engine: Vec<PathBuf>,
     /// An option for the engine; the reference engine takes bug=NAME[,NAME] and leak=NAME
     #[arg(long = "engine-option", value_name = "KEY=VALUE", value_parser = parse_engine_option)]
     pub engine_options: Vec<(String, String)>,
@@ -155,6 +158,9 @@ impl JobArgument {
 pub struct BuildArguments {
     /// A Cargo or npm project
     pub project_directory: PathBuf,
+    /// The version that users have: a project directory or a file made by `syncsim build`
+    #[arg(long, value_name = "ENGINE")]
+    pub previous_engine: Vec<PathBuf>,
     /// A native build replays on its own platform, and a wasm build on any
     #[arg(long, value_enum, default_value = "native")]
     pub target: Target,

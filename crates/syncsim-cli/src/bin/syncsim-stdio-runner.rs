@@ -1,3 +1,4 @@
-//! The runner of every engine that is a child process. `syncsim build` copies it into such builds.
+//! The runner of every engine that is a child process, and of every build with several engines.
+//! `syncsim build` copies it into such builds.
 
-syncsim::define_main!(child_process: syncsim_stdio::run_task);
+syncsim::define_main!(child_process: syncsim_composite::run_task);

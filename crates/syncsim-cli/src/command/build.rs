@@ -4,7 +4,7 @@ use syncsim_executor::{BuildTarget, build_project};
 use syncsim_report::text::escape_control_characters;
 
 use crate::arguments::{BuildArguments, Target};
-use crate::engine::{Engine, add_engine_options};
+use crate::engine::{Engine, add_engine_options, add_previous_engines};
 use crate::error::{CliResult, ExitStatus};
 use crate::output::AtomicFile;
 use crate::terminal::print_line;
@@ -16,11 +16,9 @@ pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
         Target::Native => BuildTarget::Native,
         Target::Wasm => BuildTarget::Wasm,
     };
-    let build = build_project(
-        &arguments.project_directory,
-        target,
-        &arguments.cargo.to_options(),
-    )?;
+    let options = arguments.cargo.to_options();
+    let build = build_project(&arguments.project_directory, target, &options)?;
+    let build = add_previous_engines(build, &arguments.previous_engine, &options)?;
     let Engine {
         build, description, ..
     } = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;

@@ -4,6 +4,8 @@ mod bad_input;
 mod campaign_identity;
 mod certificates;
 #[cfg(target_os = "linux")]
+mod composition;
+#[cfg(target_os = "linux")]
 mod containers;
 mod farm;
 mod fault_tolerance;

@@ -1,10 +1,12 @@
 //! The events that a process gets from its own device.
 
+use serde::{Deserialize, Serialize};
+
 use super::SyncId;
 use super::file_system::StorageError;
 
 /// What [`Node::handle_device_event`](super::Node::handle_device_event) receives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum DeviceEvent<'a> {
     /// It replaces the sync's `SyncCompleted`. All unsynced writes in the scope of the sync may have

@@ -3,13 +3,15 @@
 use std::fmt;
 use std::panic::Location;
 
+use serde::{Deserialize, Serialize};
+
 use super::InvalidRead;
 
 /// The result of engine code.
 pub type EngineResult<T> = Result<T, EngineError>;
 
 /// Any `std::error::Error` converts into this type with `?`, which records the source location.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EngineError(Box<(String, String, Option<InvalidRead>)>);
 
 impl EngineError {

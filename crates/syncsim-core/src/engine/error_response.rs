@@ -11,7 +11,7 @@ use super::ConnectionId;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// What [`Node::handle_error_response`](super::Node::handle_error_response) receives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorResponse {
     /// The connection on which a request failed.
     pub connection: ConnectionId,

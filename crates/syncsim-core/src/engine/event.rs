@@ -17,7 +17,7 @@ pub struct TimerId(pub u64);
 pub struct SyncId(pub u64);
 
 /// Something that happened to a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event<'a> {
     /// This node's `connect` succeeded, or it accepted a connection from `peer`.
     ConnectionOpened {
@@ -47,6 +47,7 @@ pub enum Event<'a> {
         /// The ID that `Context::set_timer` returned.
         timer: TimerId,
         /// The timer's name.
+        #[serde(skip)]
         name: &'static str,
         /// The timer's token.
         token: u64,

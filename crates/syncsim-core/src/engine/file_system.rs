@@ -2,6 +2,8 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 use super::FileId;
 
 /// The result of a call on a path or a handle.
@@ -9,11 +11,11 @@ pub type StorageResult<T> = Result<T, StorageError>;
 
 /// An open file or directory. It stays valid after its name is removed, until it is closed or its
 /// process ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileHandle(pub(crate) u64);
 
 /// What a handle may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
     /// `O_RDONLY`.
     Read,
@@ -24,7 +26,7 @@ pub enum Access {
 }
 
 /// What opening does with a file that exists or is missing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OpenMode {
     /// Fails if the path is missing. Only this mode opens a directory, with [`Access::Read`].
     Existing,
@@ -37,7 +39,7 @@ pub enum OpenMode {
 }
 
 /// The kind of an advisory lock on a range of bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockMode {
     /// Conflicts with exclusive locks. It needs a readable handle.
     Shared,
@@ -46,7 +48,7 @@ pub enum LockMode {
 }
 
 /// What `stat` reports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Metadata {
     /// The inode number. For a file that has a name, the calls that take a [`FileId`] accept it.
@@ -60,7 +62,9 @@ pub struct Metadata {
 }
 
 /// Why a storage call failed. A failed call other than a sync changes nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, Serialize, Deserialize,
+)]
 #[non_exhaustive]
 pub enum StorageError {
     /// The path does not exist.

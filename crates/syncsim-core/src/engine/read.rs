@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::id::{EditId, ItemId, NodeId};
 use crate::ledger::Ledger;
 use crate::model::{Model, NotebookState, quote_text};
@@ -10,7 +12,7 @@ use crate::time::VirtualTime;
 
 /// A result of a read that no correct state has. As an [`EngineError`](super::EngineError) it fails
 /// the `model` oracle.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum InvalidRead {
     /// The item is listed more than once.

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 use super::ConnectionId;
 use crate::id::NodeId;
 
@@ -12,11 +14,11 @@ pub const ANY_PORT: u16 = 0;
 pub type StreamResult<T> = Result<T, StreamError>;
 
 /// A byte stream. Both ends use the same ID, and IDs are never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub(crate) ConnectionId);
 
 /// What [`Node::handle_stream_event`](super::Node::handle_stream_event) receives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum StreamEvent {
     /// `peer` has connected to `port`, on which this process listens.
@@ -54,7 +56,9 @@ pub enum StreamEvent {
 }
 
 /// Why a call on a listener or a stream failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, Serialize, Deserialize,
+)]
 #[non_exhaustive]
 pub enum StreamError {
     /// This process has no such open stream.

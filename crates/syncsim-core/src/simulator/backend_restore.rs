@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::context::Context;
 use super::pending::Cause;
+use super::remote::link::forward_call;
 use super::storage::Disk;
 use super::world::World;
 use crate::contract::FaultKind;
@@ -95,6 +96,7 @@ impl Context<'_> {
     /// It stands for an epoch that an operator raises with each restore. An engine whose backend gets
     /// no such value must detect a restore from its data.
     pub fn get_restore_count(&self) -> u32 {
+        forward_call!(self.get_restore_count());
         match self.get_node_id() {
             NodeId::Backend => self.world.backend_backups.restores.len() as u32,
             NodeId::Client(_) => 0,

@@ -8,6 +8,7 @@ use super::device::Device;
 use super::handler::Choice;
 use super::network::EndState;
 use super::pending::{Effect, Input};
+use super::remote::link::forward_call;
 use super::timers::Timer;
 use super::world::World;
 use crate::contract::AcknowledgementLevel;
@@ -38,29 +39,36 @@ impl Context<'_> {
     /// Returns the node whose handler is running.
     #[inline]
     pub fn get_node_id(&self) -> NodeId {
+        forward_call!(self.get_node_id());
         self.world.get_node_id(self.world.handler.process)
     }
 
     /// Returns the row of the plan's topology that describes the running process.
     pub fn get_process_plan(&self) -> &ProcessPlan {
+        if let Some(link) = &self.world.remote_link {
+            return link.get_process_plan();
+        }
         &self.world.table.rows[self.world.handler.process].plan
     }
 
     /// The monotonic clock. It does not advance inside a handler.
     #[inline]
     pub fn get_monotonic_time(&self) -> Duration {
+        forward_call!(self.get_monotonic_time());
         Duration::from_micros(self.world.now.0)
     }
 
     /// The device's wall clock since the Unix epoch. It may be wrong and may jump.
     #[inline]
     pub fn get_wall_clock(&self) -> Duration {
+        forward_call!(self.get_wall_clock());
         Duration::from_micros(self.get_device().clock.get_micros(self.world.now))
     }
 
     /// Returns a value that depends only on the seed and the execution.
     #[inline]
     pub fn generate_random_u64(&mut self) -> u64 {
+        forward_call!(mut self.generate_random_u64());
         self.world.derive_choice(Choice::Random).key.0
     }
 
@@ -69,6 +77,7 @@ impl Context<'_> {
     /// No real device has such a counter. It stands in for a random ID that is too short to be
     /// unique in every execution of a campaign.
     pub fn allocate_serial_number(&mut self) -> u64 {
+        forward_call!(mut self.allocate_serial_number());
         let device = self.world.get_device_mut(self.world.handler.process);
         device.allocate_serial_number()
     }
@@ -76,12 +85,14 @@ impl Context<'_> {
     /// Returns whether the device has a network.
     #[inline]
     pub fn is_online(&self) -> bool {
+        forward_call!(self.is_online());
         self.get_device().is_online()
     }
 
     /// `name` appears in traces and reports; `token` is for the engine.
     #[inline(always)]
     pub fn set_timer(&mut self, name: &'static str, token: u64, delay: Duration) -> TimerId {
+        forward_call!(mut self.set_timer(name, token, delay));
         let process = self.world.handler.process;
         let start_count = self.world.processes[process].get_start_count();
         let delay = VirtualDuration::from(delay);
@@ -109,6 +120,7 @@ impl Context<'_> {
     /// Does nothing for a timer that has fired or was canceled.
     #[inline]
     pub fn cancel_timer(&mut self, timer: TimerId) {
+        forward_call!(mut self.cancel_timer(timer));
         self.world.timers.remove(timer, self.world.handler.process);
     }
 
@@ -128,6 +140,7 @@ impl Context<'_> {
 impl Context<'_> {
     /// Connects to the main process of `peer`. Either `ConnectionOpened` or `ConnectionClosed` follows.
     pub fn connect(&mut self, peer: NodeId) -> ConnectionId {
+        forward_call!(mut self.connect(peer));
         let peer_process = self.world.table.list_node_processes(peer).first().copied();
         let peer_process = peer_process.map(|process| self.world.find_open_process(process));
         self.connect_to_process(peer_process, format_args!("{peer}"))
@@ -135,16 +148,9 @@ impl Context<'_> {
 
     /// Like [`Context::connect`], for the backend's service `name` in the plan's topology.
     pub fn connect_to_service(&mut self, name: &str) -> ConnectionId {
+        forward_call!(mut self.connect_to_service(name));
         let service = self.world.table.find_service(name);
         self.connect_to_process(service, format_args!("the service {name:?}"))
-    }
-
-    /// Returns the names of the backend's services in this execution, the main one first.
-    pub fn list_services(&self) -> Vec<String> {
-        let table = &self.world.table;
-        let services = table.list_node_processes(NodeId::Backend).iter();
-        let names = services.map(|&service| table.rows[service].plan.name.clone());
-        names.filter(|name| !name.is_empty()).collect()
     }
 
     fn connect_to_process(
@@ -171,6 +177,7 @@ impl Context<'_> {
     /// Sending before `ConnectionOpened` is an engine error; sending after a close does nothing.
     #[inline]
     pub fn send(&mut self, connection: ConnectionId, payload: &[u8]) {
+        forward_call!(mut self.send(connection, payload));
         let process = self.world.handler.process;
         match self
             .world
@@ -197,6 +204,7 @@ impl Context<'_> {
 
     /// Does nothing for a connection that is closed.
     pub fn close(&mut self, connection: ConnectionId) {
+        forward_call!(mut self.close(connection));
         self.close_connection(connection, CloseReason::ClosedByPeer);
     }
 
@@ -213,6 +221,7 @@ impl Context<'_> {
 impl Context<'_> {
     /// Promises that the edit is durable at `level`. Repeating it has no further effect.
     pub fn acknowledge_edit(&mut self, edit: EditId, level: AcknowledgementLevel) {
+        forward_call!(mut self.acknowledge_edit(edit, level));
         self.world
             .emit_effect(Effect::Acknowledge(edit, level), self.world.handler.cause);
     }
@@ -220,6 +229,7 @@ impl Context<'_> {
     /// Tells the oracles that the client begins or ends a slow start, as behind a loading screen. Its
     /// reads need not show its stored state meanwhile, for at most the contract's `persistence_delay`.
     pub fn report_loading(&mut self, is_loading: bool) {
+        forward_call!(mut self.report_loading(is_loading));
         let process = self.world.handler.process;
         let now = self.world.now;
         (self.world.activity).record_loading(process, is_loading, now);
@@ -229,6 +239,7 @@ impl Context<'_> {
     /// loading screen. No timeout then applies to it before its first acknowledgement, and its
     /// wall-clock time is unknown.
     pub fn report_queued_edit(&mut self, edit: EditId) {
+        forward_call!(mut self.report_queued_edit(edit));
         if let Some(record) = self.world.ledger.get_record_mut(edit) {
             record.is_queued = true;
         }
@@ -237,11 +248,13 @@ impl Context<'_> {
     /// Tells the oracles that the engine has tried to use something that its real platform has and
     /// the simulation lacks. A failure is then the harness error `unsupported`, with `message`.
     pub fn report_missing_api(&mut self, message: &str) {
+        forward_call!(mut self.report_missing_api(message));
         (self.world.missing_api).get_or_insert_with(|| message.to_owned());
     }
 
     /// Promises that the edit will be absent. The contract must set `rejects_edits`.
     pub fn reject_edit(&mut self, edit: EditId) {
+        forward_call!(mut self.reject_edit(edit));
         self.world
             .emit_effect(Effect::Reject(edit), self.world.handler.cause);
     }
@@ -249,6 +262,7 @@ impl Context<'_> {
     /// Fails the `engine_error` oracle if `condition` is false.
     #[inline]
     pub fn assert_always(&mut self, name: &str, condition: bool) {
+        forward_call!(mut self.assert_always(name, condition));
         if !condition {
             self.report_misuse(
                 &format!("assertion {name}"),
@@ -261,6 +275,7 @@ impl Context<'_> {
     /// is listed if the contract declares it.
     #[inline]
     pub fn assert_sometimes(&mut self, name: &str, condition: bool) {
+        forward_call!(mut self.assert_sometimes(name, condition));
         if condition {
             self.world.counters.count_sometimes(name);
         }
@@ -269,6 +284,7 @@ impl Context<'_> {
     /// Returns true if the plan injects the contract's fault point `name` at this call.
     #[inline]
     pub fn should_inject_fault(&mut self, name: &str) -> bool {
+        forward_call!(mut self.should_inject_fault(name));
         let Some(&probability) = self.world.faults.fault_points.get(name) else {
             return false;
         };
@@ -290,6 +306,9 @@ impl Context<'_> {
     /// Adds a line to the trace, but not to its hash. It is formatted only when tracing.
     #[inline]
     pub fn log(&mut self, message: fmt::Arguments<'_>) {
+        if let Some(link) = &self.world.remote_link {
+            return link.log(message);
+        }
         if self.world.tracer.get_interest().trace {
             let node = self.get_node_id();
             self.world.tracer.observer.record_log(

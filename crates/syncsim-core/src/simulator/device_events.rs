@@ -6,6 +6,7 @@ use super::context::Context;
 use super::handler::Choice;
 use super::payloads::PayloadId;
 use super::pending::{Cause, DeviceInput, Effect};
+use super::remote::link::forward_call;
 use super::simulation::{Abort, Simulation};
 use super::world::{World, create_record};
 use crate::engine::{DeviceEvent, Engine, SyncId};
@@ -22,6 +23,7 @@ impl Context<'_> {
     /// gets it after 1 ms, in order, with or without a network, unless it stops first.
     #[inline]
     pub fn notify_device_processes(&mut self, payload: &[u8]) {
+        forward_call!(mut self.notify_device_processes(payload));
         let world = &mut *self.world;
         let process = world.handler.process;
         if world.table.rows[process].next_on_device != process {
@@ -34,6 +36,7 @@ impl Context<'_> {
     /// Asks for one `DeviceEvent::LockReleased` after any process of the device next unlocks a range,
     /// closes a handle that has a lock, or stops.
     pub fn watch_locks(&mut self) {
+        forward_call!(mut self.watch_locks());
         self.world.processes[self.world.handler.process].is_watching_locks = true;
     }
 }

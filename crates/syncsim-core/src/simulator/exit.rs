@@ -3,6 +3,7 @@
 use super::context::Context;
 use super::pending::{Cause, Effect};
 use super::process::Crash;
+use super::remote::link::forward_call;
 use super::world::World;
 use crate::engine::{EngineError, EngineResult};
 use crate::index::ProcessIndex;
@@ -23,6 +24,7 @@ impl Context<'_> {
     /// Returns whether the contract has `exits_on_storage_error`, and the process has met a storage
     /// error or an eviction since it started.
     pub fn may_exit_process(&self) -> bool {
+        forward_call!(self.may_exit_process());
         let world = &*self.world;
         let history = &world.processes[world.handler.process].storage_history;
         world.contract.exits_on_storage_error
@@ -32,6 +34,7 @@ impl Context<'_> {
     /// Ends the process as a process crash does: the handler's later calls have no effect. It is
     /// restarted after at least 1 s. Unless [`Context::may_exit_process`], this is an engine error.
     pub fn exit_process(&mut self) {
+        forward_call!(mut self.exit_process());
         if !self.may_exit_process() {
             return self.report_misuse(
                 "unexpected_exit",

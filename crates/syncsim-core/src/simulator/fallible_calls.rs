@@ -2,6 +2,7 @@
 
 use super::context::Context;
 use super::pending::SyncCompletion;
+use super::remote::link::forward_call;
 use super::storage::{EntryDurability, FileId, SyncScope};
 use super::storage_errors::StorageCall;
 use crate::engine::file_system::StorageResult;
@@ -10,6 +11,7 @@ use crate::engine::file_system::StorageResult;
 impl Context<'_> {
     /// Like [`Context::open_file`].
     pub fn try_open_file(&mut self, name: &str) -> StorageResult<FileId> {
+        forward_call!(mut self.try_open_file(name));
         let entry = self.get_disk().resolve_name(name);
         if let Some(file) = self.get_disk().find_entry(entry) {
             return Ok(file);
@@ -20,6 +22,7 @@ impl Context<'_> {
 
     /// Like [`Context::delete_file`].
     pub fn try_delete_file(&mut self, name: &str) -> StorageResult<()> {
+        forward_call!(mut self.try_delete_file(name));
         if let Some((entry, file)) = self.find_named_file(name) {
             self.check_storage_call(StorageCall::Change)?;
             self.remove_entry(entry, file, name, EntryDurability::AnySync);
@@ -36,6 +39,7 @@ impl Context<'_> {
     /// Like [`Context::write_file`].
     #[inline]
     pub fn try_write_file(&mut self, file: FileId, offset: u64, data: &[u8]) -> StorageResult<()> {
+        forward_call!(mut self.try_write_file(file, offset, data));
         let end = offset.saturating_add(data.len() as u64);
         if self.check_file(file, end) {
             self.check_storage_call(self.classify_write(file, end))?;
@@ -47,6 +51,7 @@ impl Context<'_> {
     /// Like [`Context::append_file`].
     #[inline]
     pub fn try_append_file(&mut self, file: FileId, data: &[u8]) -> StorageResult<()> {
+        forward_call!(mut self.try_append_file(file, data));
         let length = self.get_disk().read_file(file).len();
         self.try_write_file(file, length as u64, data)
     }
@@ -68,6 +73,7 @@ impl Context<'_> {
 
     /// Like [`Context::write_batch`]. A batch of deletions succeeds on a full disk.
     pub fn try_write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) -> StorageResult<()> {
+        forward_call!(mut self.try_write_batch(batch));
         self.check_storage_call(Self::classify_batch(batch))?;
         self.apply_batch(batch);
         Ok(())
@@ -76,6 +82,7 @@ impl Context<'_> {
     /// Like [`Context::sync_blocking`]. After an error, the unsynced writes in `scope` may have been
     /// undone.
     pub fn try_sync_blocking(&mut self, scope: SyncScope) -> StorageResult<()> {
+        forward_call!(mut self.try_sync_blocking(scope));
         if self.check_scope(scope) {
             self.check_blocking_sync(scope)?;
             self.emit_sync(scope, SyncCompletion::Blocking);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::context::Context;
 use super::pending::{StorageOperation, SyncCompletion};
+use super::remote::link::forward_call;
 use super::storage::{EntryDurability, FileId, OpenFile, OpenTarget, SyncScope};
 use super::storage_calls::MAX_FILE_BYTES;
 use super::storage_errors::StorageCall;
@@ -18,6 +19,7 @@ use crate::engine::file_system::{
 impl Context<'_> {
     /// Like `mkdir`.
     pub fn create_directory(&mut self, path: &str) -> StorageResult<()> {
+        forward_call!(mut self.create_directory(path));
         let entry = self.get_disk().check_directory_creation(path)?;
         self.check_storage_call(StorageCall::Allocation)?;
         let directory = self.get_disk_mut().create_directory(entry);
@@ -27,6 +29,7 @@ impl Context<'_> {
 
     /// Like `rmdir`.
     pub fn remove_directory(&mut self, path: &str) -> StorageResult<()> {
+        forward_call!(mut self.remove_directory(path));
         let (entry, directory) = self.get_disk().check_directory_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, directory, path, EntryDurability::DirectorySync);
@@ -35,6 +38,7 @@ impl Context<'_> {
 
     /// Like `unlink`. Open handles can still read and write the file.
     pub fn remove_file(&mut self, path: &str) -> StorageResult<()> {
+        forward_call!(mut self.remove_file(path));
         let (entry, file) = self.get_disk().check_file_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, file, path, EntryDurability::DirectorySync);
@@ -43,6 +47,7 @@ impl Context<'_> {
 
     /// Like `rename`: atomically replaces a file or an empty directory at `to`.
     pub fn rename_path(&mut self, from: &str, to: &str) -> StorageResult<()> {
+        forward_call!(mut self.rename_path(from, to));
         if let Some(rename) = self.get_disk().check_rename(from, to)? {
             self.check_storage_call(StorageCall::Change)?;
             self.rename_entry(rename, to, EntryDurability::DirectorySync);
@@ -52,6 +57,7 @@ impl Context<'_> {
 
     /// Like `readdir`, but ascending and without `.` and `..`.
     pub fn list_directory(&self, path: &str) -> StorageResult<Vec<String>> {
+        forward_call!(self.list_directory(path));
         let disk = self.read_disk();
         let entries = disk.get_entries(disk.find_path(path)?);
         let names = entries.ok_or(StorageError::NotADirectory)?.keys();
@@ -61,6 +67,7 @@ impl Context<'_> {
 
     /// Like `stat`.
     pub fn get_path_metadata(&self, path: &str) -> StorageResult<Metadata> {
+        forward_call!(self.get_path_metadata(path));
         let disk = self.read_disk();
         Ok(disk.get_metadata(disk.find_path(path)?))
     }
@@ -72,6 +79,7 @@ impl Context<'_> {
         access: Access,
         mode: OpenMode,
     ) -> StorageResult<FileHandle> {
+        forward_call!(mut self.open_path(path, access, mode));
         let file = match self.get_disk().check_open(path, access, mode)? {
             OpenTarget::Missing(entry) => {
                 self.check_storage_call(StorageCall::Allocation)?;
@@ -93,6 +101,7 @@ impl Context<'_> {
 impl Context<'_> {
     /// Opens a handle of a file that [`Context::open_file`] or [`Context::find_file`] returned.
     pub fn open_handle(&mut self, file: FileId, access: Access) -> StorageResult<FileHandle> {
+        forward_call!(mut self.open_handle(file, access));
         if !self.get_disk().is_linked_file(file) {
             return Err(StorageError::NotFound);
         }
@@ -102,6 +111,7 @@ impl Context<'_> {
 
     /// Like `close`. It releases the handle's locks, and syncs nothing.
     pub fn close_handle(&mut self, handle: FileHandle) -> StorageResult<()> {
+        forward_call!(mut self.close_handle(handle));
         if self.get_open_file(handle)?.has_lock() {
             self.report_released_lock();
         }
@@ -111,6 +121,7 @@ impl Context<'_> {
 
     /// Like `fstat`.
     pub fn get_handle_metadata(&self, handle: FileHandle) -> StorageResult<Metadata> {
+        forward_call!(self.get_handle_metadata(handle));
         let file = self.get_open_file(handle)?.file;
         Ok(self.read_disk().get_metadata(file))
     }
@@ -122,6 +133,7 @@ impl Context<'_> {
         offset: u64,
         max_length: usize,
     ) -> StorageResult<&[u8]> {
+        forward_call!(self.read_handle(handle, offset, max_length));
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Write {
             return Err(StorageError::BadHandle);
@@ -141,6 +153,7 @@ impl Context<'_> {
         offset: u64,
         data: &[u8],
     ) -> StorageResult<()> {
+        forward_call!(mut self.write_handle(handle, offset, data));
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Read {
             return Err(StorageError::BadHandle);
@@ -157,6 +170,7 @@ impl Context<'_> {
 
     /// Like `ftruncate`.
     pub fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()> {
+        forward_call!(mut self.set_handle_length(handle, length));
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Read {
             return Err(StorageError::InvalidArgument);
@@ -172,6 +186,7 @@ impl Context<'_> {
     /// `SyncCompleted` or `SyncFailed` follows: after the earlier syncs of this file, but possibly before
     /// those of others.
     pub fn start_handle_sync(&mut self, handle: FileHandle) -> StorageResult<SyncId> {
+        forward_call!(mut self.start_handle_sync(handle));
         let scope = self.get_sync_scope(handle)?;
         let sync_number = self.allocate_sync_number();
         self.emit_sync(scope, SyncCompletion::Unordered(sync_number));
@@ -180,6 +195,7 @@ impl Context<'_> {
 
     /// Like `fsync`: it blocks as [`Context::sync_blocking`] does.
     pub fn sync_handle_blocking(&mut self, handle: FileHandle) -> StorageResult<()> {
+        forward_call!(mut self.sync_handle_blocking(handle));
         let scope = self.get_sync_scope(handle)?;
         self.check_blocking_sync(scope)?;
         self.emit_sync(scope, SyncCompletion::Blocking);
@@ -194,6 +210,7 @@ impl Context<'_> {
         range: Range<u64>,
         mode: LockMode,
     ) -> StorageResult<()> {
+        forward_call!(mut self.try_lock_range(handle, range, mode));
         let owner = self.world.handler.process;
         (self.get_disk_mut()).set_lock(owner, handle, range, Some(mode))
     }
@@ -205,6 +222,7 @@ impl Context<'_> {
         range: Range<u64>,
         mode: LockMode,
     ) -> StorageResult<Option<(Range<u64>, LockMode)>> {
+        forward_call!(self.find_conflicting_lock(handle, range, mode));
         let file = self.get_open_file(handle)?.file;
         let lock = (self.get_disk()).find_conflicting_lock(handle, file, &range, mode);
         Ok(lock.cloned())
@@ -212,6 +230,7 @@ impl Context<'_> {
 
     /// Releases the parts of the handle's locks that are within `range`.
     pub fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()> {
+        forward_call!(mut self.unlock_range(handle, range));
         let owner = self.world.handler.process;
         self.get_disk_mut().set_lock(owner, handle, range, None)?;
         self.report_released_lock();

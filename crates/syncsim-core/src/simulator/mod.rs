@@ -39,6 +39,8 @@ mod queue;
 mod read_consistency;
 mod reads;
 mod recovery;
+#[doc(hidden)]
+pub mod remote;
 mod scheduler;
 mod settlement;
 mod simulation;

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use super::context::Context;
 use super::pending::{Cause, DeviceInput, SyncCompletion};
 use super::process::RunningSync;
+use super::remote::link::forward_call;
 use super::storage::SyncScope;
 use super::storage_errors::{FailedCall, StorageCall};
 use super::world::World;
@@ -20,6 +21,7 @@ impl Context<'_> {
     /// read from its own copy of the storage.
     #[inline]
     pub fn check_storage_read(&self) -> StorageResult<()> {
+        forward_call!(self.check_storage_read());
         let Some(call) = self
             .get_device()
             .storage_errors

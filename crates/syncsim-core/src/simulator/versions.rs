@@ -6,6 +6,7 @@
 use super::context::Context;
 use super::pending::Cause;
 use super::process::Crash;
+use super::remote::link::forward_call;
 use super::world::World;
 use crate::contract::{FaultKind, PreviousVersion, UpgradeOrder};
 use crate::id::NodeId;
@@ -27,6 +28,7 @@ impl Context<'_> {
     /// Returns 0 if the running process is the engine under test, 1 if it is the first of the
     /// contract's `previous_versions`, and so on. It changes only between two starts.
     pub fn get_version_age(&self) -> u32 {
+        forward_call!(self.get_version_age());
         let process = self.world.handler.process;
         match self.world.find_previous_version(process) {
             Some(version) if !version.is_separate_build => self.get_device().version.age,

@@ -160,7 +160,8 @@ impl Progress {
         }
     }
 
-    fn get_frame(&self) -> Option<HandlerFrame> {
+    /// Returns the running or latest handler.
+    pub fn get_frame(&self) -> Option<HandlerFrame> {
         let node_and_handler = self.load(NODE_AND_HANDLER);
         Some(HandlerFrame {
             event_index: self.load(EVENT_COUNT).checked_sub(1)?,

@@ -10,7 +10,7 @@ use crate::ExecutorError::{self, InvalidInput};
 use crate::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
 
 pub const MANIFEST_NAME: &str = "syncsim.toml";
-const MANIFEST_VERSION: u32 = 1;
+pub const MANIFEST_VERSION: u32 = 1;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

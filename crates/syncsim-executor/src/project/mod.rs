@@ -2,6 +2,7 @@
 
 mod cargo;
 mod command;
+mod services;
 mod typescript;
 
 use std::path::Path;
@@ -24,8 +25,27 @@ pub fn build_project(
     target: BuildTarget,
     cargo_options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
+    if !services::has_services(directory) {
+        return build_engine_project(directory, target, cargo_options);
+    }
+    services::build_service_project(directory, |directory| {
+        let options = match directory.join("Cargo.toml").is_file() {
+            true => cargo_options,
+            false => &CargoOptions::default(),
+        };
+        build_engine_project(directory, target, options)
+    })
+}
+
+/// Like [`build_project`], but ignores a manifest that names other projects.
+fn build_engine_project(
+    directory: &Path,
+    target: BuildTarget,
+    cargo_options: &CargoOptions,
+) -> Result<Build, ExecutorError> {
     let has_file = |name: &str| directory.join(name).is_file();
-    let build_child_project = if has_file(command::MANIFEST_NAME) {
+    let has_manifest = has_file(command::MANIFEST_NAME) && !services::has_services(directory);
+    let build_child_project = if has_manifest {
         command::build_command_project
     } else if has_file("Cargo.toml") {
         return cargo::build_cargo_project(directory, target, cargo_options);

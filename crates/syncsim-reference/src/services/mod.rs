@@ -29,7 +29,7 @@ pub(crate) fn list_services() -> Vec<Service> {
 
 /// Connects a client to a random API instance, as a load balancer would, or else to the database.
 pub(crate) fn connect_to_backend(context: &mut Context<'_>) -> ConnectionId {
-    if context.list_services().len() < 2 {
+    if context.list_service_names().nth(1).is_none() {
         return context.connect(NodeId::Backend);
     }
     let index = context.generate_random_u64() as usize % API_INSTANCE_NAMES.len();

@@ -10,6 +10,7 @@ use syncsim_runner::hang::SAMPLE_END;
 use syncsim_runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
+use super::guest_pipes::report_guest_termination;
 use super::role::is_task;
 use super::shared::is_stack_requested;
 use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};
@@ -69,9 +70,20 @@ pub fn terminate_task(mut get_cause: impl FnMut() -> TerminationCause) -> ! {
             get_shared_state().set_cause(&cause);
             role::stop_if_debugging(&cause);
             record_backtrace();
+            report_guest_termination(&cause, || get_shared_state().get_backtrace());
         });
     }
     // SAFETY: `_exit` has no precondition. It skips the engine's exit handlers and destructors.
+    unsafe { libc::_exit(0) }
+}
+
+/// Ends the running task for a cause in another process, whose backtrace is `addresses`.
+pub fn terminate_task_with_backtrace(cause: TerminationCause, addresses: &[u64]) -> ! {
+    let shared = get_shared_state();
+    (addresses.iter()).for_each(|&address| shared.push_backtrace_address(address));
+    shared.set_cause(&cause);
+    role::stop_if_debugging(&cause);
+    // SAFETY: `_exit` has no precondition.
     unsafe { libc::_exit(0) }
 }
 

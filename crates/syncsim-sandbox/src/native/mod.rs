@@ -3,6 +3,8 @@
 mod allocator;
 mod crash;
 mod debugger;
+mod guest;
+mod guest_pipes;
 mod interception;
 #[cfg(target_os = "linux")]
 #[path = "linux/mod.rs"]
@@ -24,8 +26,9 @@ mod task;
 use std::process::exit;
 
 pub use self::allocator::{Allocator, run_on_observer_heap};
-pub use self::crash::terminate_task;
+pub use self::crash::{terminate_task, terminate_task_with_backtrace};
 pub use self::debugger::DEBUG_ARGUMENT;
+pub use self::guest_pipes::{GuestPipes, find_guest_pipes};
 pub use self::platform::advise_huge_pages;
 #[doc(hidden)]
 pub use self::platform::overrides;
@@ -55,6 +58,13 @@ pub fn run_main(definition: RunnerDefinition) {
             server::serve_requests(definition)
         }
         [mode] if mode == SERVE_UNCONTAINED_ARGUMENT => server::serve_requests(definition),
+        [mode]
+            if mode == syncsim_runner::guest::GUEST_ARGUMENT && !definition.has_child_process =>
+        {
+            platform::disable_address_randomization();
+            platform::move_thread_locals();
+            guest::run_guest(definition)
+        }
         [mode, path] if mode == DEBUG_ARGUMENT => {
             platform::move_thread_locals();
             debugger::run_task_file(definition, path.as_ref())

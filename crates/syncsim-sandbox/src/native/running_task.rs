@@ -118,12 +118,10 @@ impl RunningTask {
         self.pipe.as_ref().map_or(-1, AsRawFd::as_raw_fd)
     }
 
-    /// Returns the CPU time of this task and its child process.
+    /// Returns the CPU time of this task and its child processes.
     fn read_cpu_micros(&self) -> u64 {
-        let child_id = get_shared_state().child_process_id.load(Relaxed);
-        let total_micros: u64 = [self.process_id, child_id]
-            .into_iter()
-            .filter(|&id| id != 0)
+        let total_micros: u64 = (get_shared_state().list_child_processes())
+            .chain([self.process_id])
             .filter_map(platform::read_cpu_micros)
             .sum();
         let guest_micros = get_shared_state().guest_cpu_micros.load(Relaxed);

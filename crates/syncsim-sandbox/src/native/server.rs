@@ -66,7 +66,7 @@ pub fn read_message(reader: &mut impl Read, message: &mut Vec<u8>) -> io::Result
 }
 
 /// Moves the socket away from stdin, where an engine could read from it.
-fn take_socket() -> io::Result<File> {
+pub fn take_socket() -> io::Result<File> {
     let socket = io::stdin().as_fd().try_clone_to_owned()?;
     let null_device = File::open("/dev/null")?;
     // SAFETY: stdin is not owned by any Rust value.

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU64, AtomicUsize};
 
 use syncsim_core::trace::progress::Progress;
+use syncsim_runner::composition::MAX_PART_COUNT;
 use syncsim_runner::protocol::{TaskMessage, append_message, decode_value, encode_value};
 use syncsim_runner::termination::TerminationCause;
 
@@ -26,8 +27,8 @@ const BACKTRACE_CAPACITY: usize = SAMPLE_COUNT * (MAX_BACKTRACE_LENGTH + 1);
 #[repr(C)]
 pub struct SharedState {
     pub progress: Progress,
-    /// The process that the task spawned, or 0.
-    pub child_process_id: AtomicI32,
+    /// The processes that the task spawned, followed by zeros.
+    child_process_ids: [AtomicI32; MAX_PART_COUNT],
     /// The CPU time of the task's forks in the process host, or 0 if it has none.
     pub guest_cpu_micros: AtomicU64,
     /// The size of the engine's heaps, which only a reused process reports.
@@ -86,7 +87,7 @@ fn load_bytes(source: &[AtomicU8]) -> Vec<u8> {
 impl SharedState {
     pub fn reset(&self) {
         self.progress.reset();
-        self.child_process_id.store(0, Relaxed);
+        (self.child_process_ids.iter()).for_each(|id| id.store(0, Relaxed));
         self.guest_cpu_micros.store(0, Relaxed);
         self.is_stack_requested.store(false, Relaxed);
         for length in [
@@ -99,9 +100,19 @@ impl SharedState {
         }
     }
 
+    pub fn list_child_processes(&self) -> impl Iterator<Item = libc::pid_t> {
+        let ids = self.child_process_ids.iter().map(|id| id.load(Relaxed));
+        ids.take_while(|&id| id != 0)
+    }
+
+    /// A task spawns at most one process for each part of its build.
+    pub fn add_child_process(&self, process_id: libc::pid_t) {
+        self.child_process_ids[self.list_child_processes().count()].store(process_id, Relaxed);
+    }
+
     /// Returns true if the engine runs in other processes than the task's.
     pub fn has_children(&self) -> bool {
-        self.child_process_id.load(Relaxed) != 0 || self.guest_cpu_micros.load(Relaxed) != 0
+        self.list_child_processes().next().is_some() || self.guest_cpu_micros.load(Relaxed) != 0
     }
 
     fn append_output(&self, mut bytes: &[u8], pipe: Option<&File>) -> io::Result<()> {

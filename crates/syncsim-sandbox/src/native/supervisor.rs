@@ -6,6 +6,7 @@ use std::mem;
 use std::os::fd::{OwnedFd, RawFd};
 
 use syncsim_runner::ContainmentLevel;
+use syncsim_runner::guest::split_guest_address;
 use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::termination::{Termination, TerminationCause};
 
@@ -98,12 +99,14 @@ impl Supervisor {
     ) -> Termination {
         let server_micros = platform::read_cpu_micros(self.process_id).unwrap_or(0);
         let charged_micros = mem::replace(&mut self.charged_cpu_micros, server_micros);
+        let backtrace = get_shared_state().get_backtrace();
+        let is_in_guest = (backtrace.first()).is_some_and(|&it| split_guest_address(it).is_some());
         // At the level `sdk`, this process runs none of the engine's code.
-        let is_in_harness =
-            self.level == ContainmentLevel::Sdk || get_shared_state().progress.is_in_model();
+        let is_in_harness = self.level == ContainmentLevel::Sdk && !is_in_guest
+            || get_shared_state().progress.is_in_model();
         Termination {
             cause: cause.attribute_crash(is_in_harness),
-            backtrace: get_shared_state().get_backtrace(),
+            backtrace,
             progress: get_shared_state().progress.take_snapshot(),
             cpu_micros: usage.cpu_micros + server_micros.saturating_sub(charged_micros),
             peak_memory_bytes: usage.peak_memory_bytes,

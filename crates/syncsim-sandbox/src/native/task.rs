@@ -55,15 +55,17 @@ pub fn run_on_engine_stack(stack: &Range<usize>, body: &dyn Fn()) {
 fn prepare_memory(is_contained: bool, settings: &TaskSettings) -> io::Result<Range<usize>> {
     let limit_bytes = settings.limits.memory_limit_bytes;
     // A contained task reserves the limit for each of its two heaps and enforces it by itself.
-    let data_bytes = limit_bytes
-        .saturating_mul(if is_contained { 2 } else { 1 })
-        .saturating_add(DATA_LIMIT_MARGIN_BYTES);
-    let data_limit = libc::rlimit {
-        rlim_cur: data_bytes,
-        rlim_max: data_bytes,
-    };
-    // SAFETY: the argument is a valid `rlimit`. The call fails only if the limit is already lower.
-    unsafe { libc::setrlimit(libc::RLIMIT_DATA, &data_limit) };
+    let compute_data_bytes =
+        |factor| (limit_bytes.saturating_mul(factor)).saturating_add(DATA_LIMIT_MARGIN_BYTES);
+    // SAFETY: both calls get a valid `rlimit`. The second fails only if the limit is already lower.
+    unsafe {
+        let mut data_limit: libc::rlimit = std::mem::zeroed();
+        libc::getrlimit(libc::RLIMIT_DATA, &mut data_limit);
+        data_limit.rlim_cur = compute_data_bytes(if is_contained { 2 } else { 1 });
+        // An uncontained task may spawn a guest, which is contained.
+        data_limit.rlim_max = data_limit.rlim_max.min(compute_data_bytes(2));
+        libc::setrlimit(libc::RLIMIT_DATA, &data_limit);
+    }
     if is_contained {
         allocator::map_engine_memory(limit_bytes, settings.hash_seed)
     } else {
@@ -71,7 +73,7 @@ fn prepare_memory(is_contained: bool, settings: &TaskSettings) -> io::Result<Ran
     }
 }
 
-/// Spawns the one child process of a task at the containment level `sdk`.
+/// Spawns a child process of a task at the containment level `sdk`.
 ///
 /// The child ends with the task, and its CPU time counts towards the task's.
 pub fn spawn_child_process(command: &mut Command) -> io::Result<Child> {
@@ -79,9 +81,7 @@ pub fn spawn_child_process(command: &mut Command) -> io::Result<Child> {
     // SAFETY: the closure only makes system calls, which is safe between `fork` and `exec`.
     unsafe { command.pre_exec(move || platform::exit_with_parent(parent_id)) };
     let child = command.spawn()?;
-    get_shared_state()
-        .child_process_id
-        .store(child.id() as libc::pid_t, Relaxed);
+    get_shared_state().add_child_process(child.id() as libc::pid_t);
     Ok(child)
 }
 

@@ -1,5 +1,7 @@
 //! The `main` function of a runner: an executable that holds the simulator and one engine.
 
+#[cfg(unix)]
+mod guest;
 mod observer;
 
 use std::collections::BTreeMap;
@@ -10,6 +12,7 @@ use syncsim_core::model::Model;
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
 use syncsim_core::simulator::execute_plan_without_cleanup;
+use syncsim_runner::guest::GuestSetup;
 use syncsim_runner::protocol::{EngineConfiguration, TaskMessage, TaskSettings, decode_value};
 pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
 pub use syncsim_runner::source_path::SourceFrame;
@@ -93,9 +96,31 @@ impl Task {
         self.settings.locates_hang
     }
 
+    /// Returns the first message to a guest that takes part in this task.
+    #[doc(hidden)]
+    pub fn create_guest_setup(&self, configuration: EngineConfiguration) -> GuestSetup {
+        GuestSetup {
+            configuration,
+            memory_limit_bytes: self.get_memory_limit_bytes(),
+            hash_seed: self.settings.hash_seed,
+            random_key: self.derive_hash_key().map_or(0, |key| key.0),
+            records_logs: self.settings.streams_trace,
+        }
+    }
+
+    /// Returns the source of the keys of `HashMap`, if the task has a plan.
+    fn derive_hash_key(&self) -> Option<RandomKey> {
+        let key = RandomKey::from_seed(self.plan.as_ref()?.seed);
+        Some(key.derive(self.settings.hash_seed.into()))
+    }
+
     /// Runs the task on `engine`. The engine's nodes are not dropped, as the process is reset or exits next.
     pub fn run<E: Engine>(self, engine: &E, engine_name: &str) -> Result<TaskOutput, RunnerError> {
         let Some(plan) = self.plan else {
+            #[cfg(unix)]
+            if let Some(pipes) = syncsim_sandbox::find_guest_pipes() {
+                guest::serve_requests(pipes, engine, engine_name, self.settings.streams_trace);
+            }
             engine.get_contract().check_deployment().map_err(|error| {
                 RunnerError::InvalidInput(format!(
                     "the contract of {engine_name} is invalid: {error}"
@@ -127,12 +152,16 @@ impl Task {
 #[doc(hidden)]
 pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction) {
     let output = decode_task(bytes).and_then(|task| {
-        if let Some(plan) = &task.plan {
-            seed_hash_maps(RandomKey::from_seed(plan.seed).derive(task.settings.hash_seed.into()));
+        if let (Some(plan), Some(key)) = (&task.plan, task.derive_hash_key()) {
+            seed_hash_maps(key);
             get_progress().begin_plan(plan.seed, plan.clients.len() as u32);
         }
         function(task)
     });
+    #[cfg(unix)]
+    if let (Some(pipes), Err(error)) = (syncsim_sandbox::find_guest_pipes(), &output) {
+        guest::report_setup_error(pipes, error.clone());
+    }
     write_message(&TaskMessage::Finished(output));
 }
 

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use super::context::Context;
 use super::pending::{Cause, DeviceInput, Input, OperationEvent};
+use super::remote::link::forward_call;
 use super::world::World;
 use crate::id::NotebookId;
 use crate::index::ProcessIndex;
@@ -106,6 +107,7 @@ impl Context<'_> {
     /// the same call, or by `read_notebook`. A wait of 60 s is the harness error `unsupported`, whose
     /// message has `description`.
     pub fn defer_operation(&mut self, description: &str) {
+        forward_call!(mut self.defer_operation(description));
         let world = &mut *self.world;
         if !world.handler.is_read && !world.handler.is_edit {
             return self.report_misuse(
@@ -124,6 +126,7 @@ impl Context<'_> {
 
     /// Declares that the deferred edit is visible, or that the deferred read can be answered.
     pub fn complete_operation(&mut self) {
+        forward_call!(mut self.complete_operation());
         let world = &mut *self.world;
         let process = world.handler.process;
         match world.processes[process].operation.as_deref_mut() {

@@ -29,7 +29,7 @@ use crate::random::RandomKey;
 pub struct FileId(pub u32);
 
 /// What a sync makes durable, besides all earlier creations, renames and deletions of named files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncScope {
     /// Every file and the key-value store.
     All,

@@ -1,0 +1,151 @@
+//! Combines builds into one that has several services or versions.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::contract::MAX_PREVIOUS_VERSION_COUNT;
+use syncsim_runner::composition::{
+    COMPOSITION_KEY, Composition, MAX_PART_COUNT, PREVIOUS_PREFIX, Part, VersionParts,
+    get_guest_path, get_part_directory,
+};
+
+use crate::ExecutorError::{self, InvalidInput};
+use crate::{Build, BuildContent, read_bundled_runner};
+
+/// Every part has this file, so that its directory exists.
+const MARKER_FILE_NAME: &str = ".syncsim-part";
+
+#[derive(Default)]
+struct Composer {
+    composition: Composition,
+    content: BuildContent,
+}
+
+/// Returns the composition of `build`, or `None` if it has one engine.
+pub(crate) fn find_composition(build: &Build) -> Option<Composition> {
+    let composition = Composition::from_metadata(build.get_metadata())?.ok();
+    composition.filter(Composition::is_consistent)
+}
+
+/// Returns the build in which devices are upgraded from `previous` to `newest`.
+pub fn combine_versions(newest: &Build, previous: &Build) -> Result<Build, ExecutorError> {
+    let mut composer = Composer::default();
+    composer.add_versions(newest)?;
+    composer.add_versions(previous)?;
+    composer.finish()
+}
+
+/// Returns the build whose clients run `client`, and whose backend is the named `services`. Each is
+/// an index into `builds`, all of which have one engine.
+pub(crate) fn combine_services(
+    builds: &[Build],
+    version: VersionParts,
+) -> Result<Build, ExecutorError> {
+    let mut composer = Composer::default();
+    for (index, build) in builds.iter().enumerate() {
+        composer.add_part(build)?;
+        let service = version.services.iter().find(|service| service.1 == index);
+        let service = service.filter(|_| index != version.client);
+        composer.add_options(
+            build,
+            &service.map_or(String::new(), |it| format!("{}:", it.0)),
+        );
+    }
+    composer.composition.versions.push(version);
+    composer.finish()
+}
+
+impl Composer {
+    /// Adds the versions of `build` as older ones.
+    fn add_versions(&mut self, build: &Build) -> Result<(), ExecutorError> {
+        self.add_options(
+            build,
+            &PREVIOUS_PREFIX.repeat(self.composition.versions.len()),
+        );
+        let offset = self.composition.parts.len();
+        let Some(composition) = find_composition(build) else {
+            self.composition.versions.push(VersionParts {
+                client: offset,
+                services: Vec::new(),
+            });
+            return self.add_part(build);
+        };
+        for (index, part) in composition.parts.into_iter().enumerate() {
+            let directory = get_part_directory(index) + "/";
+            let files = build.list_files();
+            let files =
+                files.filter_map(|(path, bytes)| Some((path.strip_prefix(&directory)?, bytes)));
+            self.insert_part(
+                part.metadata,
+                build.find_file(&get_guest_path(index)),
+                files,
+            );
+        }
+        for mut version in composition.versions {
+            version.client += offset;
+            version.services.iter_mut().for_each(|it| it.1 += offset);
+            self.composition.versions.push(version);
+        }
+        Ok(())
+    }
+
+    fn add_options(&mut self, build: &Build, prefix: &str) {
+        let options = build.get_options().iter();
+        let options = options.map(|(key, value)| (format!("{prefix}{key}"), value.clone()));
+        self.content.options.extend(options);
+    }
+
+    fn add_part(&mut self, build: &Build) -> Result<(), ExecutorError> {
+        if build.is_wasm() {
+            return Err(InvalidInput(
+                "a wasm build cannot run beside another build; use `--target native`".into(),
+            ));
+        }
+        // The runners of the other hosts hold no engine, so only this release's is needed.
+        let is_linked = build.get_metadata().is_empty();
+        if is_linked {
+            build.get_runner_file().check_compatibility()?;
+        }
+        let guest = is_linked.then(|| build.get_runner());
+        self.insert_part(build.get_metadata().clone(), guest, build.list_files());
+        Ok(())
+    }
+
+    fn insert_part<'a>(
+        &mut self,
+        metadata: BTreeMap<String, String>,
+        guest: Option<&[u8]>,
+        files: impl Iterator<Item = (&'a str, &'a [u8])>,
+    ) {
+        let index = self.composition.parts.len();
+        let directory = get_part_directory(index);
+        let files = files.chain([(MARKER_FILE_NAME, &[][..])]);
+        let files = files.map(|(path, bytes)| (format!("{directory}/{path}"), bytes.to_vec()));
+        self.content.files.extend(files);
+        (self.content.files).extend(guest.map(|bytes| (get_guest_path(index), bytes.to_vec())));
+        self.composition.parts.push(Part {
+            metadata,
+            is_linked: guest.is_some(),
+        });
+    }
+
+    fn finish(mut self) -> Result<Build, ExecutorError> {
+        for (noun, count, limit) in [
+            ("engines", self.composition.parts.len(), MAX_PART_COUNT),
+            (
+                "versions",
+                self.composition.versions.len(),
+                MAX_PREVIOUS_VERSION_COUNT + 1,
+            ),
+        ] {
+            if count > limit {
+                return Err(InvalidInput(format!(
+                    "the build would have {count} {noun}; the limit is {limit}"
+                )));
+            }
+        }
+        let composition = serde_json::json!(self.composition).to_string();
+        self.content.metadata = [(COMPOSITION_KEY.into(), composition)].into();
+        self.content.runner = read_bundled_runner("syncsim-stdio-runner")?;
+        Build::new(self.content)
+    }
+}

@@ -1,0 +1,183 @@
+//! Builds a project whose `syncsim.toml` names the projects of its client and its services.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use syncsim_core::contract::{DeploymentError, Service};
+use syncsim_runner::composition::VersionParts;
+use toml::Spanned;
+
+use super::command::{MANIFEST_NAME, MANIFEST_VERSION};
+use crate::Build;
+use crate::ExecutorError::{self, InvalidInput};
+use crate::composition::{combine_services, find_composition};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    version: Spanned<u32>,
+    client: Spanned<PathBuf>,
+    services: Spanned<Vec<ServiceEntry>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServiceEntry {
+    name: Spanned<String>,
+    project: Spanned<PathBuf>,
+}
+
+/// Why a manifest cannot be used.
+#[derive(Debug, thiserror::Error)]
+enum Problem {
+    #[error("{}", .0.message())]
+    Malformed(toml::de::Error),
+    #[error("version is {0}, expected {MANIFEST_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("services is empty, expected at least one `[[services]]` table")]
+    NoService,
+    #[error(transparent)]
+    Name(DeploymentError),
+    #[error("{0:?} does not exist, expected a project directory or a file from `syncsim build`")]
+    MissingProject(PathBuf),
+    #[error("{0:?} has services or versions of its own, expected one engine")]
+    NestedProject(PathBuf),
+}
+
+/// Returns whether the manifest in `directory` names other projects.
+pub fn has_services(directory: &Path) -> bool {
+    let text = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap_or_default();
+    text.parse::<toml::Table>().is_ok_and(|table| {
+        table.contains_key("services") || table.get("client").is_some_and(toml::Value::is_str)
+    })
+}
+
+/// `build_part` builds the project in a directory.
+pub fn build_service_project(
+    directory: &Path,
+    build_part: impl Fn(&Path) -> Result<Build, ExecutorError>,
+) -> Result<Build, ExecutorError> {
+    let manifest_path = directory.join(MANIFEST_NAME);
+    let text = std::fs::read_to_string(&manifest_path)
+        .map_err(|error| InvalidInput(format!("{}: {error}", manifest_path.display())))?;
+    let report = |(span, problem): (Range<usize>, Problem)| {
+        let line_number = text[..span.start].matches('\n').count() + 1;
+        InvalidInput(format!(
+            "{}: line {line_number}: {problem}",
+            manifest_path.display()
+        ))
+    };
+    let manifest = parse_manifest(&text).map_err(report)?;
+    let services = manifest.services.get_ref();
+    let projects = [&manifest.client].into_iter();
+    let mut parts: Vec<(PathBuf, &Spanned<PathBuf>)> = Vec::new();
+    let mut indexes = Vec::new();
+    for project in projects.chain(services.iter().map(|service| &service.project)) {
+        let path =
+            resolve_project(directory, project).map_err(|it| report((project.span(), it)))?;
+        let index = parts.iter().position(|part| part.0 == path);
+        indexes.push(index.unwrap_or(parts.len()));
+        parts.extend(index.is_none().then_some((path, project)));
+    }
+    let load_part = |(path, project): &(PathBuf, &Spanned<PathBuf>)| {
+        let build = if path.is_dir() {
+            build_part(path)?
+        } else {
+            Build::open(path)?
+        };
+        let problem = Problem::NestedProject(project.get_ref().clone());
+        match find_composition(&build) {
+            Some(_) => Err(report((project.span(), problem))),
+            None => Ok(build),
+        }
+    };
+    let builds = parts.iter().map(load_part).collect::<Result<Vec<_>, _>>()?;
+    let names = services.iter().map(|entry| entry.name.get_ref().clone());
+    let version = VersionParts {
+        client: indexes.remove(0),
+        services: names.zip(indexes).collect(),
+    };
+    combine_services(&builds, version)
+}
+
+fn parse_manifest(text: &str) -> Result<Manifest, (Range<usize>, Problem)> {
+    let manifest: Manifest = toml::from_str(text)
+        .map_err(|error| (error.span().unwrap_or(0..0), Problem::Malformed(error)))?;
+    let version = *manifest.version.get_ref();
+    let entries = manifest.services.get_ref();
+    if version != MANIFEST_VERSION {
+        return Err((
+            manifest.version.span(),
+            Problem::UnsupportedVersion(version),
+        ));
+    } else if entries.is_empty() {
+        return Err((manifest.services.span(), Problem::NoService));
+    }
+    let services = entries.iter().map(|it| Service::new(it.name.get_ref()));
+    Service::check_names(&Vec::from_iter(services)).map_err(|error| {
+        let index = match error {
+            DeploymentError::ServiceName(index, _) | DeploymentError::RepeatedService(index, _) => {
+                index
+            }
+            _ => entries.len() - 1,
+        };
+        (entries[index].name.span(), Problem::Name(error))
+    })?;
+    Ok(manifest)
+}
+
+/// Returns the canonical path of `project`.
+fn resolve_project(directory: &Path, project: &Spanned<PathBuf>) -> Result<PathBuf, Problem> {
+    let project = project.get_ref();
+    let path = directory.join(project).canonicalize();
+    let path = path.map_err(|_| Problem::MissingProject(project.clone()))?;
+    // The manifest's own directory may hold a Cargo or npm project too.
+    let is_own_directory = directory.canonicalize().is_ok_and(|it| it == path);
+    if !is_own_directory && has_services(&path) {
+        return Err(Problem::NestedProject(project.clone()));
+    }
+    Ok(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_manifests_name_the_line_and_the_value() {
+        let directory = tempfile::tempdir().unwrap();
+        let header = "version = 1\nclient = '.'\n[[services]]\nname = 'api'\nproject = '.'\n";
+        for (rest, expected) in [
+            ("host = 'wasm'", "line 6: unknown field `host`"),
+            (
+                "[[services]]\nname = 7\nproject = '.'",
+                "line 7: invalid type: integer `7`",
+            ),
+            (
+                "[[services]]\nname = 'api'\nproject = '.'",
+                "line 7: `services[1]` repeats the name \"api\"",
+            ),
+            (
+                "[[services]]\nname = 'My DB'\nproject = '.'",
+                "line 7: `services[1]` has the name \"My DB\"",
+            ),
+            (
+                "[[services]]\nname = 'db'\nproject = 'absent'",
+                "line 8: \"absent\" does not exist",
+            ),
+        ] {
+            std::fs::write(
+                directory.path().join(MANIFEST_NAME),
+                [header, rest].concat(),
+            )
+            .unwrap();
+            assert!(has_services(directory.path()));
+            let result = build_service_project(directory.path(), |_| panic!("nothing is built"));
+            let Err(InvalidInput(message)) = result else {
+                panic!("{rest} was accepted");
+            };
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

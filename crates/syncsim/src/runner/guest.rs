@@ -1,0 +1,209 @@
+//! Runs the engine's handlers on request of another runner, which simulates.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::fs::File;
+use std::io::{BufReader, BufWriter, Read, Write};
+
+use serde::Serialize;
+use syncsim_core::model::Model;
+use syncsim_core::simulator::remote::{CallChannel, RemoteWorld, TimerNames};
+use syncsim_runner::guest::{GuestDescription, GuestHandler, GuestMessage, GuestRequest};
+use syncsim_runner::protocol::{LENGTH_PREFIX_BYTES, RunnerError, append_message, decode_value};
+use syncsim_runner::termination::TerminationCause;
+use syncsim_sandbox::{GuestPipes, get_progress, run_on_observer_heap, terminate_task};
+
+use crate::{Client, Context, Engine, EngineError, EngineResult, Event, Node};
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Its buffers never grow, so the engine gets the same addresses with and without a trace.
+struct Channel {
+    input: RefCell<BufReader<&'static File>>,
+    output: RefCell<BufWriter<&'static File>>,
+    records_logs: bool,
+}
+
+fn abandon_after_error(error: impl fmt::Display) -> ! {
+    terminate_task(|| TerminationCause::Killed(format!("a guest lost its simulator: {error}")))
+}
+
+fn write_guest_message(mut output: impl Write, message: &GuestMessage<'_>) {
+    let mut bytes = Vec::new();
+    append_message(&mut bytes, message);
+    (output.write_all(&bytes)).unwrap_or_else(|error| abandon_after_error(error));
+}
+
+impl Channel {
+    fn send_message(&self, message: &GuestMessage<'_>) {
+        write_guest_message(&mut *self.output.borrow_mut(), message);
+    }
+}
+
+impl CallChannel for Channel {
+    fn send_call(&self, name: &str, arguments: &[u8]) {
+        self.send_message(&GuestMessage::Call { name, arguments });
+    }
+
+    fn receive_result(&self) -> Vec<u8> {
+        let mut input = self.input.borrow_mut();
+        let mut prefix = [0; LENGTH_PREFIX_BYTES];
+        let result = (self.output.borrow_mut().flush())
+            .and_then(|()| input.read_exact(&mut prefix))
+            .and_then(|()| {
+                let mut bytes = vec![0; u32::from_le_bytes(prefix) as usize];
+                input.read_exact(&mut bytes).map(|()| bytes)
+            });
+        result.unwrap_or_else(|error| abandon_after_error(error))
+    }
+
+    fn send_log(&self, message: fmt::Arguments<'_>) {
+        if self.records_logs {
+            run_on_observer_heap(&mut || {
+                let message = get_progress().preserve_counters(|| message.to_string());
+                self.send_call("log", message.as_bytes());
+            });
+        }
+    }
+}
+
+enum Instance<E: Engine> {
+    Client(E::Client),
+    Backend(E::Backend),
+}
+
+struct Guest<'a, E: Engine> {
+    engine: &'a E,
+    instances: BTreeMap<u32, Instance<E>>,
+    timer_names: TimerNames,
+}
+
+/// Answers the setup with `error`.
+pub(super) fn report_setup_error(pipes: &GuestPipes, error: RunnerError) {
+    write_guest_message(&pipes.output, &GuestMessage::Configured(Err(error)));
+}
+
+/// Describes `engine`, and answers requests until the process is killed.
+#[cold]
+#[inline(never)]
+pub(super) fn serve_requests<E: Engine>(
+    pipes: &'static GuestPipes,
+    engine: &E,
+    engine_name: &str,
+    records_logs: bool,
+) -> ! {
+    let channel: &Channel = Box::leak(Box::new(Channel {
+        input: BufReader::with_capacity(BUFFER_BYTES, &pipes.input).into(),
+        output: BufWriter::with_capacity(BUFFER_BYTES, &pipes.output).into(),
+        records_logs,
+    }));
+    let description = GuestDescription {
+        engine_name: engine_name.into(),
+        model_name: E::Model::NAME.into(),
+        contract: engine.get_contract(),
+    };
+    let description = serde_json::json!(description).to_string();
+    channel.send_message(&GuestMessage::Configured(Ok(description)));
+    let mut world = RemoteWorld::new(channel);
+    let mut guest = Guest {
+        engine,
+        instances: BTreeMap::new(),
+        timer_names: TimerNames::default(),
+    };
+    loop {
+        let bytes = channel.receive_result();
+        let request: GuestRequest<'_> =
+            decode_value(&bytes).unwrap_or_else(|error| abandon_after_error(error));
+        if let Some(frame) = &request.frame {
+            get_progress().set_frame(frame);
+        }
+        if matches!(request.handler, GuestHandler::Stop) {
+            world.remove_instance(request.instance);
+        }
+        let context = &mut world.enter_handler(request.instance);
+        let result = guest.run_handler(context, request.instance, request.handler);
+        channel.send_message(&GuestMessage::Returned(result));
+    }
+}
+
+fn encode_json(value: impl Serialize) -> EngineResult<String> {
+    Ok(serde_json::to_string(&value)?)
+}
+
+impl<E: Engine> Guest<'_, E> {
+    /// Returns the JSON of a read's result, and otherwise nothing.
+    fn run_handler(
+        &mut self,
+        context: &mut Context<'_>,
+        instance: u32,
+        handler: GuestHandler<'_>,
+    ) -> EngineResult<String> {
+        match handler {
+            GuestHandler::StartClient(config) => {
+                let client = (self.engine).start_client(context, &serde_json::from_str(config)?)?;
+                self.instances.insert(instance, Instance::Client(client));
+            }
+            GuestHandler::StartBackend(config) => {
+                let backend =
+                    (self.engine).start_backend(context, &serde_json::from_str(config)?)?;
+                self.instances.insert(instance, Instance::Backend(backend));
+            }
+            GuestHandler::Stop => drop(self.instances.remove(&instance)),
+            GuestHandler::Event {
+                mut event,
+                timer_name,
+            } => {
+                if let Event::Timer { name, .. } = &mut event {
+                    *name = self.timer_names.intern_name(timer_name);
+                }
+                self.get_node(instance)?.handle_event(context, event)?;
+            }
+            GuestHandler::StreamEvent(event) => {
+                (self.get_node(instance)?).handle_stream_event(context, event)?;
+            }
+            GuestHandler::DeviceEvent(event) => {
+                (self.get_node(instance)?).handle_device_event(context, event)?;
+            }
+            GuestHandler::AccessChange(change) => {
+                (self.get_node(instance)?).handle_access_change(context, change)?;
+            }
+            GuestHandler::ErrorResponse(response) => {
+                (self.get_node(instance)?).handle_error_response(context, response)?;
+            }
+            GuestHandler::ApplyEdit(notebook, id, edit) => {
+                let edit = serde_json::from_str(edit)?;
+                (self.get_client(instance)?).apply_edit(context, notebook, id, &edit)?;
+            }
+            GuestHandler::ListItems(notebook) => {
+                return encode_json(self.get_client(instance)?.list_items(context, notebook)?);
+            }
+            GuestHandler::ReadItem(notebook, item) => {
+                let client = self.get_client(instance)?;
+                return encode_json(client.read_item(context, notebook, item)?);
+            }
+            GuestHandler::ReadNotebook(notebook) => {
+                let client = self.get_client(instance)?;
+                return encode_json(client.read_notebook(context, notebook)?);
+            }
+        }
+        Ok(String::new())
+    }
+
+    fn get_node(&mut self, instance: u32) -> EngineResult<&mut dyn Node> {
+        match self.instances.get_mut(&instance) {
+            Some(Instance::Client(client)) => Ok(client),
+            Some(Instance::Backend(backend)) => Ok(backend),
+            None => Err(EngineError::new(format!("instance {instance} has stopped"))),
+        }
+    }
+
+    fn get_client(&mut self, instance: u32) -> EngineResult<&mut E::Client> {
+        match self.instances.get_mut(&instance) {
+            Some(Instance::Client(client)) => Ok(client),
+            _ => Err(EngineError::new(format!(
+                "instance {instance} is no client"
+            ))),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The contract of several parts: it promises only what all of them promise.
+
+use std::collections::BTreeSet;
+
+use syncsim_core::contract::{
+    Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind, PreviousVersion, RestorePolicy,
+    Service, TransportMode,
+};
+use syncsim_runner::composition::VersionParts;
+
+/// The faults that only a client's code meets.
+const CLIENT_FAULTS: [FaultKind; 4] = [
+    FaultKind::ClientCrash,
+    FaultKind::ErrorResponse,
+    FaultKind::Eviction,
+    FaultKind::Tab,
+];
+
+/// Why two versions cannot run together.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VersionError {
+    #[error(
+        "the engine and its previous version have different values of `{0}`, so no outcome of their \
+         concurrent edits would be right for both"
+    )]
+    DifferentPolicy(&'static str),
+    #[error("the previous version needs the service {0:?}, which the engine does not have")]
+    RemovedService(String),
+}
+
+/// Lowers `contract` to what `other` survives and promises too.
+fn weaken_contract(contract: &mut Contract, other: &Contract) {
+    let faults = &mut contract.survived_faults;
+    faults.retain(|fault| other.survived_faults.contains(fault));
+    if other.transport_mode == TransportMode::Ordered {
+        contract.transport_mode = TransportMode::Ordered;
+    }
+    if other.restore_policy == RestorePolicy::Reset {
+        contract.restore_policy = RestorePolicy::Reset;
+    }
+    contract.max_convergence_time = (contract.max_convergence_time).max(other.max_convergence_time);
+    contract.transport_timeout = contract.transport_timeout.min(other.transport_timeout);
+    contract.idle_budget = contract.idle_budget.max(other.idle_budget);
+    contract.exits_on_storage_error |= other.exits_on_storage_error;
+    contract.rejects_edits |= other.rejects_edits;
+    contract.disabled_checks.extend(&other.disabled_checks);
+    (contract.fault_points).extend(other.fault_points.iter().cloned());
+    (contract.sometimes_assertions).extend(other.sometimes_assertions.iter().cloned());
+}
+
+/// Returns the contract of one version. That of its client's part says what clients do.
+pub fn combine_contracts<'a>(
+    version: &VersionParts,
+    get_contract: impl Fn(usize) -> &'a Contract,
+) -> Contract {
+    let mut contract = get_contract(version.client).clone();
+    if version.services.is_empty() {
+        return contract;
+    }
+    for &(_, part) in &version.services {
+        let mut service_contract = get_contract(part).clone();
+        service_contract.survived_faults.extend(CLIENT_FAULTS);
+        weaken_contract(&mut contract, &service_contract);
+    }
+    let names = version.services.iter().map(|service| &service.0);
+    contract.services = names.map(Service::new).collect();
+    contract.previous_versions.clear();
+    if contract.survived_faults.contains(&FaultKind::BackendCrash) {
+        contract.survived_faults.insert(FaultKind::ServiceCrash);
+    }
+    contract
+}
+
+/// Returns the contract of all `versions`, the newest first. There must be at least one.
+pub fn combine_versions(mut versions: Vec<Contract>) -> Result<Contract, VersionError> {
+    let mut contract = versions.remove(0);
+    if versions.is_empty() {
+        return Ok(contract);
+    }
+    for previous in &mut versions {
+        check_compatibility(&contract, previous)?;
+        if previous.services.len() < 2 {
+            previous.survived_faults.insert(FaultKind::ServiceCrash);
+        }
+        weaken_contract(&mut contract, previous);
+        weaken_client_promises(&mut contract, previous);
+    }
+    let can_restart = contract.survived_faults.contains(&FaultKind::ClientCrash);
+    // Only an update or a deletion can wait for an upgrade. Any other edit is made by no version.
+    contract.edit_kinds.retain(|kind| {
+        versions.iter().all(|it| it.edit_kinds.contains(kind))
+            || can_restart
+                && OptionalEditKind::from_edit_kind(kind).is_none()
+                && kind.get_properties().effect != ItemEffect::Create
+    });
+    let describe_version = |previous: &Contract| PreviousVersion {
+        missing_edit_kinds: list_names(&contract.edit_kinds - &previous.edit_kinds),
+        is_separate_build: true,
+        ..PreviousVersion::default()
+    };
+    contract.previous_versions = versions.iter().map(describe_version).collect();
+    contract.survived_faults.insert(FaultKind::Upgrade);
+    Ok(contract)
+}
+
+fn list_names(kinds: BTreeSet<EditKind>) -> BTreeSet<String> {
+    kinds.iter().map(ToString::to_string).collect()
+}
+
+fn check_compatibility(contract: &Contract, previous: &Contract) -> Result<(), VersionError> {
+    if contract.conflict_policy != previous.conflict_policy {
+        return Err(VersionError::DifferentPolicy("conflict_policy"));
+    }
+    let is_removed = |service: &&Service| {
+        !service.is_optional && !contract.services.iter().any(|it| it.name == service.name)
+    };
+    match previous.services.iter().find(is_removed) {
+        Some(service) => Err(VersionError::RemovedService(service.name.clone())),
+        None => Ok(()),
+    }
+}
+
+fn weaken_client_promises(contract: &mut Contract, previous: &Contract) {
+    let levels = &mut contract.acknowledgement_levels;
+    levels.retain(|level| previous.acknowledgement_levels.contains(level));
+    contract.persistence_delay = contract.persistence_delay.max(previous.persistence_delay);
+    contract.max_client_process_count =
+        (contract.max_client_process_count).min(previous.max_client_process_count);
+    contract.partial_cache |= previous.partial_cache;
+    contract.resumes_acknowledgements &= previous.resumes_acknowledgements;
+    contract.forbids_interleaving &= previous.forbids_interleaving;
+    contract.isolates_notebooks &= previous.isolates_notebooks;
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::contract::RegisterPolicy;
+
+    use super::*;
+
+    #[test]
+    fn versions_promise_what_both_do_and_new_edit_kinds_wait_for_an_upgrade() {
+        let mut newest = Contract::default();
+        newest.survived_faults.insert(FaultKind::Grant);
+        newest.edit_kinds = EditKind::list_model_kinds("notebook");
+        let mut previous = Contract {
+            transport_mode: TransportMode::Ordered,
+            partial_cache: true,
+            ..Contract::default()
+        };
+        previous.edit_kinds.remove(&EditKind::SetTag);
+        let contract = combine_versions(vec![newest, previous]).unwrap();
+        assert_eq!(contract.check_deployment(), Ok(()));
+        assert_eq!(contract.transport_mode, TransportMode::Ordered);
+        assert!(contract.partial_cache);
+        assert_eq!(contract.edit_kinds, EditKind::NOTEBOOK_KINDS.into());
+        let added_faults = &contract.survived_faults - &FaultKind::ALL.into();
+        assert_eq!(added_faults, [FaultKind::Upgrade].into());
+        let missing_kinds = &contract.previous_versions[0].missing_edit_kinds;
+        assert_eq!(Vec::from_iter(missing_kinds), ["set_tag"]);
+    }
+
+    #[test]
+    fn incompatible_versions_are_refused() {
+        let mut other_policy = Contract::default();
+        other_policy.conflict_policy.registers = RegisterPolicy::WallClock;
+        let other_service = Contract {
+            services: vec![Service::new("queue")],
+            ..Contract::default()
+        };
+        for (previous, expected) in [
+            (
+                other_policy,
+                VersionError::DifferentPolicy("conflict_policy"),
+            ),
+            (other_service, VersionError::RemovedService("queue".into())),
+        ] {
+            let result = combine_versions(vec![Contract::default(), previous]);
+            assert_eq!(result, Err(expected));
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The host of a Rust engine that is linked into another runner. See `syncsim_runner::guest`.
+
+mod process;
+mod session;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use serde::de::DeserializeOwned;
+use syncsim::runner::{RunnerError, Task};
+use syncsim_core::engine::stream::StreamEvent;
+use syncsim_core::engine::{
+    AccessChange, BackendConfig, Client, ClientConfig, Context, DeviceEvent, EngineOptions,
+    EngineResult, ErrorResponse, Event, Node,
+};
+use syncsim_core::id::{EditId, ItemId, NotebookId};
+use syncsim_core::model::{Model, NotebookState};
+use syncsim_runner::composition::Part;
+use syncsim_runner::guest::{GuestDescription, GuestHandler};
+use syncsim_runner::protocol::EngineConfiguration;
+
+use self::session::GuestSession;
+use crate::node::Host;
+
+/// A guest that has configured its engine.
+pub struct GuestEngine {
+    session: Rc<RefCell<GuestSession>>,
+    pub description: GuestDescription,
+}
+
+impl GuestEngine {
+    pub fn start(
+        task: &Task,
+        part_index: usize,
+        part: &Part,
+        options: &EngineOptions,
+    ) -> Result<Self, RunnerError> {
+        let setup = task.create_guest_setup(EngineConfiguration {
+            options: options.clone(),
+            metadata: part.metadata.clone(),
+        });
+        let (session, description) = GuestSession::start(part_index, &setup)?;
+        Ok(Self {
+            session: Rc::new(session.into()),
+            description,
+        })
+    }
+
+    pub fn create_host(&self) -> GuestHost {
+        GuestHost(self.session.clone())
+    }
+}
+
+pub struct GuestHost(Rc<RefCell<GuestSession>>);
+
+impl GuestHost {
+    fn start_node(
+        &self,
+        context: &mut Context<'_>,
+        handler: GuestHandler<'_>,
+    ) -> EngineResult<GuestNode> {
+        let node = GuestNode {
+            session: self.0.clone(),
+            instance: self.0.borrow_mut().allocate_instance(),
+        };
+        node.run_handler(context, handler).map(|()| node)
+    }
+}
+
+impl<M: Model> Host<M> for GuestHost {
+    fn start_boxed_client(
+        &self,
+        context: &mut Context<'_>,
+        config: &ClientConfig,
+    ) -> EngineResult<Box<dyn Client<M>>> {
+        let handler = GuestHandler::StartClient(&serde_json::to_string(config)?);
+        Ok(Box::new(self.start_node(context, handler)?))
+    }
+
+    fn start_boxed_backend(
+        &self,
+        context: &mut Context<'_>,
+        config: &BackendConfig,
+    ) -> EngineResult<Box<dyn Node>> {
+        let handler = GuestHandler::StartBackend(&serde_json::to_string(config)?);
+        Ok(Box::new(self.start_node(context, handler)?))
+    }
+}
+
+/// One start of a process in a guest.
+struct GuestNode {
+    session: Rc<RefCell<GuestSession>>,
+    instance: u32,
+}
+
+impl GuestNode {
+    fn run_handler(
+        &self,
+        context: &mut Context<'_>,
+        handler: GuestHandler<'_>,
+    ) -> EngineResult<()> {
+        let mut session = self.session.borrow_mut();
+        (session.run_handler(Some(context), self.instance, handler)).map(drop)
+    }
+
+    fn run_read<T: DeserializeOwned>(
+        &self,
+        context: &mut Context<'_>,
+        handler: GuestHandler<'_>,
+    ) -> EngineResult<T> {
+        let result = (self.session.borrow_mut()).run_handler(Some(context), self.instance, handler);
+        Ok(serde_json::from_str(&result?)?)
+    }
+}
+
+impl Drop for GuestNode {
+    fn drop(&mut self) {
+        self.session.borrow_mut().stop_instance(self.instance);
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl Node for GuestNode {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        let timer_name = match event {
+            Event::Timer { name, .. } => name,
+            _ => "",
+        };
+        self.run_handler(context, GuestHandler::Event { event, timer_name })
+    }
+
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        self.run_handler(context, GuestHandler::DeviceEvent(event))
+    }
+
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.run_handler(context, GuestHandler::AccessChange(change))
+    }
+
+    fn handle_error_response(
+        &mut self,
+        context: &mut Context<'_>,
+        response: ErrorResponse,
+    ) -> EngineResult<()> {
+        self.run_handler(context, GuestHandler::ErrorResponse(response))
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        self.run_handler(context, GuestHandler::StreamEvent(event))
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl<M: Model> Client<M> for GuestNode {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &M::Edit,
+    ) -> EngineResult<()> {
+        let edit = serde_json::to_string(edit)?;
+        self.run_handler(context, GuestHandler::ApplyEdit(notebook, id, &edit))
+    }
+
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        self.run_read(context, GuestHandler::ListItems(notebook))
+    }
+
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<M::Item>> {
+        self.run_read(context, GuestHandler::ReadItem(notebook, item))
+    }
+
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<NotebookState<M>> {
+        self.run_read(context, GuestHandler::ReadNotebook(notebook))
+    }
+}

@@ -1,0 +1,107 @@
+//! Requests to a guest, and the answers to its calls.
+
+use syncsim::runner::{RunnerError, abandon_execution, report_unsupported_call};
+use syncsim_core::engine::{Context, EngineResult};
+use syncsim_core::simulator::remote::CallServer;
+use syncsim_runner::guest::{
+    GuestDescription, GuestHandler, GuestMessage, GuestRequest, GuestSetup,
+};
+use syncsim_runner::protocol::append_message;
+use syncsim_runner::termination::TerminationCause;
+use syncsim_sandbox::get_progress;
+
+use super::process::GuestProcess;
+
+pub struct GuestSession {
+    process: GuestProcess,
+    server: CallServer,
+    instance_count: u32,
+    buffer: Vec<u8>,
+}
+
+impl GuestSession {
+    pub fn start(
+        part_index: usize,
+        setup: &GuestSetup,
+    ) -> Result<(Self, GuestDescription), RunnerError> {
+        let mut process = GuestProcess::spawn(part_index).map_err(|error| {
+            RunnerError::IncompatibleHost(format!("cannot start the runner of a part: {error}"))
+        })?;
+        let mut buffer = Vec::new();
+        append_message(&mut buffer, setup);
+        process.write_bytes(&buffer);
+        let Some(bytes) = process.receive_message() else {
+            return Err(RunnerError::InvalidInput(format!(
+                "the runner of a Rust part exited with status {} and did not answer; rebuild it \
+                 with the SDK of this syncsim, because that of release 0.1 runs only on its own",
+                process.wait_for_exit()
+            )));
+        };
+        let GuestMessage::Configured(description) = process.decode_message(&bytes) else {
+            abandon_execution("a guest did not describe its engine");
+        };
+        let description = serde_json::from_str(&description?).map_err(|error| {
+            RunnerError::InvalidInput(format!("a part is from a newer syncsim: {error}"))
+        })?;
+        let session = Self {
+            process,
+            server: CallServer::default(),
+            instance_count: 0,
+            buffer,
+        };
+        Ok((session, description))
+    }
+
+    pub fn allocate_instance(&mut self) -> u32 {
+        self.instance_count += 1;
+        self.instance_count
+    }
+
+    pub fn stop_instance(&mut self, instance: u32) {
+        self.server.remove_instance(instance);
+        // A destructor returns no error.
+        let _ = self.run_handler(None, instance, GuestHandler::Stop);
+    }
+
+    /// Returns the JSON of a read's result. Only `Stop` has no context.
+    pub fn run_handler(
+        &mut self,
+        mut context: Option<&mut Context<'_>>,
+        instance: u32,
+        handler: GuestHandler<'_>,
+    ) -> EngineResult<String> {
+        let request = GuestRequest {
+            instance,
+            frame: get_progress().get_frame(),
+            handler,
+        };
+        self.buffer.clear();
+        append_message(&mut self.buffer, &request);
+        self.process.write_bytes(&self.buffer);
+        loop {
+            let bytes = self.process.receive_message().unwrap_or_else(|| {
+                let cause = format!("exit with status {}", self.process.wait_for_exit());
+                (self.process).end_execution(TerminationCause::Crash(cause), &[])
+            });
+            match (self.process.decode_message(&bytes), context.as_deref_mut()) {
+                (GuestMessage::Returned(result), _) => return result,
+                (GuestMessage::Call { name, arguments }, Some(context)) => {
+                    let result = self.server.answer_call(context, instance, name, arguments);
+                    self.send_result(&result.unwrap_or_else(|error| {
+                        report_unsupported_call(&format!("a part called `{name}`: {error}"))
+                    }));
+                }
+                _ => abandon_execution("a guest sent a message out of turn"),
+            }
+        }
+    }
+
+    fn send_result(&mut self, result: &[u8]) {
+        if !result.is_empty() {
+            self.buffer.clear();
+            self.buffer.extend((result.len() as u32).to_le_bytes());
+            self.buffer.extend(result);
+            self.process.write_bytes(&self.buffer);
+        }
+    }
+}

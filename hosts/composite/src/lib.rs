@@ -1,0 +1,117 @@
+//! Runs a build that holds several engines: see docs/versions-and-services.md.
+//!
+//! Each execution starts every part on its own host. The composite engine only selects the part of
+//! each process that starts, by the process's node, name and version.
+
+mod contract;
+mod engine;
+mod guest;
+mod node;
+mod part;
+
+use syncsim::runner::{RunnerError, Task, TaskOutput};
+use syncsim_core::contract::Contract;
+use syncsim_core::model::Model;
+use syncsim_runner::composition::{Composition, VersionParts};
+use syncsim_stdio::{ModelFactory, ModelVisitor, visit_model};
+
+use self::contract::{combine_contracts, combine_versions};
+use self::engine::CompositeEngine;
+use self::part::StartedPart;
+
+/// Runs `task` on the parts of its build, or on its only engine if that is a child process.
+pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
+    let Some(composition) = Composition::from_metadata(task.get_metadata()) else {
+        return syncsim_stdio::run_task(task);
+    };
+    let composition = composition.ok().filter(Composition::is_consistent);
+    let composition =
+        composition.ok_or_else(|| report_invalid_input("the build's parts are malformed"))?;
+    let options = composition.distribute_options(task.get_options());
+    let options = options.map_err(report_invalid_input)?;
+    let parts = (composition.parts.iter().zip(&options).enumerate())
+        .map(|(index, (part, options))| StartedPart::start(&task, index, part, options))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut versions = composition.versions;
+    let newest_client = &parts[versions[0].client];
+    let mut contracts = Vec::new();
+    for version in &mut versions {
+        check_models(newest_client, &parts[version.client])?;
+        let contract = combine_contracts(version, |index| parts[index].get_contract());
+        list_own_services(version, &contract);
+        contracts.push(contract);
+    }
+    let checker = newest_client.find_child();
+    for child in parts.iter().filter_map(StartedPart::find_child) {
+        checker.inspect(|checker| child.share_edit_data(checker));
+    }
+    let run = CompositeRun {
+        task,
+        contract: combine_versions(contracts).map_err(report_invalid_input)?,
+        parts: &parts,
+        versions,
+    };
+    visit_model(newest_client.get_model_name(), checker, run)
+}
+
+fn report_invalid_input(problem: impl ToString) -> RunnerError {
+    RunnerError::InvalidInput(problem.to_string())
+}
+
+fn check_models(newest: &StartedPart, other: &StartedPart) -> Result<(), RunnerError> {
+    let models = [newest, other].map(StartedPart::get_model_name);
+    if models[0] == models[1] {
+        return Ok(());
+    }
+    Err(report_invalid_input(format!(
+        "the engine has the model `{}`, but its previous version has `{}`",
+        models[0], models[1]
+    )))
+}
+
+/// Gives a version of one part the services of its contract.
+fn list_own_services(version: &mut VersionParts, contract: &Contract) {
+    if version.services.is_empty() {
+        let names = contract.services.iter().map(|service| service.name.clone());
+        version.services = names.map(|name| (name, version.client)).collect();
+    }
+}
+
+/// A task whose parts have started. It lacks only the type of its model.
+struct CompositeRun<'a> {
+    task: Task,
+    contract: Contract,
+    parts: &'a [StartedPart],
+    versions: Vec<VersionParts>,
+}
+
+impl CompositeRun<'_> {
+    /// Returns a name such as `web + server, upgraded from web + server`.
+    fn format_name(&self) -> String {
+        let format_version = |version: &VersionParts| {
+            let mut names =
+                Vec::from_iter(version.list_parts().map(|it| self.parts[it].get_name()));
+            names.dedup();
+            names.join(" + ")
+        };
+        Vec::from_iter(self.versions.iter().map(format_version)).join(", upgraded from ")
+    }
+}
+
+impl ModelVisitor for CompositeRun<'_> {
+    fn visit_model<M: Model>(
+        self,
+        model_factory: ModelFactory<M>,
+        checks_convergence_only: bool,
+    ) -> Result<TaskOutput, RunnerError> {
+        let name = self.format_name();
+        let engine = CompositeEngine {
+            contract: self.contract,
+            hosts: self.parts.iter().map(StartedPart::create_host).collect(),
+            versions: self.versions,
+            model_factory,
+            checks_convergence_only,
+        };
+        self.task.run(&engine, &name)
+    }
+}

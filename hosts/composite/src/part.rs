@@ -1,0 +1,70 @@
+//! One engine of a build, started on its host.
+
+use std::path::Path;
+
+use syncsim::runner::{RunnerError, Task};
+use syncsim_core::contract::Contract;
+use syncsim_core::engine::EngineOptions;
+use syncsim_core::model::Model;
+use syncsim_runner::composition::{Part, get_part_directory};
+use syncsim_stdio::ChildSession;
+
+use crate::guest::GuestEngine;
+use crate::node::Host;
+
+pub enum StartedPart {
+    /// A TypeScript bundle, or any other engine on the stdio protocol.
+    Child(ChildSession),
+    /// A Rust engine that is linked into a runner of its own.
+    Guest(GuestEngine),
+}
+
+impl StartedPart {
+    pub fn start(
+        task: &Task,
+        index: usize,
+        part: &Part,
+        options: &EngineOptions,
+    ) -> Result<Self, RunnerError> {
+        if part.is_linked {
+            return GuestEngine::start(task, index, part, options).map(Self::Guest);
+        }
+        let directory = get_part_directory(index);
+        ChildSession::start(task, &part.metadata, options, Path::new(&directory)).map(Self::Child)
+    }
+
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::Child(child) => &child.name,
+            Self::Guest(guest) => &guest.description.engine_name,
+        }
+    }
+
+    pub fn get_model_name(&self) -> &str {
+        match self {
+            Self::Child(child) => child.get_model_name(),
+            Self::Guest(guest) => &guest.description.model_name,
+        }
+    }
+
+    pub fn get_contract(&self) -> &Contract {
+        match self {
+            Self::Child(child) => &child.contract,
+            Self::Guest(guest) => &guest.description.contract,
+        }
+    }
+
+    pub fn find_child(&self) -> Option<&ChildSession> {
+        match self {
+            Self::Child(child) => Some(child),
+            Self::Guest(_) => None,
+        }
+    }
+
+    pub fn create_host<M: Model>(&self) -> Box<dyn Host<M>> {
+        match self {
+            Self::Child(child) => Box::new(child.create_engine(Box::new(M::new), false)),
+            Self::Guest(guest) => Box::new(guest.create_host()),
+        }
+    }
+}

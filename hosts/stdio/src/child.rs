@@ -1,0 +1,142 @@
+//! Starting and configuring a child.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+use std::rc::Rc;
+
+use syncsim::runner::{RunnerError, Task};
+use syncsim_core::contract::Contract;
+use syncsim_core::engine::EngineOptions;
+
+use crate::custom_model::CustomModel;
+use crate::engine::{ChildEngine, ModelFactory, get_model_name, parse_contract};
+use crate::process::ChildProcess;
+use crate::protocol::{
+    Check, Configuration, INCOMPATIBLE_HOST_STATUS, ModelName, PROTOCOL_VERSION, Request,
+};
+use crate::session::{Session, SharedSession};
+
+/// A child that has answered `configure`.
+pub struct ChildSession {
+    pub name: String,
+    pub contract: Contract,
+    model: ModelName,
+    checks: Vec<Check>,
+    session: SharedSession,
+}
+
+impl ChildSession {
+    /// Starts the command of a build's `metadata` in `directory`, and configures it.
+    pub fn start(
+        task: &Task,
+        metadata: &BTreeMap<String, String>,
+        options: &EngineOptions,
+        directory: &Path,
+    ) -> Result<Self, RunnerError> {
+        let directory = std::path::absolute(directory).unwrap_or_default();
+        let mut session = Session::new(spawn_process(task, metadata, &directory)?, directory);
+        let request = Request::Configure {
+            protocol_version: PROTOCOL_VERSION,
+            options,
+        };
+        let configuration: Configuration =
+            session
+                .send_query(&request)
+                .map_err(|error| match session.exit_status {
+                    Some(INCOMPATIBLE_HOST_STATUS) => {
+                        RunnerError::IncompatibleHost(error.to_string())
+                    }
+                    _ => error.into(),
+                })?;
+        if configuration.protocol_version != PROTOCOL_VERSION {
+            return Err(RunnerError::InvalidInput(format!(
+                "the engine implements version {} of the stdio protocol, but this runner implements \
+             version {PROTOCOL_VERSION}",
+                configuration.protocol_version
+            )));
+        }
+        session.end_configuration(configuration.answers_stack_requests);
+        session.reads_storage_by_calls = configuration.reads_storage_by_calls;
+        let Configuration {
+            name,
+            model,
+            contract,
+            checks,
+            ..
+        } = configuration;
+        let contract = parse_contract(model, contract).map_err(|problem| {
+            RunnerError::InvalidInput(format!("the contract of {name} is invalid: {problem}"))
+        })?;
+        session.transport_timeout = contract.transport_timeout.into();
+        Ok(Self {
+            name,
+            contract,
+            model,
+            checks,
+            session: Rc::new(RefCell::new(session)),
+        })
+    }
+
+    /// Returns the `Model::NAME` of the child's model.
+    pub fn get_model_name(&self) -> &'static str {
+        get_model_name(self.model)
+    }
+
+    /// Makes the checks of `checker` see what this child passes to `record_edit`.
+    pub fn share_edit_data(&self, checker: &Self) {
+        let edit_data = checker.session.borrow().edit_data.clone();
+        self.session.borrow_mut().edit_data = edit_data;
+    }
+
+    /// Returns the engine whose processes run in this child.
+    pub fn create_engine<M>(
+        &self,
+        model_factory: ModelFactory<M>,
+        checks_convergence_only: bool,
+    ) -> ChildEngine<M> {
+        ChildEngine {
+            session: self.session.clone(),
+            contract: self.contract.clone(),
+            checks_convergence_only,
+            model_factory,
+        }
+    }
+
+    /// Returns the factory of a model with this child's checks, and whether it has none.
+    pub(crate) fn create_custom_model_factory(&self) -> (ModelFactory<CustomModel>, bool) {
+        let checker = self.session.clone();
+        let checks = self.checks.clone();
+        let create_model =
+            move |_: &_, _: &_| CustomModel::with_checks(checker.clone(), checks.clone());
+        (Box::new(create_model), self.checks.is_empty())
+    }
+}
+
+fn spawn_process(
+    task: &Task,
+    metadata: &BTreeMap<String, String>,
+    directory: &Path,
+) -> Result<ChildProcess, RunnerError> {
+    let words = metadata.get("command");
+    let words: Vec<String> =
+        (words.and_then(|text| serde_json::from_str(text).ok())).unwrap_or_default();
+    let Some((program, arguments)) = words.split_first() else {
+        return Err(RunnerError::InvalidInput(
+            "the stdio runner has no command; make a build with `syncsim build`".to_owned(),
+        ));
+    };
+    let mut command = Command::new(program);
+    command.current_dir(directory);
+    // Python randomizes the order of sets of strings unless it is told not to.
+    command.args(arguments).env("PYTHONHASHSEED", "0");
+    // This makes Python print its stack when it is aborted at a hang.
+    command.env("PYTHONFAULTHANDLER", "1");
+    ChildProcess::spawn(&mut command, task).map_err(|error| {
+        RunnerError::IncompatibleHost(format!(
+            "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \
+             every machine that runs this build"
+        ))
+    })
+}
