@@ -14,5 +14,7 @@ mod proxy;
 mod random_keys;
 mod scripted_engine;
 mod settlement;
+mod storage_faults;
 mod streams;
+mod tabs;
 mod topology;

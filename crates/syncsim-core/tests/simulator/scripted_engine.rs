@@ -102,6 +102,7 @@ pub enum Call<'a> {
     Edit(EditId),
     Event(Event<'a>),
     Stream(stream::StreamEvent),
+    Device(DeviceEvent<'a>),
 }
 
 #[derive(Default)]
@@ -164,6 +165,15 @@ impl Node for ScriptedNode {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         assert_is_in_model(false);
         self.0(&mut self.1, context, Call::Event(event));
+        Ok(())
+    }
+
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        self.0(&mut self.1, context, Call::Device(event));
         Ok(())
     }
 
@@ -258,7 +268,7 @@ pub fn run_correct_engine(state: &mut State, context: &mut Context<'_>, call: Ca
                 broadcast_items(state, context);
             }
         }
-        Call::Event(_) | Call::Stream(_) => {}
+        Call::Event(_) | Call::Stream(_) | Call::Device(_) => {}
     }
 }
 

@@ -208,3 +208,84 @@ fn removed_file_is_freed_once_it_is_closed_and_the_removal_is_durable() {
         assert_eq!(disk.read_file(file), b"");
     }
 }
+
+/// Returns each path with its inode, and asserts that the tree has no inode twice.
+fn list_tree(disk: &Disk) -> BTreeMap<String, FileId> {
+    let mut tree = BTreeMap::new();
+    let mut directories = vec![(String::new(), ROOT)];
+    while let Some((prefix, directory)) = directories.pop() {
+        for (name, &file) in disk.get_entries(directory).into_iter().flatten() {
+            assert!(
+                tree.values().all(|&other| other != file),
+                "{name} has two names"
+            );
+            assert_eq!(disk.get_parent(file), Some(directory));
+            tree.insert(format!("{prefix}/{name}"), file);
+            directories.push((format!("{prefix}/{name}"), file));
+        }
+    }
+    tree
+}
+
+#[test]
+fn power_loss_after_syncs_of_single_directories_keeps_their_entries_in_a_valid_tree() {
+    let paths = ["a", "b", "a/a", "a/b", "b/a", "b/b", "a/a/a"];
+    let durability = EntryDurability::DirectorySync;
+    let mut lossy_count = 0;
+    for seed in 0..3_000 {
+        let mut disk = Disk::new();
+        let mut synced_directory = ROOT;
+        for index in 0..=seed % 40 {
+            let draw =
+                |id, bound| RandomKey(seed).derive(index).derive(id).draw_below(bound) as usize;
+            let path = paths[draw(0, 7)];
+            match if index == seed % 40 { 5 } else { draw(1, 6) } {
+                0 => {
+                    _ = disk
+                        .check_directory_creation(path)
+                        .map(|entry| disk.create_directory(entry))
+                }
+                1 => {
+                    _ = disk
+                        .check_directory_creation(path)
+                        .map(|entry| disk.create_file(entry, durability))
+                }
+                2 => {
+                    let removal = disk
+                        .check_file_removal(path)
+                        .or(disk.check_directory_removal(path));
+                    _ = removal.map(|(entry, _)| disk.remove_entry(entry, durability));
+                }
+                3 | 4 => {
+                    if let Ok(Some(rename)) = disk.check_rename(path, paths[draw(2, 7)]) {
+                        disk.rename_entry(rename.from, rename.to, durability);
+                    }
+                }
+                _ => {
+                    synced_directory = disk.find_path(path).unwrap_or(ROOT);
+                    disk.commit(SyncScope::File(synced_directory), disk.change_count);
+                }
+            }
+        }
+        disk.issued_count = disk.change_count;
+        for unsynced_writes in [UnsyncedWrites::Lose, UnsyncedWrites::KeepPrefix] {
+            let mut crashed = disk.clone();
+            crashed.crash(unsynced_writes, RandomKey(seed));
+            assert_eq!(
+                crashed.get_entries(synced_directory),
+                disk.get_entries(synced_directory),
+                "seed {seed}"
+            );
+            let tree = list_tree(&crashed);
+            assert!(
+                synced_directory == ROOT || tree.values().any(|&file| file == synced_directory),
+                "seed {seed}"
+            );
+            lossy_count += u32::from(tree != list_tree(&disk));
+        }
+    }
+    assert!(
+        lossy_count > 300,
+        "only {lossy_count} crashes lost a change"
+    );
+}
