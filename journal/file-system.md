@@ -21,7 +21,8 @@ Both kinds of call end in the same five functions that change the disk and emit 
 POSIX makes an entry durable only with a sync of its directory. We keep one journal for all directories: a power loss
 keeps a prefix, and any sync commits what precedes it. The released calls promise that, and a journal for each directory
 would need a rule for a rename between two that leaves neither a cycle nor a lost file. The price is a miss: an engine
-that omits the sync of a directory passes if it syncs any file afterwards. A stricter model would be a declared fault.
+that omits the sync of a directory passes if it syncs any file afterwards. That miss is now
+limited to the released calls; see [storage faults](storage-faults.md#directory-syncs).
 
 ## Order of syncs
 

@@ -40,7 +40,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         Bug::BackendAckBeforeWrite | Bug::RestoreNotReuploaded | Bug::RetryAfterClose => {
             Oracle::EngineError
         }
-        Bug::RetryLoop | Bug::TabsShareSequence => Oracle::Settlement,
+        Bug::RetryLoop => Oracle::Settlement,
         Bug::ErrorResponseDropsBatch | Bug::GrantSkipsBackfill => Oracle::Convergence,
         Bug::ArrivalOrderTiebreak
         | Bug::CursorPassesOpenCommit
@@ -48,6 +48,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::PendingUpdateStuck
         | Bug::SkippedBatchItem
         | Bug::StaleConnectionState
+        | Bug::TabsShareSequence
         | Bug::TimestampCursor => Oracle::Convergence,
         Bug::AckBeforeSync
         | Bug::CompactionDeletesSnapshot

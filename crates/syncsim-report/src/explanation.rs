@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use syncsim_core::id::{EditId, StepId};
-use syncsim_core::plan::{Plan, Step};
+use syncsim_core::plan::{Plan, Step, Topology};
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
 use crate::text::get_level_name;
@@ -12,20 +12,28 @@ use crate::text::{escape_control_characters, format_timestamp, truncate_text};
 const MAX_EDIT_CHARACTER_COUNT: usize = 200;
 
 /// The steps of a plan by ID, each with its position from 1, which is the number that users see.
-pub struct NumberedSteps(BTreeMap<StepId, (usize, Step)>);
+pub struct NumberedSteps {
+    steps: BTreeMap<StepId, (usize, Step)>,
+    topology: Option<Topology>,
+}
 
 impl NumberedSteps {
     pub fn new(plan: &Plan) -> Self {
         let steps = plan.steps.iter().zip(1..);
-        Self(
-            steps
+        Self {
+            steps: steps
                 .map(|(step, number)| (step.id, (number, step.clone())))
                 .collect(),
-        )
+            topology: plan.topology.clone(),
+        }
+    }
+
+    pub fn describe_step(&self, step: &Step) -> String {
+        step.describe_action(self.topology.as_ref())
     }
 
     pub fn find_step(&self, id: StepId) -> Option<(usize, &Step)> {
-        self.0.get(&id).map(|(number, step)| (*number, step))
+        self.steps.get(&id).map(|(number, step)| (*number, step))
     }
 }
 
@@ -76,7 +84,10 @@ impl StepExplainer {
             .map(|(step, number)| ExplainedStep {
                 number,
                 time: format_timestamp(step.at.0),
-                description: escape_control_characters(&step.describe_action()).into_owned(),
+                description: escape_control_characters(
+                    &step.describe_action(plan.topology.as_ref()),
+                )
+                .into_owned(),
                 observations: self
                     .observations
                     .remove(&EditId(step.id.0))

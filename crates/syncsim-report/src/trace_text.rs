@@ -55,7 +55,7 @@ impl Display for TraceLine<'_> {
             return write!(
                 formatter,
                 "step {number}: {}",
-                escape_control_characters(&step.describe_action())
+                escape_control_characters(&self.steps.describe_step(step))
             );
         }
         EventText(&record.event).write_event(formatter, self.max_payload_bytes)

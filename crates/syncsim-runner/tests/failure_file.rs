@@ -72,8 +72,10 @@ fn file_has_the_documented_keys() {
 fn every_step_has_its_own_one_line_description() {
     let failure = Failure::from_json(VERSION_1).unwrap();
     let steps = &failure.shrunk_failure.as_ref().unwrap().plan.steps;
-    let descriptions: std::collections::BTreeSet<_> =
-        steps.iter().map(|step| step.describe_action()).collect();
+    let descriptions: std::collections::BTreeSet<_> = steps
+        .iter()
+        .map(|step| step.describe_action(None))
+        .collect();
     assert_eq!(
         (descriptions.len(), failure.get_group_key().step_kinds.len()),
         (28, 28)

@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use serde::{Deserialize, Serialize};
 
 use super::action::Action;
+use super::topology::Topology;
 use crate::id::StepId;
 use crate::index::ProcessIndex;
 use crate::time::VirtualTime;
@@ -26,21 +27,27 @@ pub struct Step {
 }
 
 impl Step {
-    /// Returns one line that says what the step does, without its time.
-    pub fn describe_action(&self) -> String {
-        fmt::from_fn(|formatter| self.write_action(formatter)).to_string()
+    /// Returns one line that says what the step does, without its time. It has the name that the plan's
+    /// `topology` gives to the step's process.
+    pub fn describe_action(&self, topology: Option<&Topology>) -> String {
+        fmt::from_fn(|formatter| self.write_action(formatter, topology)).to_string()
     }
 
-    fn write_action(&self, output: &mut Formatter<'_>) -> fmt::Result {
+    fn write_action(&self, output: &mut Formatter<'_>, topology: Option<&Topology>) -> fmt::Result {
         self.action.as_kind().write_description(output, self.id)?;
-        self.process
-            .map_or(Ok(()), |process| write!(output, " ({process})"))
+        let Some(process) = self.process else {
+            return Ok(());
+        };
+        match topology.and_then(|topology| topology.processes.get(process.0 as usize)) {
+            Some(plan) if !plan.name.is_empty() => write!(output, " ({})", plan.name),
+            _ => write!(output, " ({process})"),
+        }
     }
 }
 
 impl Display for Step {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "at {}: ", self.at)?;
-        self.write_action(formatter)
+        self.write_action(formatter, None)
     }
 }

@@ -62,5 +62,5 @@ fn failure_that_needs_a_read_step_shrinks_to_a_few_steps_with_one() {
         .iter()
         .find(|step| is_read(&step.action))
         .expect("a read step remains");
-    assert!(read.describe_action().contains("reads its notebooks"));
+    assert!(read.describe_action(None).contains("reads its notebooks"));
 }

@@ -57,12 +57,15 @@ impl State {
                 let mut reader = OperationReader::new(operations);
                 while let Some((operation, _)) = reader.read_operation()? {
                     // The backend keeps the outbox's order, so only its first entry can come back.
-                    match self.outbox.pop_front_if(|entry| entry.id == operation.id) {
-                        Some(entry) => {
-                            confirmed_edits.push(entry.edit);
-                            self.confirmed.push(entry);
-                        }
-                        None => self.document.apply_operation(&operation),
+                    let confirmed_count = self.confirmed.len();
+                    while let Some(entry) =
+                        self.outbox.pop_front_if(|entry| entry.id == operation.id)
+                    {
+                        confirmed_edits.push(entry.edit);
+                        self.confirmed.push(entry);
+                    }
+                    if self.confirmed.len() == confirmed_count {
+                        self.document.apply_operation(&operation);
                     }
                     self.position += 1;
                 }

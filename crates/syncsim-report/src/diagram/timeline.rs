@@ -271,7 +271,7 @@ impl Timeline {
         match &record.event {
             TraceEvent::Step { step } => {
                 let (number, step) = self.numbered_steps.find_step(*step)?;
-                let text = format!("Step {number}: {}", step.describe_action());
+                let text = format!("Step {number}: {}", self.numbered_steps.describe_step(step));
                 (!matches!(step.action, Action::Edit(_))).then_some(EntryKind::Banner {
                     class: "step",
                     text,

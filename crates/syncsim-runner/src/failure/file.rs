@@ -141,7 +141,7 @@ fn convert_error(text: &str, error: serde_json::Error) -> FailureFileError {
 impl From<ShrunkFailure> for ShrunkRecord {
     fn from(shrunk: ShrunkFailure) -> Self {
         let convert_step = |step: Step| StepRecord {
-            description: step.describe_action(),
+            description: step.describe_action(shrunk.plan.topology.as_ref()),
             id: step.id,
             at: step.at,
             action: step.action,

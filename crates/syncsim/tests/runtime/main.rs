@@ -1,6 +1,7 @@
 //! The async API, on the real simulator.
 
 mod declared_faults;
+mod device;
 mod script;
 mod slow_start;
 mod waiting;

@@ -30,7 +30,7 @@ fn check_plan(mut plan: Plan) {
         .expect("the JSON encoding of a valid plan is accepted");
     assert_eq!(decoded_plan, plan);
     for step in &plan.steps {
-        step.describe_action();
+        step.describe_action(None);
     }
     plan.event_limit = plan.event_limit.min(MAX_EVENT_COUNT);
     execute_plan(&ReferenceEngine::default(), &plan, Box::new(NullObserver));

@@ -9,7 +9,7 @@ mod protocol;
 use syncsim::model::notebook::NotebookModel;
 use syncsim::{
     BackendConfig, ClientConfig, Context, Contract, EditKind, Engine, EngineError, EngineOptions,
-    EngineResult, OptionalEditKind, TransportMode,
+    EngineResult, FaultKind, OptionalEditKind, TransportMode,
 };
 
 use crate::backend::NotesBackend;
@@ -30,13 +30,18 @@ impl Engine for NotesEngine {
         }
     }
 
-    /// Plans contain only these edit kinds. The defaults claim to survive every fault.
+    /// Plans contain only these edit kinds and faults.
     fn get_contract(&self) -> Contract {
         Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
             // The outbox stores the IDs of edits.
             resumes_acknowledgements: true,
+            // A failed write or sync ends the process, whose next start recovers the journal.
+            exits_on_storage_error: true,
+            survived_faults: (FaultKind::ALL.into_iter())
+                .chain([FaultKind::StorageError])
+                .collect(),
             edit_kinds: [
                 EditKind::CreateNote,
                 EditKind::DeleteNote,

@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Report;
 use super::write_set::{WINDOW_WRITE_COUNT, WriteSet};
-use crate::id::{ClientId, EditId};
+use crate::id::EditId;
+use crate::index::ProcessIndex;
 
 enum AccessKind {
     Read {
@@ -98,7 +99,7 @@ impl Knowledge {
     }
 }
 
-/// The accesses of one client so far.
+/// The accesses so far of all starts of one of a client's processes.
 #[derive(Default)]
 struct ClientHistory {
     /// Its writes, with their indexes.
@@ -112,7 +113,7 @@ struct ClientHistory {
 pub struct HappensBefore {
     /// For each write, what a process that shows it knows.
     writes: Vec<Knowledge>,
-    clients: BTreeMap<ClientId, ClientHistory>,
+    clients: BTreeMap<ProcessIndex, ClientHistory>,
 }
 
 impl HappensBefore {
@@ -125,9 +126,9 @@ impl HappensBefore {
     ) -> Self {
         let mut writes = vec![Knowledge::default()];
         writes[0].known.insert(0);
-        let mut clients = BTreeMap::<ClientId, ClientHistory>::new();
+        let mut clients = BTreeMap::<ProcessIndex, ClientHistory>::new();
         for &(edit, ref kind) in &log.accesses {
-            let Some(author) = report.find_author(edit) else {
+            let Some(author) = report.find_process(edit) else {
                 if matches!(kind, AccessKind::Write) {
                     writes.push(Knowledge::default());
                 }
@@ -185,7 +186,7 @@ impl HappensBefore {
     /// Returns the writes that the process of `edit` knew from its accesses up to that edit, which
     /// may be an edit of another unit.
     pub fn find_known_writes(&self, edit: EditId, report: &Report<'_>) -> Option<&WriteSet> {
-        let changes = &self.clients.get(&report.find_author(edit)?)?.changes;
+        let changes = &self.clients.get(&report.find_process(edit)?)?.changes;
         let count = changes.partition_point(|change| !report.was_executed_before(edit, change.0));
         let (last_edit, knowledge) = changes[..count].last()?;
         report

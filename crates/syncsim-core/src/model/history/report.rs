@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
+use crate::index::ProcessIndex;
 use crate::ledger::{Exemption, Ledger, Requirement};
 use crate::result::{Oracle, Violation, Witness};
 
@@ -106,6 +107,10 @@ impl<'a> Report<'a> {
         self.ledger.get_record(edit).is_some_and(|record| {
             (self.ledger.get_record(other)).is_none_or(|other| record.has_later_wall_clock(other))
         })
+    }
+
+    pub fn find_process(&self, edit: EditId) -> Option<ProcessIndex> {
+        Some(self.ledger.get_record(edit)?.process)
     }
 
     pub fn find_author(&self, edit: EditId) -> Option<ClientId> {

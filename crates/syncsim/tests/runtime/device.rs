@@ -1,0 +1,88 @@
+//! Storage errors, evictions and locks in tasks.
+
+use syncsim::SyncScope;
+use syncsim::file_system::{Access, LockMode, OpenMode};
+use syncsim::runtime::{device, with_context};
+
+use super::*;
+
+fn create_sync_error() -> (u64, Action) {
+    let condition = StorageCondition {
+        failure: StorageFailure::SyncWithDataLoss,
+        skip_count: 0,
+        is_transient: true,
+    };
+    let error = action::StorageError {
+        node: CLIENT,
+        condition,
+        duration: SECOND.into(),
+    };
+    (2, error.into())
+}
+
+#[test]
+fn failed_sync_is_the_result_of_its_future() {
+    let start_client = async || {
+        for _ in 0..2 {
+            storage::try_write_batch(&[(b"key", Some(b"1"))]).await?;
+            let result = storage::try_sync(SyncScope::All).await;
+            record_line(format!(
+                "{result:?} {:?}",
+                storage::try_get_value(b"key").await?
+            ));
+        }
+        Ok(())
+    };
+    let log = run_script(vec![create_sync_error()], start_client, do_nothing);
+    assert_log(
+        log.unwrap(),
+        &[(5, "Err(Io) None"), (10, "Ok(()) Some([49])")],
+    );
+}
+
+#[test]
+fn failed_sync_without_a_result_is_an_engine_error() {
+    let start_client = async || {
+        storage::sync_all().await;
+        Ok(())
+    };
+    let violation = run_script(vec![create_sync_error()], start_client, do_nothing).unwrap_err();
+    assert_eq!(violation.kind, "unhandled_storage_error");
+}
+
+#[test]
+fn task_learns_of_an_eviction() {
+    let start_client = async || {
+        storage::put_value(b"key", b"1").await;
+        spawn(async {
+            device::wait_for_eviction().await;
+            record_line(storage::get_value(b"key").await.is_some());
+        });
+        Ok(())
+    };
+    let evict = action::Evict {
+        client: ClientId(0),
+    };
+    let log = run_script(vec![(7, evict.into())], start_client, do_nothing);
+    assert_log(log.unwrap(), &[(7, "false")]);
+}
+
+#[test]
+fn task_waits_for_a_lock_until_its_holder_closes_the_handle() {
+    let start_client = async || {
+        for name in ["first", "second"] {
+            runtime::spawn_checked(async move {
+                let handle = with_context(|context| {
+                    context.open_path("lock", Access::Write, OpenMode::Create)
+                })?;
+                device::lock_range(handle, 0..1, LockMode::Exclusive).await?;
+                record_line(name);
+                sleep(SECOND).await;
+                Ok(with_context(|context| context.close_handle(handle))?)
+            });
+        }
+        Ok(())
+    };
+    let log = run_script(Vec::new(), start_client, do_nothing);
+    assert_log(log.unwrap(), &[(0, "first"), (1_001, "second")]);
+}
