@@ -133,7 +133,7 @@ fn run_distributed_engine(state: &mut State, context: &mut Context<'_>, call: Ca
                 context.send(upstream, payload);
             }
         }
-        Call::Edit(_) | Call::Event(_) | Call::Stream(_) => {}
+        Call::Edit(_) | Call::Event(_) | Call::Stream(_) | Call::Device(_) => {}
     }
 }
 
