@@ -5,6 +5,7 @@ mod design;
 mod engine;
 mod invalid_reads;
 mod shrinking;
+mod tabs;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
