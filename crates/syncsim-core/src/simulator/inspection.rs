@@ -122,6 +122,6 @@ impl<E: Engine> Simulation<'_, E> {
             let response = ErrorResponse { connection, status };
             instance.handle_error_response(&mut Context { world }, response)
         };
-        self.finish_handler(result)
+        self.finish_event_handler(result)
     }
 }
