@@ -7,9 +7,8 @@ use syncsim_generator::scenario::Scenario;
 
 use crate::project::{Project, execute_seed, find_failure};
 
-static ENGINE: Project = Project::new("tests/conformance/declared-faults", BuildTarget::Native);
+static ENGINE: Project = Project::new("hosts/javascript/test/declared-faults", BuildTarget::Native);
 
-const TRANSPORTS: &[&str] = &["messages"];
 const SCENARIO: &str = r#"
     edit_count = 20
     duration = "5m"
@@ -22,7 +21,7 @@ const SCENARIO: &str = r#"
 #[test]
 fn typescript_engine_passes_under_the_faults_that_it_declares() {
     let scenario = Scenario::parse(SCENARIO).unwrap();
-    for &transport in TRANSPORTS {
+    for transport in ["http", "websocket", "messages"] {
         let mut executor = ENGINE.start_executor(&[("transport", transport)]).unwrap();
         let mut coverage = Coverage::default();
         for seed in 0..8 {

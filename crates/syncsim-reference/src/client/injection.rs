@@ -103,7 +103,12 @@ impl InjectingClient {
         let replica = &mut self.client.subscriptions[index].replica; // Own operations must come back in the log, or the client would push them for ever.
         if self.granted_notebooks.remove(&update.notebook) && !replica.has_unconfirmed_operations()
         {
-            replica.skip_to(context, update.head)?;
+            let unchanged = Snapshot {
+                position: update.head,
+                document: replica.read_document(context)?.clone(),
+                ..Snapshot::default()
+            };
+            replica.apply_snapshot(context, &postcard::to_stdvec(&unchanged)?)?;
         }
 
         match update.content {

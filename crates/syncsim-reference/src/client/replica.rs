@@ -268,14 +268,6 @@ impl Replica {
         self.write_snapshot(context)
     }
 
-    /// Moves the cursor to `position` without the operations before it, which only a bug does.
-    pub fn skip_to(&mut self, context: &mut Context<'_>, position: u64) -> EngineResult<()> {
-        self.merge_records(context)?;
-        self.cursor = self.cursor.max(position);
-        self.state.position = self.cursor;
-        self.write_snapshot(context)
-    }
-
     /// Brings `state` up to date with the log file, and returns the edits that this confirms.
     fn merge_records(&mut self, context: &Context<'_>) -> EngineResult<Vec<EditId>> {
         let mut confirmed_edits = Vec::new();

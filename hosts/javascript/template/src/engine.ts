@@ -4,6 +4,7 @@
  */
 
 import {
+  ALL_FAULTS,
   type BackendNode,
   type ClientNode,
   defineEngine,
@@ -160,6 +161,7 @@ export default defineEngine({
   name: "PROJECT_NAME",
   model: "rows",
   contract: {
+    survivedFaults: [...ALL_FAULTS, "error_response"],
     editKinds: [
       "insert_row",
       "update_row",

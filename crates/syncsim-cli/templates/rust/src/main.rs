@@ -35,6 +35,9 @@ impl Engine for NotesEngine {
         Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
+            survived_faults: (FaultKind::ALL.into_iter())
+                .chain([FaultKind::ErrorResponse])
+                .collect(),
             // The outbox stores the IDs of edits.
             resumes_acknowledgements: true,
             // A failed write or sync ends the process, whose next start recovers the journal.

@@ -5,6 +5,8 @@
 
 import { type BackendNode, type ClientNode, defineEngine, type Row, type RowClient } from "syncsim";
 
+import { WebSocket, WebSocketServer } from "ws";
+
 type Options = "transport" | "defect";
 type Rows = [number, Row][];
 
@@ -32,6 +34,13 @@ function startBackend(node: BackendNode<Options>): void {
     node.serveHttp(
       async (request) => new Response(mergeRows((await request.json()) as SyncRequest)),
     );
+  } else if (node.options.transport === "websocket") {
+    new WebSocketServer({ port: 80 }).on("connection", (socket) => {
+      socket.on("error", () => socket.terminate());
+      socket.on("message", (payload: Buffer) =>
+        socket.send(mergeRows(decodeJson(payload) as SyncRequest)),
+      );
+    });
   } else {
     node.acceptConnections((connection) => {
       connection.onMessage = (payload) =>
@@ -45,6 +54,21 @@ async function sendRequest(node: ClientNode<Options>, body: string): Promise<Row
   if (node.options.transport === "http") {
     const response = await fetch("https://backend/sync", { method: "POST", body });
     return response.ok ? ((await response.json()) as Rows) : response.status;
+  }
+  if (node.options.transport === "websocket") {
+    return new Promise((resolve, reject) => {
+      const socket = new WebSocket("ws://backend/");
+      socket.on("open", () => socket.send(body));
+      socket.on("error", reject);
+      socket.on("unexpected-response", (_, response) => {
+        resolve(response.statusCode ?? 0);
+        socket.terminate();
+      });
+      socket.on("message", (payload: Buffer) => {
+        resolve(decodeJson(payload) as Rows);
+        socket.close();
+      });
+    });
   }
   return new Promise((resolve, reject) => {
     const connection = node.connect("backend");
