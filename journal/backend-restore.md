@@ -58,3 +58,4 @@ Earlier bugs that need rare timing are found as often as before, on 400 `release
 | `ack_before_sync` | 37.3% | 41.5% |
 | `backend_ack_before_write` | 9.9% | 13.5% |
 | `compaction_deletes_snapshot` | 8.1% | 10.8% |
+| `move_cycle` | 10.4% | 15.0% |
