@@ -26,6 +26,14 @@ fn main() {
     add_rust_sdk(&mut rust_files, &root, &output_directory);
     write_file_list(&output_directory.join("rust_project.rs"), rust_files);
 
+    let mut process_files = FileList::new();
+    add_files(
+        &mut process_files,
+        "",
+        &crate_directory.join("templates/process"),
+    );
+    write_file_list(&output_directory.join("process_project.rs"), process_files);
+
     let mut typescript_files = FileList::new();
     add_files(
         &mut typescript_files,
@@ -67,6 +75,7 @@ fn add_files(files: &mut FileList, destination: &str, source: &Path) {
 fn add_rust_sdk(files: &mut FileList, root: &Path, output_directory: &Path) {
     let mut pending_names = vec![
         "syncsim".to_owned(),
+        "syncsim-driver".to_owned(),
         "syncsim-relay".to_owned(),
         "syncsim-sqlite".to_owned(),
     ];

@@ -6,6 +6,7 @@ use std::process::Command;
 use syncsim_confinement::{
     HostSupport, Policy, RUNTIME_PATHS_VARIABLE, UnsupportedHost, confine_command,
 };
+use syncsim_process::manifest::is_process_build;
 
 use crate::composition::find_composition;
 use crate::extraction::Extraction;
@@ -37,6 +38,7 @@ pub(crate) fn create_runner_command(
         policy.readable_paths.extend(part_policy.readable_paths);
         policy.has_child_processes = true;
     }
+    policy.has_child_processes |= is_process_build(build.get_metadata());
     let mut command = Command::new(extraction.get_runner_path());
     command.current_dir(extraction.get_files_directory());
     confine_command(&mut command, &policy, HostSupport::get_current())

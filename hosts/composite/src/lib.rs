@@ -22,7 +22,10 @@ use self::part::StartedPart;
 /// Runs `task` on the parts of its build, or on its only engine if that is a child process.
 pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     let Some(composition) = Composition::from_metadata(task.get_metadata()) else {
-        return syncsim_stdio::run_task(task);
+        return match syncsim_process::manifest::is_process_build(task.get_metadata()) {
+            true => syncsim_process::run_task(task),
+            false => syncsim_stdio::run_task(task),
+        };
     };
     let composition = composition.ok().filter(Composition::is_consistent);
     let composition =

@@ -26,8 +26,10 @@ use syncsim_core::model::schema::SchemaModel;
 
 pub use self::child::ChildSession;
 use self::custom_model::CustomModel;
-pub use self::engine::ModelFactory;
+pub use self::engine::{ModelFactory, get_model_name, parse_contract};
 pub use self::process::pin_to_current_core;
+pub use self::protocol::ModelName;
+pub use self::read::{parse_item, parse_notebook};
 
 /// What continues a task once the type of its model is known.
 pub trait ModelVisitor {

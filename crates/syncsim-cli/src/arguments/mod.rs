@@ -96,6 +96,8 @@ pub struct InitArguments {
 pub enum Language {
     Rust,
     Typescript,
+    /// Ordinary Linux executables on tokio, axum and SQLite.
+    Process,
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use crate::terminal::{print_line, quote_path};
 const RUST_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/rust_project.rs"));
 const TYPESCRIPT_FILES: &[(&str, &str)] =
     include!(concat!(env!("OUT_DIR"), "/typescript_project.rs"));
+const PROCESS_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/process_project.rs"));
 const NAME_PLACEHOLDER: &str = "PROJECT_NAME";
 const SDK_PATH_PREFIX: &str = "vendor/";
 /// Cargo or npm rejects these as the name of the project, or the project depends on them.
@@ -36,12 +37,13 @@ pub fn run_init(arguments: &InitArguments) -> CliResult<ExitStatus> {
         update_sdk,
     } = arguments;
     let (files, manifest_name, install_line, test_command) = match language {
-        Language::Rust => (RUST_FILES, "Cargo.toml", "", "cargo test"),
+        Language::Rust => (RUST_FILES, "Cargo.toml", "", "\n  cargo test"),
+        Language::Process => (PROCESS_FILES, "Cargo.toml", "", ""),
         Language::Typescript => (
             TYPESCRIPT_FILES,
             "package.json",
             "  npm install\n",
-            "npm test",
+            "\n  npm test",
         ),
     };
     if *update_sdk {
@@ -62,8 +64,8 @@ pub fn run_init(arguments: &InitArguments) -> CliResult<ExitStatus> {
     }
     write_sdk(directory, *language)?;
     print_line(format_args!(
-        "Created {name}, a working sync engine with a scenario and a test. Next:\n\n  cd {}\n{install_line}  \
-         syncsim check --engine . --scenario scenario.toml\n  syncsim run --engine . --scenario scenario.toml\n  {test_command}",
+        "Created {name}, a working sync engine with a scenario. Next:\n\n  cd {}\n{install_line}  \
+         syncsim check --engine . --scenario scenario.toml\n  syncsim run --engine . --scenario scenario.toml{test_command}",
         quote_path(directory)
     ))?;
     Ok(ExitStatus::Success)

@@ -132,6 +132,31 @@ pub fn build_cargo_project(
     Build::open(&artifact.executable)
 }
 
+/// Compiles the binaries of a package or workspace as they are, and returns their paths.
+pub fn build_executables(
+    directory: &Path,
+    options: &CargoOptions,
+) -> Result<Vec<PathBuf>, ExecutorError> {
+    let mut command = create_cargo_command(directory, BuildTarget::Native)?;
+    command
+        .args([
+            "build",
+            "--message-format=json-render-diagnostics",
+            "--bins",
+        ])
+        .args(options.list_feature_arguments())
+        .args(if options.is_debug {
+            DEBUG_PROFILE
+        } else {
+            RELEASE_PROFILE
+        });
+    let output = run_cargo(&mut command, directory, "")?;
+    let artifacts = output
+        .lines()
+        .filter_map(|line| serde_json::from_str::<Artifact>(line).ok());
+    Ok(artifacts.map(|artifact| artifact.executable).collect())
+}
+
 /// Returns the package's only binary, its only binary named `*runner`, or its `default-run`.
 fn select_binary(directory: &Path, target: BuildTarget) -> Result<String, ExecutorError> {
     let mut command = create_cargo_command(directory, target)?;

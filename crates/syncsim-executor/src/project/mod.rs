@@ -2,6 +2,7 @@
 
 mod cargo;
 mod command;
+mod process;
 mod services;
 mod typescript;
 
@@ -43,6 +44,9 @@ fn build_engine_project(
     target: BuildTarget,
     cargo_options: &CargoOptions,
 ) -> Result<Build, ExecutorError> {
+    if target == BuildTarget::Native && process::is_process_project(directory) {
+        return process::build_process_project(directory, cargo_options);
+    }
     let has_file = |name: &str| directory.join(name).is_file();
     let has_manifest = has_file(command::MANIFEST_NAME) && !services::has_services(directory);
     let build_child_project = if has_manifest {

@@ -33,6 +33,8 @@ pub use self::platform::advise_huge_pages;
 #[doc(hidden)]
 pub use self::platform::overrides;
 #[cfg(target_os = "linux")]
+pub use self::platform::read_cpu_micros;
+#[cfg(target_os = "linux")]
 pub use self::platform::shared_memory::{report_guest_cpu_micros, run_in_shared_memory};
 pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::role::stop_in_debugger;

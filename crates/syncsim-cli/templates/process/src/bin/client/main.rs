@@ -1,0 +1,48 @@
+//! The driver: passes the simulated user's edits and reads to the client.
+
+mod store;
+mod sync;
+
+use std::sync::Arc;
+
+use syncsim_driver::model::rows::{Row, RowEdit};
+use syncsim_driver::{AcknowledgementLevel, Driver, EditId, EngineResult, ItemId, NotebookId};
+
+use self::store::Store;
+use self::sync::SyncClient;
+
+struct App(Arc<SyncClient>);
+
+impl Driver for App {
+    type Edit = RowEdit;
+    type Item = Row;
+
+    fn apply_edit(&mut self, notebook: NotebookId, id: EditId, edit: RowEdit) -> EngineResult<()> {
+        self.0.lock_store().add_edit(notebook, id, &edit)?;
+        self.0
+            .reporter
+            .acknowledge_edit(id, AcknowledgementLevel::Local);
+        self.0.new_edits.notify_one();
+        Ok(())
+    }
+
+    fn read_notebook(&mut self, notebook: NotebookId) -> EngineResult<Vec<(ItemId, Row)>> {
+        self.0.lock_store().read_rows(notebook)
+    }
+
+    fn handle_connectivity_change(&mut self, is_online: bool) -> EngineResult<()> {
+        self.0.is_online.send_replace(is_online);
+        Ok(())
+    }
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let url = std::env::args().nth(1).ok_or("usage: client URL")?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    syncsim_driver::serve(|start, reporter| {
+        let client = Arc::new(SyncClient::new(url, Store::open()?, start, reporter)?);
+        runtime.spawn(client.clone().sync_forever());
+        Ok(App(client))
+    })?;
+    Ok(())
+}

@@ -1,0 +1,219 @@
+//! Makes a client library a client of syncsim's process host.
+//!
+//! A *driver* is the small program around the library that takes the simulated user's edits and
+//! reads. Everything else in it is ordinary: threads, tokio, sockets and files.
+//!
+//! ```no_run
+//! use std::collections::BTreeMap;
+//!
+//! use syncsim_driver::model::rows::{Row, RowEdit};
+//! use syncsim_driver::{Driver, EditId, EngineResult, ItemId, NotebookId, serve};
+//!
+//! #[derive(Default)]
+//! struct App(BTreeMap<ItemId, Row>);
+//!
+//! impl Driver for App {
+//!     type Edit = RowEdit;
+//!     type Item = Row;
+//!
+//!     fn apply_edit(&mut self, _: NotebookId, _: EditId, edit: RowEdit) -> EngineResult<()> {
+//!         let id = edit.get_row_id();
+//!         let row = edit.apply_to(self.0.remove(&id));
+//!         self.0.extend(row.map(|row| (id, row)));
+//!         Ok(())
+//!     }
+//!
+//!     fn read_notebook(&mut self, _: NotebookId) -> EngineResult<Vec<(ItemId, Row)>> {
+//!         Ok(self.0.clone().into_iter().collect())
+//!     }
+//! }
+//!
+//! fn main() -> std::io::Result<()> {
+//!     serve(|_start, _reporter| Ok(App::default()))
+//! }
+//! ```
+#![warn(missing_docs)]
+
+mod reporter;
+
+use std::io::{self, BufRead, BufReader};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::{Value, json};
+pub use syncsim_core::contract::AcknowledgementLevel;
+pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult};
+pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
+pub use syncsim_core::model;
+
+pub use self::reporter::Reporter;
+
+/// The process host gives each process its end of the protocol as descriptor 3.
+const CHANNEL_PATH: &str = "/dev/fd/3";
+
+/// What a client knows when it starts.
+#[derive(Clone, Debug, Deserialize)]
+#[non_exhaustive]
+pub struct ClientStart {
+    /// The ID of this client.
+    pub client: ClientId,
+    /// The notebooks that it must sync, ascending.
+    pub notebooks: Vec<NotebookId>,
+    /// Whether the device has a network.
+    pub is_online: bool,
+}
+
+/// A running client. Its methods may wait for storage, timers and locks, but not for the network.
+/// An error fails the `engine_error` oracle.
+pub trait Driver {
+    /// The edit of the manifest's model, such as [`model::rows::RowEdit`].
+    type Edit: DeserializeOwned;
+    /// The item of that model, such as [`model::rows::Row`].
+    type Item: Serialize;
+
+    /// Applies a user's edit, and returns once reads show it. Acknowledge it, now or later, with
+    /// [`Reporter::acknowledge_edit`].
+    fn apply_edit(
+        &mut self,
+        notebook: NotebookId,
+        id: EditId,
+        edit: Self::Edit,
+    ) -> EngineResult<()>;
+
+    /// Returns the visible items in any order. Do not remove duplicates: a user would see them.
+    fn read_notebook(&mut self, notebook: NotebookId) -> EngineResult<Vec<(ItemId, Self::Item)>>;
+
+    /// Returns the IDs of the visible items. Override it where that is cheaper than reading them.
+    fn list_items(&mut self, notebook: NotebookId) -> EngineResult<Vec<ItemId>> {
+        Ok(self
+            .read_notebook(notebook)?
+            .into_iter()
+            .map(|(id, _)| id)
+            .collect())
+    }
+
+    /// Returns `None` for an item that is unknown or deleted. Override it like `list_items`.
+    fn read_item(
+        &mut self,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<Self::Item>> {
+        let mut items = self.read_notebook(notebook)?.into_iter();
+        Ok(items.find(|(id, _)| *id == item).map(|(_, item)| item))
+    }
+
+    /// The device's network went away or came back.
+    fn handle_connectivity_change(&mut self, _is_online: bool) -> EngineResult<()> {
+        Ok(())
+    }
+
+    /// This client joined or left a notebook. Only a contract with `grant` or `revoke` gets these.
+    fn handle_access_change(&mut self, change: AccessChange) -> EngineResult<()> {
+        let message = format!("got {change:?}, but does not implement `handle_access_change`");
+        Err(EngineError::with_kind("unhandled_access_change", message))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Message {
+    ConnectivityChanged {
+        is_online: bool,
+    },
+    AccessChanged(AccessChange),
+    ApplyEdit {
+        notebook: NotebookId,
+        edit: EditId,
+        kind: String,
+        arguments: Value,
+    },
+    ListItems {
+        notebook: NotebookId,
+    },
+    ReadItem {
+        notebook: NotebookId,
+        item: ItemId,
+    },
+    ReadNotebook {
+        notebook: NotebookId,
+    },
+    #[serde(other)]
+    Unknown,
+}
+
+/// A JSON object that may repeat a key.
+struct Entries<T>(Vec<(ItemId, T)>);
+
+impl<T: Serialize> Serialize for Entries<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(id, item)| (id, item)))
+    }
+}
+
+/// Starts the client with `start`, and answers the simulator on this thread until the process ends.
+///
+/// # Errors
+/// If the process does not run in the process host.
+pub fn serve<D: Driver>(
+    start: impl FnOnce(ClientStart, Reporter) -> EngineResult<D>,
+) -> io::Result<()> {
+    let channel = std::fs::File::options()
+        .read(true)
+        .write(true)
+        .open(CHANNEL_PATH)
+        .map_err(|error| {
+            io::Error::other(format!(
+                "cannot open {CHANNEL_PATH} ({error}); run this driver with `syncsim run`"
+            ))
+        })?;
+    let reporter = Reporter::new(channel.try_clone()?);
+    let mut lines = BufReader::new(channel).lines();
+    let run_driver = || -> EngineResult<()> {
+        let first_line = lines.next().transpose()?.unwrap_or_default();
+        let mut driver = start(serde_json::from_str(&first_line)?, reporter.clone())?;
+        lines.try_for_each(|line| {
+            handle_message(&mut driver, &reporter, serde_json::from_str(&line?)?)
+        })
+    };
+    if let Err(error) = run_driver() {
+        reporter.report_error(&error);
+    }
+    Ok(())
+}
+
+fn handle_message(
+    driver: &mut impl Driver,
+    reporter: &Reporter,
+    message: Message,
+) -> EngineResult<()> {
+    match message {
+        Message::ConnectivityChanged { is_online } => {
+            driver.handle_connectivity_change(is_online)?
+        }
+        Message::AccessChanged(change) => driver.handle_access_change(change)?,
+        Message::ApplyEdit {
+            notebook,
+            edit,
+            kind,
+            arguments,
+        } => {
+            driver.apply_edit(
+                notebook,
+                edit,
+                serde_json::from_value(json!({kind: arguments}))?,
+            )?;
+            reporter.send_message("result", ());
+        }
+        Message::ListItems { notebook } => {
+            reporter.send_message("result", driver.list_items(notebook)?)
+        }
+        Message::ReadItem { notebook, item } => {
+            reporter.send_message("result", driver.read_item(notebook, item)?)
+        }
+        Message::ReadNotebook { notebook } => {
+            reporter.send_message("result", Entries(driver.read_notebook(notebook)?))
+        }
+        Message::Unknown => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,218 @@
+//! The files that a guest sees, each with the shared libraries that it needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Component, Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::UNIX_EPOCH;
+
+use object::LittleEndian as LE;
+use object::elf::{self, FileHeader64};
+use object::read::elf::{FileHeader, ProgramHeader};
+use syncsim_process::manifest::{
+    DIRECTORY_MARKER, IMAGE_MODIFICATION_SECONDS, PROJECT_DIRECTORY, ROOT_DIRECTORY, normalize_path,
+};
+
+use super::instruction_patch::patch_instructions;
+use crate::ExecutorError::{self, InvalidInput};
+use crate::MAX_BUILD_BYTES;
+
+/// It lists the libraries of a library, which names no loader of its own.
+const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
+/// Where a `.pyc` file has the modification time of its source.
+const SOURCE_TIME_RANGE: std::ops::Range<usize> = 8..12;
+
+pub struct FileSet {
+    /// It is canonical.
+    pub project_directory: PathBuf,
+    /// By the path that a guest sees.
+    files: BTreeMap<String, Vec<u8>>,
+    total_bytes: u64,
+    library_directories: BTreeSet<String>,
+}
+
+impl FileSet {
+    pub fn new(project_directory: &Path) -> Self {
+        Self {
+            project_directory: project_directory.to_owned(),
+            files: BTreeMap::new(),
+            total_bytes: 0,
+            library_directories: BTreeSet::new(),
+        }
+    }
+
+    /// A guest sees a file of the project in `PROJECT_DIRECTORY`, and any other where it is here.
+    pub fn get_guest_path(&self, path: &Path) -> String {
+        let path = PathBuf::from(normalize_path("/", &path.to_string_lossy()));
+        let relative_path = path.strip_prefix(&self.project_directory).unwrap_or(&path);
+        normalize_path(PROJECT_DIRECTORY, &relative_path.to_string_lossy())
+    }
+
+    /// Adds a file or directory whose path is relative to the project.
+    pub fn add_project_tree(&mut self, path: &Path) -> Result<(), ExecutorError> {
+        if (path.components()).any(|it| !matches!(it, Component::Normal(_) | Component::CurDir)) {
+            return Err(InvalidInput(format!(
+                "the project's file {path:?} must have a relative path without `..`"
+            )));
+        }
+        self.add_tree(&self.project_directory.join(path), |_| true)
+    }
+
+    /// Adds the file or directory `root`, except for the entries whose name `is_included` refuses.
+    pub fn add_tree(
+        &mut self,
+        root: &Path,
+        is_included: impl Fn(&str) -> bool,
+    ) -> Result<(), ExecutorError> {
+        let entries = walkdir::WalkDir::new(root).follow_links(true).into_iter();
+        for entry in entries
+            .filter_entry(|it| it.depth() == 0 || is_included(&it.file_name().to_string_lossy()))
+        {
+            let entry = match entry {
+                // A package may have a symbolic link to a file of one that is not installed.
+                Err(error) if error.depth() > 0 && error.path().is_some_and(Path::is_symlink) => {
+                    continue;
+                }
+                result => result.map_err(|error| InvalidInput(error.to_string()))?,
+            };
+            let path = entry.path();
+            if entry.file_type().is_file() {
+                self.add_file(path, self.get_guest_path(path))?;
+            } else if path
+                .read_dir()
+                .is_ok_and(|mut entries| entries.next().is_none())
+            {
+                self.files.insert(
+                    self.get_guest_path(&path.join(DIRECTORY_MARKER)),
+                    Vec::new(),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds one file. Returns its content as it is in the build.
+    pub fn add_file(&mut self, path: &Path, guest_path: String) -> Result<&[u8], ExecutorError> {
+        if !self.files.contains_key(&guest_path) {
+            let bytes = self.read_file(path)?;
+            let loader = find_loader(&bytes);
+            self.files.insert(guest_path.clone(), bytes);
+            if let Some(loader) = loader {
+                self.add_libraries(path, &loader)?;
+            }
+        }
+        Ok(&self.files[&guest_path])
+    }
+
+    /// Returns the directories of libraries that the dynamic loader may know only from its cache.
+    pub fn list_library_directories(&self) -> impl Iterator<Item = &str> {
+        self.library_directories.iter().map(String::as_str)
+    }
+
+    /// Returns the files by their path in the build.
+    pub fn into_build_files(self) -> BTreeMap<String, Vec<u8>> {
+        let files = self.files.into_iter();
+        files
+            .map(|(path, bytes)| (format!("{ROOT_DIRECTORY}{path}"), bytes))
+            .collect()
+    }
+
+    fn read_file(&mut self, path: &Path) -> Result<Vec<u8>, ExecutorError> {
+        let report = |cause| InvalidInput(format!("cannot add {}: {cause}", path.display()));
+        self.total_bytes += path.metadata().map_or(0, |metadata| metadata.len());
+        if self.total_bytes > MAX_BUILD_BYTES as u64 {
+            return Err(report(format!(
+                "a build has at most {MAX_BUILD_BYTES} bytes"
+            )));
+        }
+        let mut bytes = std::fs::read(path).map_err(|error| report(error.to_string()))?;
+        patch_instructions(&mut bytes);
+        if let Some(source_time) = find_source_time(path)
+            && let Some(field) = bytes.get_mut(SOURCE_TIME_RANGE)
+            && *field == source_time.to_le_bytes()
+        {
+            // Otherwise Python would compile the module again at each start.
+            field.copy_from_slice(&IMAGE_MODIFICATION_SECONDS.to_le_bytes());
+        }
+        Ok(bytes)
+    }
+
+    /// Adds what `loader` would load for the file `path`. A library that it cannot find is left out,
+    /// because optional modules of a runtime may lack theirs. Loading then fails as it does here.
+    fn add_libraries(&mut self, path: &Path, loader: &Path) -> Result<(), ExecutorError> {
+        let output = Command::new(loader)
+            .arg("--list")
+            .arg(path)
+            .stdin(Stdio::null())
+            .output();
+        let text = output
+            .map(|it| String::from_utf8_lossy(&it.stdout).into_owned())
+            .unwrap_or_default();
+        let lines = text
+            .lines()
+            .filter_map(|line| line.trim().rsplit_once(" (0x"));
+        let paths =
+            lines.map(|(line, _)| Path::new(line.rsplit_once(" => ").map_or(line, |it| it.1)));
+        for library in paths.filter(|library| library.is_absolute()) {
+            let guest_path = self.get_guest_path(library);
+            if library != loader {
+                self.library_directories
+                    .insert(normalize_path(&guest_path, ".."));
+            }
+            if !self.files.contains_key(&guest_path) {
+                let bytes = self.read_file(library)?;
+                self.files.insert(guest_path, bytes);
+            }
+            // glibc loads this one at run time, to end a thread.
+            let unwinder = library.with_file_name("libgcc_s.so.1");
+            if library.ends_with("libc.so.6") && unwinder.is_file() {
+                self.add_file(&unwinder, self.get_guest_path(&unwinder))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns true if `bytes` is an executable or a library for x86_64.
+pub fn is_native_code(bytes: &[u8]) -> bool {
+    FileHeader64::<LE>::parse(bytes).is_ok_and(|it| {
+        it.e_machine(LE) == elf::EM_X86_64 && [elf::ET_EXEC, elf::ET_DYN].contains(&it.e_type(LE))
+    })
+}
+
+/// Returns the dynamic loader of an executable or library, or `None` for any other or a static file.
+fn find_loader(bytes: &[u8]) -> Option<PathBuf> {
+    let header = FileHeader64::<LE>::parse(bytes)
+        .ok()
+        .filter(|_| is_native_code(bytes))?;
+    let segments = header.program_headers(LE, bytes).ok()?;
+    let interpreter = segments
+        .iter()
+        .find_map(|it| it.interpreter(LE, bytes).ok()?);
+    let mut entries = segments
+        .iter()
+        .filter_map(|it| it.dynamic(LE, bytes).ok()?)
+        .flatten();
+    match interpreter {
+        Some(path) => Some(String::from_utf8_lossy(path).into_owned().into()),
+        None => (entries.any(|entry| entry.d_tag.get(LE) == elf::DT_NEEDED))
+            .then(|| SYSTEM_LOADER.into()),
+    }
+}
+
+/// Returns the modification time of the source of the Python bytecode at `path`.
+fn find_source_time(path: &Path) -> Option<u32> {
+    let directory = path.parent().filter(|it| it.ends_with("__pycache__"))?;
+    let (module, _) = path.file_name()?.to_str()?.split_once('.')?;
+    let metadata = directory
+        .with_file_name(format!("{module}.py"))
+        .metadata()
+        .ok()?;
+    Some(
+        metadata
+            .modified()
+            .ok()?
+            .duration_since(UNIX_EPOCH)
+            .ok()?
+            .as_secs() as u32,
+    )
+}

@@ -1,0 +1,219 @@
+//! Packages the programs of the process host, with every file that they need at run time.
+
+mod file_set;
+mod instruction_patch;
+mod runtime;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde::Deserialize;
+use syncsim_process::manifest::{
+    HOST_KEY, HOST_NAME, MANIFEST_KEY, Manifest, ModelName, PLATFORM_REQUIREMENT, Program,
+};
+
+use self::file_set::FileSet;
+use super::cargo::{CargoOptions, build_executables};
+use super::command::{MANIFEST_NAME, run_tool};
+use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
+use crate::{Build, BuildContent, read_bundled_runner};
+
+const MANIFEST_VERSION: u32 = 1;
+
+/// A `syncsim.toml` with `host = "process"`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProjectManifest {
+    version: u32,
+    #[serde(rename = "host")]
+    _host: String,
+    name: Option<String>,
+    #[serde(default)]
+    build_command: Vec<String>,
+    #[serde(default)]
+    files: Vec<PathBuf>,
+    #[serde(default)]
+    system_files: Vec<PathBuf>,
+    model: Option<ModelName>,
+    #[serde(default)]
+    contract: serde_json::Map<String, serde_json::Value>,
+    #[serde(default)]
+    options: BTreeMap<String, String>,
+    #[serde(default)]
+    host_names: Vec<String>,
+    backend: Option<Program>,
+    client: Option<Program>,
+}
+
+/// Why a manifest cannot be used.
+#[derive(Debug, thiserror::Error)]
+enum ManifestError {
+    #[error(transparent)]
+    Unreadable(#[from] std::io::Error),
+    #[error(transparent)]
+    Malformed(#[from] toml::de::Error),
+    #[error("version is {0}, expected {MANIFEST_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("it has neither `[backend]` nor `[client]`")]
+    NoProgram,
+    #[error("the process host has no model `custom`; declare a schema instead")]
+    CustomModel,
+    #[error("command is empty, expected a program and its arguments")]
+    EmptyCommand,
+    #[error("system_files has {0:?}, expected an absolute path")]
+    RelativeSystemFile(PathBuf),
+    #[error("host_names has {0:?}, expected letters, digits, `-`, `_` and `.`")]
+    InvalidHostName(String),
+}
+
+/// Returns true if the `syncsim.toml` in `directory` selects the process host.
+pub fn is_process_project(directory: &Path) -> bool {
+    let text = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap_or_default();
+    let table: toml::Table = text.parse().unwrap_or_default();
+    table.get(HOST_KEY).and_then(toml::Value::as_str) == Some(HOST_NAME)
+}
+
+pub fn build_process_project(
+    directory: &Path,
+    cargo_options: &CargoOptions,
+) -> Result<Build, ExecutorError> {
+    if !cfg!(all(target_os = "linux", target_arch = "x86_64")) {
+        return Err(IncompatibleHost(PLATFORM_REQUIREMENT.into()));
+    }
+    let manifest_path = directory.join(MANIFEST_NAME);
+    let report =
+        |problem: ManifestError| InvalidInput(format!("{}: {problem}", manifest_path.display()));
+    let mut project = read_manifest(&manifest_path).map_err(report)?;
+    let directory = directory
+        .canonicalize()
+        .map_err(|error| report(error.into()))?;
+    if let Some((program, arguments)) = project.build_command.split_first() {
+        run_tool(
+            Command::new(program)
+                .args(arguments)
+                .current_dir(&directory),
+        )?;
+    }
+    let cargo_executables = match directory.join("Cargo.toml").is_file() {
+        true => build_executables(&directory, cargo_options)?,
+        false => Vec::new(),
+    };
+    let mut files = FileSet::new(&directory);
+    for path in &project.files {
+        files.add_project_tree(path)?;
+    }
+    for path in &project.system_files {
+        files.add_tree(path, |_| true)?;
+    }
+    for program in [&mut project.backend, &mut project.client]
+        .into_iter()
+        .flatten()
+    {
+        runtime::add_program(&mut files, program, &cargo_executables)?;
+        for source in program.initial_files.values() {
+            files.add_project_tree(source.as_ref())?;
+        }
+    }
+    for program in [&mut project.backend, &mut project.client]
+        .into_iter()
+        .flatten()
+    {
+        runtime::append_search_path(program, "LD_LIBRARY_PATH", files.list_library_directories());
+    }
+    let directory_name = directory.file_name().unwrap_or_default().to_string_lossy();
+    let manifest = Manifest {
+        name: project.name.unwrap_or_else(|| directory_name.into_owned()),
+        model: project.model.unwrap_or(ModelName::Notebook),
+        contract: project.contract,
+        options: project.options,
+        host_names: project.host_names,
+        backend: project.backend,
+        client: project.client,
+    };
+    let metadata = [
+        (HOST_KEY, HOST_NAME.into()),
+        (MANIFEST_KEY, serde_json::json!(manifest).to_string()),
+    ];
+    Build::new(BuildContent {
+        runner: read_bundled_runner("syncsim-stdio-runner")?,
+        files: files.into_build_files(),
+        metadata: metadata.map(|(key, value)| (key.to_owned(), value)).into(),
+        ..BuildContent::default()
+    })
+}
+
+fn read_manifest(path: &Path) -> Result<ProjectManifest, ManifestError> {
+    let manifest: ProjectManifest = toml::from_str(&std::fs::read_to_string(path)?)?;
+    let programs = Vec::from_iter(manifest.backend.iter().chain(&manifest.client));
+    let is_host_name = |name: &str| {
+        !name.is_empty()
+            && name
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+    };
+    if manifest.version != MANIFEST_VERSION {
+        Err(ManifestError::UnsupportedVersion(manifest.version))
+    } else if manifest.model == Some(ModelName::Custom) {
+        Err(ManifestError::CustomModel)
+    } else if programs.is_empty() {
+        Err(ManifestError::NoProgram)
+    } else if programs.iter().any(|program| program.command.is_empty()) {
+        Err(ManifestError::EmptyCommand)
+    } else if let Some(path) = manifest.system_files.iter().find(|path| path.is_relative()) {
+        Err(ManifestError::RelativeSystemFile(path.clone()))
+    } else if let Some(name) = manifest.host_names.iter().find(|name| !is_host_name(name)) {
+        Err(ManifestError::InvalidHostName(name.clone()))
+    } else {
+        Ok(manifest)
+    }
+}
+
+#[cfg(all(test, target_os = "linux", target_arch = "x86_64"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_manifests_name_the_value() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("notes.txt"), "text").unwrap();
+        for (text, expected) in [
+            ("", "neither"),
+            ("[client]", "command is empty"),
+            (
+                "[client]\ncommand = ['true']\nenv = {}",
+                "unknown field `env`",
+            ),
+            (
+                "[client]\ncommand = ['absent-program']",
+                "\"absent-program\"",
+            ),
+            (
+                "[client]\ncommand = ['./notes.txt']",
+                "not an executable for x86_64",
+            ),
+            ("files = ['../a']\n[client]\ncommand = ['true']", "\"../a\""),
+            (
+                "files = ['absent.py']\n[client]\ncommand = ['true']",
+                "absent.py",
+            ),
+            (
+                "system_files = ['usr']\n[client]\ncommand = ['true']",
+                "\"usr\"",
+            ),
+            (
+                "host_names = ['a b']\n[client]\ncommand = ['true']",
+                "\"a b\"",
+            ),
+        ] {
+            let text = format!("version = 1\nhost = 'process'\n{text}");
+            std::fs::write(directory.path().join(MANIFEST_NAME), &text).unwrap();
+            let Err(InvalidInput(message)) =
+                build_process_project(directory.path(), &CargoOptions::default())
+            else {
+                panic!("{text} was accepted");
+            };
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! `futex`, within a process and across shared mappings.
+
+use libc::{EAGAIN, EFAULT, EINVAL};
+
+use super::call::Call;
+use crate::linux::kernel::error::{CallError, CallResult, reject_value, require};
+use crate::linux::kernel::thread::{FutexKey, WaitKey};
+use crate::linux::machine::region::Backing;
+
+const ALL_BITS: u32 = u32::MAX;
+
+impl Call<'_, '_> {
+    /// `argument` is the address of a timeout, or the number of waiters to requeue.
+    pub fn operate_futex(
+        &mut self,
+        address: u64,
+        operation: i32,
+        value: u32,
+        argument: u64,
+        target: u64,
+        extra: u32,
+    ) -> CallResult {
+        require(address.is_multiple_of(4), EINVAL)?;
+        match operation & !(libc::FUTEX_PRIVATE_FLAG | libc::FUTEX_CLOCK_REALTIME) {
+            libc::FUTEX_WAIT => {
+                self.set_timeout(self.read_timespec(argument)?);
+                self.wait_for_futex(address, value, ALL_BITS)
+            }
+            libc::FUTEX_WAIT_BITSET => {
+                let now = self.read_clock(operation & libc::FUTEX_CLOCK_REALTIME != 0);
+                self.set_timeout(
+                    self.read_timespec(argument)?
+                        .map(|time| time.saturating_sub(now)),
+                );
+                self.wait_for_futex(address, value, extra)
+            }
+            libc::FUTEX_WAKE => self.wake_futex(address, value.max(1), ALL_BITS),
+            libc::FUTEX_WAKE_BITSET => self.wake_futex(address, value.max(1), extra),
+            command @ (libc::FUTEX_REQUEUE | libc::FUTEX_CMP_REQUEUE) => {
+                let is_expected = self.memory.read_value::<u32>(address)? == extra;
+                require(is_expected || command == libc::FUTEX_REQUEUE, EAGAIN)?;
+                let woken_count = self.wake_futex(address, value, ALL_BITS)?;
+                let target = self.find_futex_key(target)?;
+                let waiters = self.list_futex_waiters(address, argument as u32, ALL_BITS)?;
+                for &thread_id in &waiters {
+                    self.kernel.get_thread(thread_id).wait_keys = vec![target];
+                }
+                Ok(woken_count + waiters.len() as u64)
+            }
+            _ => reject_value("operation", operation),
+        }
+    }
+
+    pub fn wake_futex(&mut self, address: u64, max_count: u32, mask: u32) -> CallResult {
+        let waiters = self.list_futex_waiters(address, max_count, mask)?;
+        for &thread_id in &waiters {
+            self.kernel.wake_thread(thread_id, Some(0));
+        }
+        Ok(waiters.len() as u64)
+    }
+
+    fn wait_for_futex(&mut self, address: u64, expected: u32, mask: u32) -> CallResult {
+        require(mask != 0, EINVAL)?;
+        require(self.memory.read_value::<u32>(address)? == expected, EAGAIN)?;
+        self.get_pending_call().futex_mask = mask;
+        Err(self.block([self.find_futex_key(address)?], true))
+    }
+
+    /// Returns the threads that have waited longest.
+    fn list_futex_waiters(&self, address: u64, max_count: u32, mask: u32) -> CallResult<Vec<u32>> {
+        let key = self.find_futex_key(address)?;
+        let waiters = self
+            .kernel
+            .threads
+            .iter()
+            .filter_map(|(&thread_id, thread)| {
+                let call = thread.call.filter(|call| call.futex_mask & mask != 0)?;
+                thread
+                    .wait_keys
+                    .contains(&key)
+                    .then_some((call.wait_sequence, thread_id))
+            });
+        let mut waiters = Vec::from_iter(waiters);
+        waiters.sort_unstable();
+        Ok(waiters
+            .iter()
+            .take(max_count as usize)
+            .map(|it| it.1)
+            .collect())
+    }
+
+    fn find_futex_key(&self, address: u64) -> CallResult<WaitKey> {
+        let regions = self.memory.get_regions();
+        let region = regions
+            .find_region(address)
+            .ok_or(CallError::Errno(EFAULT))?;
+        Ok(WaitKey::Futex(match &region.backing {
+            Backing::Shared(object) => FutexKey::Shared {
+                object_id: object.id,
+                offset: region.offset + (address - region.range.start),
+            },
+            Backing::Anonymous | Backing::Image(_) => FutexKey::Private {
+                process_id: self.process_id,
+                address,
+            },
+        }))
+    }
+}

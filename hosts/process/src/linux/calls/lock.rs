@@ -1,0 +1,170 @@
+//! Record locks and `flock`, on the locks of the device's disk.
+
+use std::ops::Range;
+
+use libc::{EAGAIN, EBADF, EINVAL, F_RDLCK, F_UNLCK, F_WRLCK};
+use syncsim_core::engine::file_system::{Access, FileHandle, LockMode, StorageError};
+
+use super::call::Call;
+use crate::linux::kernel::description::{DiskFile, Object};
+use crate::linux::kernel::error::{CallError, CallResult, fail_with, require};
+use crate::linux::kernel::thread::WaitKey;
+
+/// Record locks end here.
+const MAX_OFFSET: u64 = 1 << 63;
+/// `flock` is independent of record locks, so it has a range beyond theirs.
+const FLOCK_RANGE: Range<u64> = MAX_OFFSET..MAX_OFFSET + 1;
+
+impl Call<'_, '_> {
+    /// The commands of `fcntl` that take a `struct flock`.
+    pub fn lock_record(&mut self, number: i32, command: i32, address: u64) -> CallResult {
+        let [header, start, length, _] = self.memory.read_value::<[i64; 4]>(address)?;
+        let mode = match i32::from(header as i16) {
+            F_RDLCK => Some(LockMode::Shared),
+            F_WRLCK => Some(LockMode::Exclusive),
+            F_UNLCK => None,
+            _ => return fail_with(EINVAL),
+        };
+        let range = self.resolve_lock_range(number, (header >> 16) as i16, start, length)?;
+        let is_query = matches!(command, libc::F_GETLK | libc::F_OFD_GETLK);
+        let description = self.find_description(number)?;
+        let has_access = match mode {
+            Some(LockMode::Shared) => description.is_readable(),
+            Some(LockMode::Exclusive) => description.is_writable(),
+            None => true,
+        };
+        require(has_access || is_query, EBADF)?;
+        let Object::DiskFile(opened) = description.object else {
+            // Nothing can write another kind of file, so no lock on it conflicts.
+            return if is_query {
+                self.report_lock(address, None)
+            } else {
+                Ok(0)
+            };
+        };
+        let handle = match command {
+            libc::F_OFD_GETLK | libc::F_OFD_SETLK | libc::F_OFD_SETLKW => opened.handle,
+            _ => self.get_process_lock_handle(opened),
+        };
+        if is_query {
+            let mode = mode.ok_or(CallError::Errno(EINVAL))?;
+            return self.report_lock(
+                address,
+                self.context.find_conflicting_lock(handle, range, mode)?,
+            );
+        }
+        self.set_lock(
+            handle,
+            range,
+            mode,
+            matches!(command, libc::F_SETLKW | libc::F_OFD_SETLKW),
+        )
+    }
+
+    /// `flock`.
+    pub fn lock_file(&mut self, number: i32, operation: i32) -> CallResult {
+        let mode = match operation & !libc::LOCK_NB {
+            libc::LOCK_SH => Some(LockMode::Shared),
+            libc::LOCK_EX => Some(LockMode::Exclusive),
+            libc::LOCK_UN => None,
+            _ => return fail_with(EINVAL),
+        };
+        let id = self.find_description_id(number)?;
+        let Object::DiskFile(opened) = self.kernel.get_description(id).object else {
+            return Ok(0);
+        };
+        let handle = match self.kernel.flock_handles.get(&id) {
+            Some(&handle) => handle,
+            None => match self.context.open_handle(opened.file, Access::ReadWrite) {
+                Ok(handle) => *self.kernel.flock_handles.entry(id).or_insert(handle),
+                Err(_) => opened.handle,
+            },
+        };
+        // A conversion releases the old lock first.
+        self.set_lock(handle, FLOCK_RANGE, None, false)?;
+        self.set_lock(handle, FLOCK_RANGE, mode, operation & libc::LOCK_NB == 0)
+    }
+
+    /// Returns the one handle that holds all record locks of this process on the file.
+    fn get_process_lock_handle(&mut self, opened: DiskFile) -> FileHandle {
+        if let Some(&handle) = self.get_process().lock_handles.get(&opened.file) {
+            return handle;
+        }
+        // A file without a name cannot be opened again.
+        match self.context.open_handle(opened.file, Access::ReadWrite) {
+            Ok(handle) => *self
+                .get_process()
+                .lock_handles
+                .entry(opened.file)
+                .or_insert(handle),
+            Err(_) => opened.handle,
+        }
+    }
+
+    fn set_lock(
+        &mut self,
+        handle: FileHandle,
+        range: Range<u64>,
+        mode: Option<LockMode>,
+        may_wait: bool,
+    ) -> CallResult {
+        let result = match mode {
+            Some(mode) => self.context.try_lock_range(handle, range, mode),
+            None => self.context.unlock_range(handle, range),
+        };
+        if result == Err(StorageError::Locked) {
+            require(may_wait, EAGAIN)?;
+            self.context.watch_locks();
+            return Err(self.block([WaitKey::Lock], true));
+        }
+        result?;
+        self.kernel.wake_waiters(WaitKey::Lock, None);
+        Ok(0)
+    }
+
+    fn resolve_lock_range(
+        &mut self,
+        number: i32,
+        origin: i16,
+        start: i64,
+        length: i64,
+    ) -> CallResult<Range<u64>> {
+        let id = self.find_description_id(number)?;
+        let base = match origin.into() {
+            libc::SEEK_SET => 0,
+            libc::SEEK_CUR => self.kernel.get_description(id).offset,
+            libc::SEEK_END => self.describe_description(id)?.length,
+            _ => return fail_with(EINVAL),
+        };
+        let start = start.saturating_add_unsigned(base);
+        let first = start.saturating_add(length.min(0));
+        require(first >= 0, EINVAL)?;
+        let end = match length {
+            0 => MAX_OFFSET,
+            _ => (start as u64 + length.max(0) as u64).min(MAX_OFFSET),
+        };
+        Ok(first as u64..end)
+    }
+
+    fn report_lock(&mut self, address: u64, lock: Option<(Range<u64>, LockMode)>) -> CallResult {
+        match lock {
+            None => self.memory.write_value(address, F_UNLCK as i16)?,
+            Some((range, mode)) => {
+                let kind = if mode == LockMode::Shared {
+                    F_RDLCK
+                } else {
+                    F_WRLCK
+                };
+                let length = if range.end == MAX_OFFSET {
+                    0
+                } else {
+                    range.end - range.start
+                };
+                // The holder's ID is -1, as for the lock of a description.
+                self.memory
+                    .write_value(address, [kind as u64, range.start, length, u32::MAX.into()])?;
+            }
+        }
+        Ok(0)
+    }
+}

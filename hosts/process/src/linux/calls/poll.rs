@@ -1,0 +1,206 @@
+//! Waiting for several descriptors: `poll`, `select` and epoll.
+
+use libc::{EEXIST, EINVAL, ENOENT, EPERM, EPOLLERR, EPOLLET, EPOLLHUP, EPOLLONESHOT};
+
+use super::call::{Call, decode_time, encode_time, map_timeout};
+use crate::linux::kernel::description::{DescriptionId, Epoll, Interest, Object};
+use crate::linux::kernel::error::{CallResult, check_flags, fail_with, require};
+use crate::linux::kernel::process::MAX_DESCRIPTOR_COUNT;
+use crate::linux::kernel::readiness::{ALL_EVENTS, READABLE, WRITABLE};
+use crate::linux::kernel::thread::WaitKey;
+
+/// The size of the packed `epoll_event`.
+const EVENT_BYTES: u64 = 12;
+/// Events that no description ever has, and a flag that only reduces wake-ups.
+const INERT_EVENTS: i32 =
+    libc::EPOLLPRI | libc::EPOLLRDBAND | libc::EPOLLWRBAND | libc::EPOLLEXCLUSIVE;
+/// What counts for each of the three sets of `select`.
+const SELECT_EVENTS: [i32; 3] = [READABLE | EPOLLHUP | EPOLLERR, WRITABLE | EPOLLERR, 0];
+
+/// Converts a timeout in milliseconds, which is infinite if it is negative, to nanoseconds.
+pub fn decode_millis(millis: i32) -> Option<u64> {
+    u64::try_from(millis).ok().map(|millis| millis * 1_000_000)
+}
+
+impl Call<'_, '_> {
+    pub fn poll_descriptors(
+        &mut self,
+        address: u64,
+        count: u64,
+        timeout: Option<u64>,
+    ) -> CallResult {
+        require(count <= MAX_DESCRIPTOR_COUNT, EINVAL)?;
+        let mut keys = Vec::new();
+        let mut ready_count = 0;
+        for entry in (0..count).map(|index| address + 8 * index) {
+            let [number, requested] = self.memory.read_value::<[i32; 2]>(entry)?;
+            let events = match self.find_description_id(number) {
+                _ if number < 0 => 0,
+                Ok(id) => {
+                    keys.push(WaitKey::Description(id));
+                    self.kernel.get_events(id) & (requested & 0xffff | EPOLLERR | EPOLLHUP)
+                }
+                Err(_) => libc::POLLNVAL.into(),
+            };
+            self.memory.write_value(entry + 6, events as u16)?;
+            ready_count += u64::from(events != 0);
+        }
+        self.finish_poll(ready_count, keys, timeout)
+    }
+
+    /// `select` for a `unit` of 1,000, and `pselect6` for 1.
+    pub fn select_descriptors(
+        &mut self,
+        count: i32,
+        sets: [u64; 3],
+        timeout_address: u64,
+        unit: u64,
+    ) -> CallResult {
+        require((count as u64) <= MAX_DESCRIPTOR_COUNT, EINVAL)?;
+        let timeout = self.memory.read_optional(timeout_address)?;
+        let timeout = timeout.map(|time| decode_time(time, unit)).transpose()?;
+        let mut keys = Vec::new();
+        let mut ready_count = 0;
+        let mut results = Vec::new();
+        for (address, events) in sets.into_iter().zip(SELECT_EVENTS).filter(|it| it.0 != 0) {
+            let requested = self
+                .memory
+                .read_bytes(address, (count as u64).div_ceil(64) * 8)?;
+            let mut ready = vec![0; requested.len()];
+            for number in (0..count as usize).filter(|it| requested[it / 8] >> (it % 8) & 1 != 0) {
+                let id = self.find_description_id(number as i32)?;
+                keys.push(WaitKey::Description(id));
+                if self.kernel.get_events(id) & events != 0 {
+                    ready[number / 8] |= 1 << (number % 8);
+                    ready_count += 1;
+                }
+            }
+            results.push((address, ready));
+        }
+        self.finish_poll(ready_count, keys, timeout)?;
+        for (address, ready) in results {
+            self.memory.write_bytes(address, &ready)?;
+        }
+        let remaining_time = encode_time(self.get_remaining_time(), unit);
+        self.memory
+            .write_optional(timeout_address, remaining_time)?;
+        Ok(ready_count)
+    }
+
+    pub fn create_epoll(&mut self, flags: i32) -> CallResult {
+        check_flags(flags, libc::O_CLOEXEC)?;
+        self.open_object(Object::Epoll(Epoll::default()), flags | libc::O_RDWR)
+    }
+
+    pub fn control_epoll(
+        &mut self,
+        epoll_number: i32,
+        operation: i32,
+        number: i32,
+        event: u64,
+    ) -> CallResult {
+        let id = self.find_description_id(number)?;
+        self.find_description_id(epoll_number)?;
+        require(!self.kernel.get_description(id).object.is_seekable(), EPERM)?;
+        let epoll_id = self.find_epoll(epoll_number)?;
+        require(id != epoll_id, EINVAL)?;
+        let key = (id, number);
+        let previous = self.kernel.get_epoll(epoll_id).interests.get(&key);
+        let is_queued = previous.is_some_and(|interest| interest.is_queued);
+        match (operation, previous.is_some()) {
+            (libc::EPOLL_CTL_ADD, true) => return fail_with(EEXIST),
+            (libc::EPOLL_CTL_MOD | libc::EPOLL_CTL_DEL, false) => return fail_with(ENOENT),
+            (libc::EPOLL_CTL_DEL, true) => {
+                self.kernel.remove_interest(epoll_id, key);
+                return Ok(0);
+            }
+            (libc::EPOLL_CTL_ADD | libc::EPOLL_CTL_MOD, _) => {}
+            _ => return fail_with(EINVAL),
+        }
+        let events = self.memory.read_value::<i32>(event)?;
+        check_flags(events, ALL_EVENTS | INERT_EVENTS | EPOLLET | EPOLLONESHOT)?;
+        let interest = Interest {
+            events: (events | EPOLLERR | EPOLLHUP) as u32,
+            data: self.memory.read_value(event + 4)?,
+            is_queued,
+        };
+        if self
+            .kernel
+            .get_epoll(epoll_id)
+            .interests
+            .insert(key, interest)
+            .is_none()
+        {
+            self.kernel
+                .get_description(id)
+                .watchers
+                .push((epoll_id, number));
+        }
+        self.kernel
+            .queue_interest(epoll_id, key, self.kernel.get_events(id));
+        Ok(0)
+    }
+
+    pub fn wait_for_epoll(
+        &mut self,
+        number: i32,
+        output: u64,
+        max_count: i32,
+        timeout: Option<u64>,
+    ) -> CallResult {
+        let epoll_id = self.find_epoll(number)?;
+        require(max_count > 0, EINVAL)?;
+        let mut ready_count = 0;
+        for _ in 0..self.kernel.get_epoll(epoll_id).ready_queue.len() {
+            if ready_count == max_count as u64 {
+                break;
+            }
+            if let Some((events, data)) = self.take_ready_interest(epoll_id) {
+                self.memory
+                    .write_value(output + ready_count * EVENT_BYTES, events)?;
+                self.memory
+                    .write_value(output + ready_count * EVENT_BYTES + 4, data)?;
+                ready_count += 1;
+            }
+        }
+        self.finish_poll(ready_count, [WaitKey::Description(epoll_id)], timeout)
+    }
+
+    /// Removes the head of the ready queue, and returns its events and data if it still has events.
+    fn take_ready_interest(&mut self, epoll_id: DescriptionId) -> Option<(u32, u64)> {
+        let key = self.kernel.get_epoll(epoll_id).ready_queue.pop_front()?;
+        let current_events = self.kernel.get_events(key.0) as u32;
+        let epoll = self.kernel.get_epoll(epoll_id);
+        let interest = epoll.interests.get_mut(&key)?;
+        let events = current_events & interest.events;
+        interest.is_queued = events != 0 && interest.events as i32 & (EPOLLET | EPOLLONESHOT) == 0;
+        if interest.is_queued {
+            epoll.ready_queue.push_back(key);
+        } else if events != 0 && interest.events as i32 & EPOLLONESHOT != 0 {
+            interest.events = 0;
+        }
+        (events != 0).then_some((events, interest.data))
+    }
+
+    fn find_epoll(&mut self, number: i32) -> CallResult<DescriptionId> {
+        let id = self.find_description_id(number)?;
+        require(
+            matches!(self.kernel.get_description(id).object, Object::Epoll(_)),
+            EINVAL,
+        )?;
+        Ok(id)
+    }
+
+    fn finish_poll(
+        &mut self,
+        ready_count: u64,
+        keys: impl IntoIterator<Item = WaitKey>,
+        timeout: Option<u64>,
+    ) -> CallResult {
+        self.set_timeout(timeout);
+        match ready_count {
+            0 => map_timeout(self.block(keys, false), Ok(0)),
+            _ => Ok(ready_count),
+        }
+    }
+}

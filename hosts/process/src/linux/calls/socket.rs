@@ -1,0 +1,392 @@
+//! Creating, binding and connecting sockets.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use libc::{
+    AF_INET, AF_INET6, AF_UNIX, EADDRINUSE, ECONNREFUSED, EINVAL, ENOTCONN, O_CLOEXEC, O_NONBLOCK,
+    SOCK_DGRAM, SOCK_SEQPACKET, SOCK_STREAM,
+};
+use syncsim_core::engine::file_system::{Access, OpenMode};
+
+use super::call::Call;
+use crate::linux::kernel::address::{SocketAddress, get_service_address};
+use crate::linux::kernel::description::{DescriptionId, Object, Peer, Socket, SocketState};
+use crate::linux::kernel::error::{
+    CallError, CallResult, check_flags, fail_with, reject_value, require,
+};
+use crate::linux::kernel::readiness::ALL_EVENTS;
+
+const CREATION_FLAGS: i32 = O_CLOEXEC | O_NONBLOCK;
+/// The size of `sockaddr_storage`.
+const MAX_ADDRESS_BYTES: u32 = 128;
+
+impl Call<'_, '_> {
+    pub fn create_socket(&mut self, family: i32, kind_and_flags: i32, protocol: i32) -> CallResult {
+        let kind = kind_and_flags & !CREATION_FLAGS;
+        // Callers of netlink and of multipath TCP fall back when the kernel lacks them.
+        require(
+            [AF_INET, AF_INET6, AF_UNIX].contains(&family),
+            libc::EAFNOSUPPORT,
+        )?;
+        if kind != SOCK_STREAM && kind != SOCK_DGRAM {
+            return reject_value("type", kind);
+        }
+        require(
+            [0, libc::IPPROTO_TCP, libc::IPPROTO_UDP].contains(&protocol),
+            libc::EPROTONOSUPPORT,
+        )?;
+        let flags = kind_and_flags & CREATION_FLAGS | libc::O_RDWR;
+        self.open_object(Object::Socket(Socket::new(family, kind)), flags)
+    }
+
+    pub fn create_socket_pair(
+        &mut self,
+        family: i32,
+        kind_and_flags: i32,
+        output: u64,
+    ) -> CallResult {
+        let kind = kind_and_flags & !CREATION_FLAGS;
+        require(family == AF_UNIX, libc::EOPNOTSUPP)?;
+        if kind != SOCK_STREAM && kind != SOCK_SEQPACKET {
+            return reject_value("type", kind);
+        }
+        let ends = [(); 2].map(|()| {
+            (
+                Object::Socket(Socket::create_paired(kind, Peer::None)),
+                libc::O_RDWR,
+            )
+        });
+        self.open_pair(ends, kind_and_flags, output)
+    }
+
+    pub fn find_socket(&mut self, number: i32) -> CallResult<DescriptionId> {
+        let id = self.find_description_id(number)?;
+        require(
+            matches!(self.kernel.get_description(id).object, Object::Socket(_)),
+            libc::ENOTSOCK,
+        )?;
+        Ok(id)
+    }
+
+    pub fn bind_socket(&mut self, number: i32, address: u64, length: u32) -> CallResult {
+        let id = self.find_socket(number)?;
+        let address = self.read_socket_address(id, address, length)?;
+        require(self.kernel.get_socket(id).local_address.is_none(), EINVAL)?;
+        self.bind_address(id, address)
+    }
+
+    pub fn listen_on_socket(&mut self, number: i32) -> CallResult {
+        let id = self.find_socket(number)?;
+        let socket = self.kernel.get_socket(id);
+        require(socket.kind == SOCK_STREAM, libc::EOPNOTSUPP)?;
+        require(
+            matches!(
+                socket.state,
+                SocketState::Unconnected | SocketState::Listening
+            ),
+            EINVAL,
+        )?;
+        if socket.local_address.is_none() {
+            require(socket.family != AF_UNIX, EINVAL)?;
+            let address = SocketAddress::create_unspecified(socket.family);
+            self.bind_address(id, address)?;
+        }
+        self.kernel.get_socket(id).state = SocketState::Listening;
+        if let Some(SocketAddress::Internet(address)) = self.kernel.get_socket(id).local_address {
+            let public_address = self.kernel.get_public_address(address.port());
+            if self.kernel.get_socket(id).is_bound_to(&public_address) {
+                // A listener of the other family may have the port already.
+                let _ = self.context.listen(address.port());
+            } else {
+                (self.context).log(format_args!(
+                    "listens on {address}, which no other node can reach"
+                ));
+            }
+        }
+        Ok(0)
+    }
+
+    pub fn accept_connection(
+        &mut self,
+        number: i32,
+        output: u64,
+        length_address: u64,
+        flags: i32,
+    ) -> CallResult {
+        check_flags(flags, CREATION_FLAGS)?;
+        let listener = self.find_socket(number)?;
+        let socket = self.kernel.get_socket(listener);
+        require(
+            socket.state == SocketState::Listening && !socket.channel.has_input_ended,
+            EINVAL,
+        )?;
+        let Some(id) = socket.backlog.pop_front() else {
+            self.apply_socket_timeout(listener, libc::SO_RCVTIMEO);
+            return self.block_on_description(listener, true);
+        };
+        self.kernel.get_description(id).status_flags |= flags & O_NONBLOCK;
+        if output != 0 {
+            let address = self.kernel.get_socket(id).peer_address.clone();
+            self.write_socket_address(id, address, output, length_address)?;
+        }
+        self.add_descriptor(id, 0, flags & O_CLOEXEC != 0)
+    }
+
+    pub fn connect_socket(&mut self, number: i32, address: u64, length: u32) -> CallResult {
+        let id = self.find_socket(number)?;
+        let is_first_execution = self.get_pending_call().wait_sequence == 0;
+        let is_nonblocking = self.kernel.get_description(id).is_nonblocking();
+        let socket = self.kernel.get_socket(id);
+        match socket.state {
+            // glibc dissolves an association in this way while it sorts addresses.
+            _ if socket.kind == SOCK_DGRAM && self.memory.read_value::<u16>(address)? == 0 => {
+                socket.local_address = None;
+                socket.peer_address = None;
+                return Ok(0);
+            }
+            SocketState::Unconnected => {
+                let target = self.read_socket_address(id, address, length)?;
+                self.begin_connection(id, target)?;
+                let socket = self.kernel.get_socket(id);
+                require(
+                    !is_nonblocking || socket.family == AF_UNIX || socket.kind == SOCK_DGRAM,
+                    libc::EINPROGRESS,
+                )?;
+            }
+            SocketState::Connecting if is_nonblocking => return fail_with(libc::EALREADY),
+            SocketState::Connecting => {}
+            _ if is_first_execution && socket.channel.errno == 0 => {
+                return fail_with(libc::EISCONN);
+            }
+            _ => {}
+        }
+        let socket = self.kernel.get_socket(id);
+        match (socket.state, std::mem::take(&mut socket.channel.errno)) {
+            (SocketState::Connecting, _) => self.block_on_description(id, true),
+            (_, 0) => Ok(0),
+            (_, errno) => fail_with(errno),
+        }
+    }
+
+    pub fn shut_down_socket(&mut self, number: i32, direction: i32) -> CallResult {
+        let id = self.find_socket(number)?;
+        require(
+            (libc::SHUT_RD..=libc::SHUT_RDWR).contains(&direction),
+            EINVAL,
+        )?;
+        let socket = self.kernel.get_socket(id);
+        let has_ended = socket.channel.has_input_ended && socket.channel.has_output_ended;
+        let is_open = matches!(
+            socket.state,
+            SocketState::Connected | SocketState::Listening
+        ) && !has_ended;
+        require(is_open || socket.family == AF_UNIX, ENOTCONN)?;
+        if direction != libc::SHUT_WR {
+            socket.channel.has_input_ended = true;
+            if let (AF_UNIX, Peer::Local(peer)) = (socket.family, socket.channel.peer) {
+                self.kernel.get_channel(peer).has_output_ended = true;
+                self.kernel.notify_watchers(peer, ALL_EVENTS);
+            }
+        }
+        if direction != libc::SHUT_RD {
+            self.kernel.shut_down_channel(self.context, id);
+        }
+        self.kernel.notify_watchers(id, ALL_EVENTS);
+        Ok(0)
+    }
+
+    /// `getpeername` or `getsockname`.
+    pub fn report_socket_address(
+        &mut self,
+        number: i32,
+        output: u64,
+        length_address: u64,
+        is_peer: bool,
+    ) -> CallResult {
+        let id = self.find_socket(number)?;
+        let socket = self.kernel.get_socket(id);
+        let has_peer = socket.peer_address.is_some() && socket.state != SocketState::Connecting;
+        require(has_peer || !is_peer, ENOTCONN)?;
+        let address = if is_peer {
+            &socket.peer_address
+        } else {
+            &socket.local_address
+        }
+        .clone();
+        self.write_socket_address(id, address, output, length_address)
+    }
+
+    /// Fails if the description is a socket that cannot transfer bytes.
+    pub fn check_transfer(&mut self, id: DescriptionId, is_write: bool) -> CallResult<()> {
+        let Object::Socket(socket) = &self.kernel.get_description(id).object else {
+            return Ok(());
+        };
+        match (socket.state, &socket.peer_address) {
+            // No datagram is ever delivered. A resolver that asks this node learns so at once.
+            (_, Some(SocketAddress::Internet(peer)))
+                if socket.kind == SOCK_DGRAM && peer.ip().is_loopback() =>
+            {
+                fail_with(ECONNREFUSED)
+            }
+            _ if socket.kind == SOCK_DGRAM && is_write => {
+                Err(CallError::Unsupported("of a datagram".into()))
+            }
+            _ if socket.kind == SOCK_DGRAM => Ok(()),
+            (SocketState::Connecting | SocketState::Connected, _) => Ok(()),
+            _ if is_write && socket.family != AF_UNIX => fail_with(libc::EPIPE),
+            _ => fail_with(ENOTCONN),
+        }
+    }
+
+    fn bind_address(&mut self, id: DescriptionId, mut address: SocketAddress) -> CallResult {
+        if let SocketAddress::Internet(address) = &mut address {
+            require(self.is_own_address(address.ip()), libc::EADDRNOTAVAIL)?;
+            if address.port() == 0 {
+                address.set_port(self.kernel.allocate_port());
+            }
+        }
+        if let SocketAddress::Unix(name) = &address
+            && name[0] != 0
+        {
+            // The socket's file is a regular one, which a restart finds as it would the real one.
+            let path = self.resolve_link_path(libc::AT_FDCWD, name)?;
+            require(self.find_entry(&path).is_err(), EADDRINUSE)?;
+            self.kernel
+                .prepare_creation(self.context, self.process_id, &path.text)?;
+            let handle = self
+                .context
+                .open_path(&path.text, Access::Write, OpenMode::CreateNew)?;
+            self.context.close_handle(handle)?;
+            address = SocketAddress::Unix(path.text.into_bytes());
+        }
+        self.kernel.get_socket(id).local_address = Some(address.clone());
+        if self.has_address_conflict(id, &address) {
+            self.kernel.get_socket(id).local_address = None;
+            return fail_with(EADDRINUSE);
+        }
+        self.kernel.bound_sockets.push(id);
+        Ok(0)
+    }
+
+    fn has_address_conflict(&self, id: DescriptionId, address: &SocketAddress) -> bool {
+        let Object::Socket(socket) = &self.kernel.descriptions[&id].object else {
+            return false;
+        };
+        self.kernel.list_bound_sockets().any(|(_, other)| {
+            let have_both = |name| {
+                [&**socket, other]
+                    .iter()
+                    .all(|it| it.is_enabled(libc::SOL_SOCKET, name))
+            };
+            let is_shared = have_both(libc::SO_REUSEPORT)
+                || have_both(libc::SO_REUSEADDR) && other.state != SocketState::Listening;
+            let is_overlap = other.is_bound_to(address)
+                || other.local_address.iter().any(|it| socket.is_bound_to(it));
+            other.kind == socket.kind && is_overlap && !is_shared
+        })
+    }
+
+    fn begin_connection(&mut self, id: DescriptionId, target: SocketAddress) -> CallResult<()> {
+        let mut target = match target {
+            SocketAddress::Internet(target) => target,
+            SocketAddress::Unix(mut name) => {
+                if name[0] != 0 {
+                    let path = self.resolve_link_path(libc::AT_FDCWD, &name)?;
+                    self.find_entry(&path)?;
+                    name = path.text.into_bytes();
+                }
+                return require(
+                    self.connect_locally(id, SocketAddress::Unix(name)),
+                    ECONNREFUSED,
+                );
+            }
+        };
+        if target.ip().is_unspecified() {
+            target.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        let is_local = self.is_own_address(target.ip());
+        let mut services = self.kernel.settings.service_names.iter().enumerate();
+        let service = services.find(|(index, _)| get_service_address(*index) == target.ip());
+        let service = service.map(|(_, name)| name.clone()).filter(|_| !is_local);
+        require(is_local || service.is_some(), libc::ENETUNREACH)?;
+        let own_ip = if is_local {
+            target.ip()
+        } else {
+            self.kernel.settings.address
+        };
+        let new_port = self.kernel.allocate_port();
+        let socket = self.kernel.get_socket(id);
+        let own_port = match socket.local_address {
+            Some(SocketAddress::Internet(address)) => address.port(),
+            _ => new_port,
+        };
+        socket.local_address = Some(SocketAddress::Internet(SocketAddr::new(own_ip, own_port)));
+        socket.peer_address = Some(SocketAddress::Internet(target));
+        match service {
+            _ if socket.kind == SOCK_DGRAM => {}
+            Some(service) => {
+                let stream = self
+                    .context
+                    .connect_stream_to_service(&service, target.port());
+                socket.state = SocketState::Connecting;
+                socket.channel.peer = Peer::Remote(stream);
+                self.kernel.streams.insert(stream, id);
+            }
+            None if self.connect_locally(id, SocketAddress::Internet(target)) => {}
+            None => self.kernel.fail_connection(id, ECONNREFUSED),
+        }
+        Ok(())
+    }
+
+    /// Returns false if no socket of this node listens at `target`.
+    fn connect_locally(&mut self, id: DescriptionId, target: SocketAddress) -> bool {
+        let Some(listener) = self.kernel.find_listener(&target) else {
+            return false;
+        };
+        let own_address = self.kernel.get_socket(id).local_address.clone();
+        let own_address = own_address.unwrap_or(SocketAddress::Unix(Vec::new()));
+        let peer =
+            self.kernel
+                .queue_connection(listener, Peer::Local(id), target.clone(), own_address);
+        let socket = self.kernel.get_socket(id);
+        socket.state = SocketState::Connected;
+        socket.peer_address = Some(target);
+        socket.channel.peer = Peer::Local(peer);
+        self.kernel.notify_watchers(id, ALL_EVENTS);
+        true
+    }
+
+    fn is_own_address(&self, ip: IpAddr) -> bool {
+        ip.is_loopback() || ip.is_unspecified() || ip == self.kernel.settings.address
+    }
+
+    fn read_socket_address(
+        &mut self,
+        id: DescriptionId,
+        address: u64,
+        length: u32,
+    ) -> CallResult<SocketAddress> {
+        require(length <= MAX_ADDRESS_BYTES, EINVAL)?;
+        let bytes = self.memory.read_bytes(address, length.into())?;
+        SocketAddress::decode(self.kernel.get_socket(id).family, &bytes)
+    }
+
+    fn write_socket_address(
+        &mut self,
+        id: DescriptionId,
+        address: Option<SocketAddress>,
+        output: u64,
+        length_address: u64,
+    ) -> CallResult {
+        let family = self.kernel.get_socket(id).family;
+        let bytes = address
+            .unwrap_or(SocketAddress::create_unspecified(family))
+            .encode(family);
+        let max_length = self.memory.read_value::<u32>(length_address)? as usize;
+        self.memory
+            .write_bytes(output, &bytes[..bytes.len().min(max_length)])?;
+        self.memory
+            .write_value(length_address, bytes.len() as u32)?;
+        Ok(0)
+    }
+}

@@ -1,0 +1,101 @@
+//! The failure of a node whose main process has ended, with the source line that caused it.
+
+use syncsim_core::engine::EngineError;
+
+use crate::linux::backtrace::shorten_path;
+use crate::linux::kernel::state::Ending;
+use crate::manifest::PROJECT_DIRECTORY;
+
+/// `output_tail` is the end of what the process has written.
+pub fn describe_ending(ending: &Ending, output_tail: &str) -> EngineError {
+    let mut kind = match libc::WIFSIGNALED(ending.status) {
+        true => format!(
+            "the process died of signal {}",
+            libc::WTERMSIG(ending.status)
+        ),
+        false => format!(
+            "the process exited with status {}",
+            libc::WEXITSTATUS(ending.status)
+        ),
+    };
+    let frame = ending.backtrace.iter().find(|frame| frame.is_engine_code);
+    let location = find_printed_location(output_tail).filter(|_| ending.status != 0);
+    if let Some(location) = location.or_else(|| frame?.location.clone()) {
+        kind += &format!(" at {location}");
+    }
+    let mut message = kind.clone();
+    message.extend(ending.backtrace.iter().map(|frame| format!("\n  {frame}")));
+    if !output_tail.is_empty() {
+        message += &format!("\nIts output ends with:\n{output_tail}");
+    }
+    EngineError::with_kind(kind, message)
+}
+
+/// Returns the project's innermost line in the last report of Rust, Python, Node or Go.
+fn find_printed_location(output: &str) -> Option<String> {
+    let lines = Vec::from_iter(output.lines().map(str::trim));
+    let is_dependency =
+        |line: &str| line.contains("node_modules/") || line.contains("site-packages/");
+    let find_project_path = |line: &'_ str| {
+        let (_, path) = line.split_once(&format!("{PROJECT_DIRECTORY}/"))?;
+        (!is_dependency(path)).then(|| path.to_owned())
+    };
+    let parse_python = |line: &&str| {
+        let path = find_project_path(line.strip_prefix("File ")?)?;
+        take_location(&path.replacen("\", line ", ":", 1))
+    };
+    let parse_rust = |line: &&str| take_location(shorten_path(line.split_once(" panicked at ")?.1));
+    let parse_node = |line: &&str| take_location(&find_project_path(line.strip_prefix("at ")?)?);
+    let parse_go = |pair: &[&str]| {
+        take_location(shorten_path(
+            pair[0].starts_with("main.").then_some(pair[1])?,
+        ))
+    };
+    (lines
+        .iter()
+        .rev()
+        .find_map(|line| parse_rust(line).or_else(|| parse_python(line))))
+    .or_else(|| lines.iter().find_map(parse_node))
+    .or_else(|| lines.windows(2).find_map(parse_go))
+}
+
+/// Returns the prefix `FILE:LINE` of `text`.
+fn take_location(text: &str) -> Option<String> {
+    let (file, rest) = text.split_once(':')?;
+    let digit_count = rest.bytes().take_while(u8::is_ascii_digit).count();
+    (digit_count > 0).then(|| format!("{file}:{}", &rest[..digit_count]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_projects_line_in_each_runtimes_report() {
+        for (output, expected) in [
+            (
+                "thread 'main' (7) panicked at src/sync.rs:12:5:\nno cursor",
+                Some("src/sync.rs:12"),
+            ),
+            (
+                "  File \"/app/a.py\", line 3, in <module>\n  File \"/app/b.py\", line 9, in run\n  File \"/usr/lib/json.py\", line 1, in loads",
+                Some("b.py:9"),
+            ),
+            (
+                "Error: x\n    at f (/app/node_modules/a/b.js:1:2)\n    at g (file:///app/server.mjs:7:11)",
+                Some("server.mjs:7"),
+            ),
+            (
+                "goroutine 1 [running]:\nmain.push(0x1)\n\t/work/notes/main.go:41 +0x1d",
+                Some("notes/main.go:41"),
+            ),
+            ("listening at :8080", None),
+        ] {
+            assert_eq!(
+                find_printed_location(output).as_deref(),
+                expected,
+                "{output}"
+            );
+        }
+    }
+}

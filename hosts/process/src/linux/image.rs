@@ -1,0 +1,94 @@
+//! The read-only files of a build, as a guest sees them. Nothing else of the machine is visible.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use crate::linux::machine::platform::require_success;
+use crate::manifest::DIRECTORY_MARKER;
+
+pub struct Image {
+    root: PathBuf,
+    /// The paths that were looked up, also those that are absent.
+    entries: RefCell<BTreeMap<String, Option<ImageEntry>>>,
+}
+
+#[derive(Clone)]
+pub enum ImageEntry {
+    Directory,
+    File(Rc<ImageFile>),
+}
+
+pub struct ImageFile {
+    /// The path that a guest sees.
+    pub path: String,
+    pub real_path: PathBuf,
+    pub length: u64,
+    file: OnceCell<File>,
+}
+
+impl Image {
+    pub fn new(root: PathBuf) -> Self {
+        Self {
+            root,
+            entries: RefCell::default(),
+        }
+    }
+
+    /// `path` must be absolute, and without `.` and `..`.
+    pub fn find_entry(&self, path: &str) -> Option<ImageEntry> {
+        if let Some(entry) = self.entries.borrow().get(path) {
+            return entry.clone();
+        }
+        let real_path = self.root.join(&path[1..]);
+        let is_absent = |kind| {
+            use ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+            matches!(kind, NotFound | NotADirectory | InvalidFilename)
+        };
+        let entry = match real_path.metadata() {
+            Err(error) if is_absent(error.kind()) => None,
+            result => Some(match require_success("read the build", result) {
+                metadata if metadata.is_dir() => ImageEntry::Directory,
+                metadata => ImageEntry::File(Rc::new(ImageFile {
+                    path: path.to_owned(),
+                    real_path,
+                    length: metadata.len(),
+                    file: OnceCell::new(),
+                })),
+            }),
+        };
+        (self.entries.borrow_mut()).insert(path.to_owned(), entry.clone());
+        entry
+    }
+
+    /// Returns the names in the directory `path` in ascending order, or none if there is no such one.
+    pub fn list_names(&self, path: &str) -> Vec<String> {
+        if !matches!(self.find_entry(path), Some(ImageEntry::Directory)) {
+            return Vec::new();
+        }
+        let entries = require_success("list the build", self.root.join(&path[1..]).read_dir());
+        let entries = entries.map(|entry| require_success("list the build", entry));
+        let mut names = Vec::from_iter(entries.map(|it| it.file_name().to_string_lossy().into()));
+        names.retain(|name| name != DIRECTORY_MARKER);
+        names.sort();
+        names
+    }
+}
+
+impl ImageFile {
+    pub fn get_file(&self) -> &File {
+        (self.file).get_or_init(|| require_success("open the build", File::open(&self.real_path)))
+    }
+
+    /// Returns fewer than `max_length` bytes only at the end of the file.
+    pub fn read_bytes(&self, offset: u64, max_length: u64) -> Vec<u8> {
+        let mut bytes = vec![0; self.length.saturating_sub(offset).min(max_length) as usize];
+        let result = self.get_file().read_exact_at(&mut bytes, offset);
+        require_success("read the build", result);
+        bytes
+    }
+}

@@ -1,0 +1,195 @@
+//! Moving bytes through pipes and connections, within a node and over the simulated network.
+
+use libc::{EAGAIN, ECONNRESET, EPIPE};
+use syncsim_core::engine::Context;
+use syncsim_core::engine::stream::StreamError;
+
+use super::description::{Channel, DescriptionId, Object, Peer};
+use super::error::{CallError, CallResult, fail_with};
+use super::readiness::{ALL_EVENTS, READABLE, WRITABLE};
+use super::state::Kernel;
+
+/// The most bytes that a channel holds for its reader.
+pub const CHANNEL_CAPACITY_BYTES: usize = 64 << 10;
+/// A write of up to this size to a pipe is not split.
+const ATOMIC_WRITE_BYTES: usize = 4096;
+
+impl Kernel {
+    pub fn get_channel(&mut self, id: DescriptionId) -> &mut Channel {
+        let channel = self.get_description(id).object.get_channel_mut();
+        channel.expect("the description is a pipe or a socket")
+    }
+
+    /// Returns up to `max_length` received bytes without removing them, or none at the end of the
+    /// input. It fails with `EAGAIN` if the reader must wait.
+    pub fn peek_channel(&mut self, id: DescriptionId, max_length: usize) -> CallResult<&[u8]> {
+        let channel = self.get_channel(id);
+        if channel.received.is_empty() {
+            // `EPIPE` stands for a reset after the end of the input, which only a writer notices.
+            if !matches!(channel.errno, 0 | EPIPE) {
+                return fail_with(std::mem::take(&mut channel.errno));
+            } else if !channel.has_input_ended {
+                return fail_with(EAGAIN);
+            }
+        }
+        let bytes = channel.received.make_contiguous();
+        Ok(&bytes[..max_length.min(bytes.len())])
+    }
+
+    /// Removes `length` received bytes, which makes room for the writer.
+    pub fn consume_channel(&mut self, context: &mut Context<'_>, id: DescriptionId, length: usize) {
+        let channel = self.get_channel(id);
+        let was_full = channel.received.len() >= CHANNEL_CAPACITY_BYTES;
+        channel.received.drain(..length);
+        if channel.received.is_empty() {
+            // This also moves the start of the ring to that of its buffer.
+            channel.received.clear();
+        }
+        let has_room = channel.received.len() + ATOMIC_WRITE_BYTES <= CHANNEL_CAPACITY_BYTES;
+        let peer = channel.peer;
+        match peer {
+            Peer::Remote(_) if was_full => self.fill_channel(context, id),
+            Peer::Local(peer)
+                if has_room && std::mem::take(&mut self.get_channel(peer).is_full) =>
+            {
+                self.notify_watchers(peer, WRITABLE);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes what has arrived on the channel's stream, as far as there is room.
+    pub fn fill_channel(&mut self, context: &mut Context<'_>, id: DescriptionId) {
+        let channel = self.get_channel(id);
+        let Peer::Remote(stream) = channel.peer else {
+            return;
+        };
+        let mut buffer = [0; 2048];
+        let mut events = 0;
+        while channel.received.len() < CHANNEL_CAPACITY_BYTES && !channel.has_input_ended {
+            match context.read_stream(stream, &mut buffer) {
+                Err(StreamError::WouldBlock) => break,
+                Ok(length @ 1..) => {
+                    channel.received.extend(&buffer[..length]);
+                    events |= READABLE;
+                }
+                Ok(0) | Err(_) => {
+                    channel.has_input_ended = true;
+                    events = ALL_EVENTS;
+                }
+            }
+        }
+        if events != 0 {
+            self.notify_watchers(id, events);
+        }
+    }
+
+    /// Returns how many of `bytes` were taken. It fails with `EAGAIN` if the writer must wait.
+    pub fn write_channel(
+        &mut self,
+        context: &mut Context<'_>,
+        id: DescriptionId,
+        bytes: &[u8],
+    ) -> CallResult<usize> {
+        let is_tcp = self.get_description(id).object.is_tcp_socket();
+        let channel = self.get_channel(id);
+        if is_tcp && channel.errno != 0 {
+            return fail_with(std::mem::take(&mut channel.errno));
+        } else if channel.has_output_ended {
+            return fail_with(EPIPE);
+        } else if bytes.is_empty() {
+            return Ok(0);
+        }
+        let length = match channel.peer {
+            Peer::Local(peer) => self.write_local_channel(peer, bytes)?,
+            Peer::Remote(stream) => match context.write_stream(stream, bytes) {
+                Err(StreamError::WouldBlock) => 0,
+                result => result?,
+            },
+            Peer::Output => {
+                self.output.append_bytes(context, bytes);
+                bytes.len()
+            }
+            Peer::Driver => {
+                self.driver_output.extend(bytes);
+                bytes.len()
+            }
+            // A TCP peer that has closed answers these bytes with a reset.
+            Peer::None => {
+                channel.end_connection(EPIPE);
+                self.notify_watchers(id, ALL_EVENTS);
+                bytes.len()
+            }
+        };
+        self.get_channel(id).is_full = length < bytes.len();
+        if length == 0 {
+            fail_with(EAGAIN)
+        } else {
+            Ok(length)
+        }
+    }
+
+    /// Ends the channel's output, like `SHUT_WR`.
+    pub fn shut_down_channel(&mut self, context: &mut Context<'_>, id: DescriptionId) {
+        let channel = self.get_channel(id);
+        if std::mem::replace(&mut channel.has_output_ended, true) {
+            return;
+        }
+        match channel.peer {
+            Peer::Local(peer) => {
+                self.get_channel(peer).has_input_ended = true;
+                self.notify_watchers(peer, ALL_EVENTS);
+            }
+            // A stream that has failed has an event for that.
+            Peer::Remote(stream) => _ = context.shut_down_stream(stream),
+            Peer::None | Peer::Output | Peer::Driver => {}
+        }
+    }
+
+    /// Tells the peer that `object`, a pipe or a socket, has been closed.
+    pub fn close_channel(&mut self, context: &mut Context<'_>, mut object: Object) {
+        let is_tcp = object.is_tcp_socket();
+        let is_reset = matches!(&object, Object::Socket(socket) if !socket.channel.received.is_empty()
+            || is_tcp && socket.find_option(libc::SOL_SOCKET, libc::SO_LINGER) == Some([1, 0]));
+        match object.get_channel_mut().map(|channel| channel.peer) {
+            Some(Peer::Remote(stream)) => {
+                self.streams.remove(&stream);
+                // The only error is that the stream has ended already.
+                let _ = match is_reset {
+                    true => context.reset_stream(stream),
+                    false => context.close_stream(stream),
+                };
+            }
+            Some(Peer::Local(peer)) => {
+                let channel = self.get_channel(peer);
+                channel.peer = Peer::None;
+                channel.is_full = false;
+                match (is_reset, is_tcp) {
+                    (true, true) if channel.has_input_ended => channel.end_connection(EPIPE),
+                    (true, _) => channel.end_connection(ECONNRESET),
+                    (false, true) => channel.has_input_ended = true,
+                    (false, false) => channel.end_connection(0),
+                }
+                self.notify_watchers(peer, ALL_EVENTS);
+            }
+            _ => {}
+        }
+    }
+
+    fn write_local_channel(&mut self, peer: DescriptionId, bytes: &[u8]) -> CallResult<usize> {
+        let object = &self.get_description(peer).object;
+        let is_atomic = matches!(object, Object::Pipe(_)) && bytes.len() <= ATOMIC_WRITE_BYTES;
+        let has_boundaries = matches!(object, Object::Socket(it) if it.kind != libc::SOCK_STREAM);
+        let received = &mut self.get_channel(peer).received;
+        let length = bytes.len().min(CHANNEL_CAPACITY_BYTES - received.len());
+        if has_boundaries && (!received.is_empty() || length < bytes.len()) {
+            let text = "for a second unread message on a `SOCK_SEQPACKET` socket";
+            return Err(CallError::Unsupported(text.into()));
+        } else if length == 0 || is_atomic && length < bytes.len() {
+            return Ok(0);
+        }
+        received.extend(&bytes[..length]);
+        self.notify_watchers(peer, READABLE);
+        Ok(length)
+    }
+}

@@ -1,0 +1,82 @@
+//! The end of a process.
+
+use std::rc::Rc;
+
+use syncsim_core::engine::Context;
+
+use super::process::Zombie;
+use super::signal::IGNORING_HANDLER;
+use super::state::{Ending, Kernel, TimerOwner};
+use super::thread::{Signal, WaitKey};
+use crate::linux::backtrace::capture_backtrace;
+
+/// Returns the `SIGCHLD` for a child that has ended with the wait status `status`.
+pub fn create_child_signal(process_id: u32, status: i32) -> Signal {
+    let (code, status) = match libc::WIFSIGNALED(status) {
+        true => (libc::CLD_KILLED, libc::WTERMSIG(status)),
+        false => (libc::CLD_EXITED, libc::WEXITSTATUS(status)),
+    };
+    Signal {
+        status,
+        ..Signal::from_process(libc::SIGCHLD, code, process_id)
+    }
+}
+
+impl Kernel {
+    /// Ends the process of `thread_id` with a wait status. The main process ends the whole node.
+    pub fn end_process(&mut self, context: &mut Context<'_>, thread_id: u32, status: i32) {
+        let thread = &self.threads[&thread_id];
+        let process_id = thread.process_id;
+        if process_id == self.main_process_id {
+            let memory = &self.processes[&process_id].memory;
+            let backtrace = match libc::WIFSIGNALED(status) {
+                true => capture_backtrace(memory, &thread.state.registers),
+                false => Vec::new(),
+            };
+            self.ending = Some(Ending { status, backtrace });
+            return;
+        }
+        self.remove_other_threads(process_id, None);
+        self.cancel_timer(TimerOwner::Alarm(process_id));
+        self.close_descriptors(context, process_id, |_, _| true);
+        self.release_memory(context, process_id);
+        let process = self.processes.remove(&process_id).expect("it ends once");
+        self.zombies
+            .retain(|_, zombie| zombie.parent_id != process_id);
+        for child in self
+            .processes
+            .values_mut()
+            .filter(|it| it.parent_id == process_id)
+        {
+            child.parent_id = 0;
+        }
+        let parent_id = process.parent_id;
+        if let Some(parent) = self.processes.get(&parent_id) {
+            let [handler, flags, ..] = parent.get_signal_action(libc::SIGCHLD);
+            if handler != IGNORING_HANDLER && flags & libc::SA_NOCLDWAIT as u64 == 0 {
+                self.zombies
+                    .insert(process_id, Zombie { parent_id, status });
+            }
+            self.wake_waiters(WaitKey::Child(parent_id), None);
+            self.signal_process(parent_id, create_child_signal(process_id, status));
+        }
+    }
+
+    /// Ends the threads of a process, except `survivor`.
+    pub fn remove_other_threads(&mut self, process_id: u32, survivor: Option<u32>) {
+        let threads = self.threads.iter();
+        let threads =
+            threads.filter(|&(&id, it)| it.process_id == process_id && Some(id) != survivor);
+        for thread_id in Vec::from_iter(threads.map(|(&id, _)| id)) {
+            self.remove_thread(thread_id);
+        }
+    }
+
+    /// Call it before a process gives up its address space.
+    pub fn release_memory(&mut self, context: &mut Context<'_>, process_id: u32) {
+        let memory = Rc::clone(&self.get_process(process_id).memory);
+        let regions = Vec::from_iter(memory.get_regions().list_regions().cloned());
+        self.flush_regions(context, &regions);
+        self.wake_waiters(WaitKey::Release(process_id), Some(process_id.into()));
+    }
+}

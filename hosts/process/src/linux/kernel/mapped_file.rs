@@ -1,0 +1,88 @@
+//! Keeps the shared mappings of a simulated file and its content on the disk alike.
+//!
+//! A `write` goes to both. A store into a mapping reaches the disk's page cache only when the file is
+//! read, synced or unmapped, so a crash before that loses it, as a power loss may.
+
+use std::rc::Rc;
+
+use syncsim_core::engine::file_system::Access;
+use syncsim_core::engine::{Context, FileId};
+
+use super::description::DiskFile;
+use super::error::CallResult;
+use super::state::Kernel;
+use crate::linux::machine::platform::PAGE_BYTES;
+use crate::linux::machine::region::{Backing, Region};
+use crate::linux::machine::shared_object::SharedObject;
+
+impl Kernel {
+    #[inline]
+    pub fn find_mapped_file(&self, file: FileId) -> Option<Rc<SharedObject>> {
+        let mapped_files = self.settings.mapped_files.borrow();
+        mapped_files.get(&(self.settings.device, file))?.upgrade()
+    }
+
+    /// Returns the pages of a file, which all its shared mappings on this device have in common.
+    pub fn map_file(
+        &self,
+        context: &Context<'_>,
+        opened: DiskFile,
+    ) -> CallResult<Rc<SharedObject>> {
+        if let Some(object) = self.find_mapped_file(opened.file) {
+            return Ok(object);
+        }
+        let content = context.read_handle(opened.handle, 0, usize::MAX)?;
+        let object = Rc::new(SharedObject::new(Some(opened.file), content.len() as u64));
+        for (offset, page) in list_pages(content) {
+            if page.iter().any(|&byte| byte != 0) {
+                object.write_bytes(offset, page);
+            }
+        }
+        let key = (self.settings.device, opened.file);
+        (self.settings.mapped_files.borrow_mut()).insert(key, Rc::downgrade(&object));
+        Ok(object)
+    }
+
+    /// Writes the pages of `file` that were changed through a mapping to the disk.
+    pub fn flush_mapped_file(&self, context: &mut Context<'_>, file: FileId) -> CallResult<()> {
+        let object = self
+            .find_mapped_file(file)
+            .filter(|it| it.may_be_dirty.get());
+        let Some(object) = object else {
+            return Ok(());
+        };
+        // Nothing of a file without a name outlasts its mappings and handles.
+        let Ok(handle) = context.open_handle(file, Access::ReadWrite) else {
+            return Ok(());
+        };
+        let mut write_changes = || {
+            let length = context.get_handle_metadata(handle)?.length;
+            for (offset, page) in list_pages(&object.read_bytes(0, length as usize)) {
+                if context.read_handle(handle, offset, page.len())? != page {
+                    context.write_handle(handle, offset, page)?;
+                }
+            }
+            Ok(())
+        };
+        let result = write_changes();
+        context.close_handle(handle)?;
+        result
+    }
+
+    /// Flushes the files of regions that are being unmapped.
+    pub fn flush_regions(&self, context: &mut Context<'_>, regions: &[Region]) {
+        for region in regions {
+            if let Backing::Shared(object) = &region.backing
+                && let Some(file) = object.file
+            {
+                // Linux has no one to report a failure of this writeback to either.
+                let _ = self.flush_mapped_file(context, file);
+            }
+        }
+    }
+}
+
+fn list_pages(content: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    let offsets = (0..).step_by(PAGE_BYTES as usize);
+    offsets.zip(content.chunks(PAGE_BYTES as usize))
+}

@@ -1,0 +1,21 @@
+//! The state of the Linux kernel that one node sees, and what changes it apart from system calls.
+//!
+//! The kernel holds no disk, network or clock of its own: it translates to the node's `Context`.
+
+pub mod address;
+pub mod channel;
+pub mod description;
+pub mod error;
+pub mod exit;
+pub mod file_tree;
+pub mod loader;
+pub mod mapped_file;
+pub mod network;
+pub mod process;
+pub mod readiness;
+pub mod release;
+pub mod signal;
+pub mod state;
+pub mod synthetic_file;
+pub mod thread;
+pub mod timer;

@@ -1,0 +1,89 @@
+//! A process of a node: the one that the manifest names, or one that it has forked.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use syncsim_core::engine::FileId;
+use syncsim_core::engine::file_system::FileHandle;
+
+use super::description::DescriptionId;
+use super::thread::Signal;
+use crate::linux::machine::address_space::AddressSpace;
+
+/// The user and the group of every process. It is not root, which some servers refuse to be.
+pub const USER_ID: u32 = 1000;
+/// The limit on a process's descriptors.
+pub const MAX_DESCRIPTOR_COUNT: u64 = 65_536;
+
+#[derive(Clone, Copy)]
+pub struct Descriptor {
+    pub description: DescriptionId,
+    pub closes_on_exec: bool,
+}
+
+/// The kernel's `struct sigaction`: the handler, the flags, the restorer and the mask.
+pub type SignalAction = [u64; 4];
+
+pub struct Process {
+    /// 0 for the main process and for orphans.
+    pub parent_id: u32,
+    pub group_id: u32,
+    pub executable_path: String,
+    /// A child of `vfork` has its parent's.
+    pub memory: Rc<AddressSpace>,
+    pub descriptors: Vec<Option<Descriptor>>,
+    pub working_directory: String,
+    pub umask: u64,
+    pub signal_actions: BTreeMap<i32, SignalAction>,
+    pub pending_signals: Vec<Signal>,
+    /// The interval of `ITIMER_REAL` in nanoseconds.
+    pub alarm_interval: u64,
+    /// The handles that hold the process's record locks.
+    pub lock_handles: BTreeMap<FileId, FileHandle>,
+    /// The limits that it has set.
+    pub resource_limits: BTreeMap<u32, [u64; 2]>,
+}
+
+/// A process that has ended, and that its parent has not waited for.
+#[derive(Clone, Copy)]
+pub struct Zombie {
+    pub parent_id: u32,
+    /// As `wait4` reports it.
+    pub status: i32,
+}
+
+impl Process {
+    pub fn new(memory: Rc<AddressSpace>, group_id: u32, working_directory: String) -> Self {
+        Self {
+            parent_id: 0,
+            group_id,
+            executable_path: String::new(),
+            memory,
+            descriptors: Vec::new(),
+            working_directory,
+            umask: 0o022,
+            signal_actions: BTreeMap::new(),
+            pending_signals: Vec::new(),
+            alarm_interval: 0,
+            lock_handles: BTreeMap::new(),
+            resource_limits: BTreeMap::new(),
+        }
+    }
+
+    #[inline]
+    pub fn find_descriptor(&self, number: i32) -> Option<Descriptor> {
+        *self.descriptors.get(number as usize)?
+    }
+
+    /// Sets the descriptor `number`, and returns what it replaces.
+    pub fn set_descriptor(&mut self, number: usize, descriptor: Descriptor) -> Option<Descriptor> {
+        if self.descriptors.len() <= number {
+            self.descriptors.resize(number + 1, None);
+        }
+        self.descriptors[number].replace(descriptor)
+    }
+
+    pub fn get_signal_action(&self, number: i32) -> SignalAction {
+        (self.signal_actions.get(&number).copied()).unwrap_or_default()
+    }
+}

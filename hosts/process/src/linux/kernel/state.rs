@@ -1,0 +1,253 @@
+//! The tables of one node's kernel.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::rc::{Rc, Weak};
+
+use syncsim_core::engine::file_system::FileHandle;
+use syncsim_core::engine::stream::StreamId;
+use syncsim_core::engine::{FileId, TimerId};
+use syncsim_core::index::DeviceIndex;
+use syncsim_core::random::RandomKey;
+
+use super::description::{Description, DescriptionId, Object};
+use super::process::{Process, Zombie};
+use super::thread::{Thread, WaitKey};
+use crate::linux::image::Image;
+use crate::linux::machine::shared_object::SharedObject;
+use crate::linux::output::OutputLog;
+
+/// The number of processors that a guest sees. With two, runtimes start concurrent workers.
+pub const PROCESSOR_COUNT: u64 = 2;
+/// The memory that a guest sees.
+pub const MEMORY_BYTES: u64 = 4 << 30;
+
+/// The pages of the files that have shared mappings. All processes of a device use the same ones.
+pub type MappedFiles = RefCell<BTreeMap<(DeviceIndex, FileId), Weak<SharedObject>>>;
+
+/// What a node's kernel knows from its start.
+pub struct NodeSettings {
+    pub image: Rc<Image>,
+    pub mapped_files: Rc<MappedFiles>,
+    pub device: DeviceIndex,
+    pub host_name: String,
+    pub address: IpAddr,
+    /// The names of the backend's services in the plan. An only service may have none.
+    pub service_names: Vec<String>,
+    /// Further names of the main service.
+    pub host_names: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TimerOwner {
+    /// The timeout of this thread's call.
+    Thread(u32),
+    /// The `ITIMER_REAL` of this process.
+    Alarm(u32),
+    Description(DescriptionId),
+    /// The end of a pause of the whole node.
+    Pause,
+}
+
+pub struct Timer {
+    pub deadline: u64,
+    /// What traces call it.
+    pub name: &'static str,
+    /// It is set only at the end of a handler, because most timeouts are canceled before.
+    pub id: Option<TimerId>,
+}
+
+/// How the main process has ended.
+pub struct Ending {
+    /// As `wait4` reports it.
+    pub status: i32,
+    /// The stack of the thread that ended it.
+    pub backtrace: Vec<syncsim::runner::SourceFrame>,
+}
+
+pub struct Kernel {
+    pub settings: NodeSettings,
+    pub main_process_id: u32,
+    pub ending: Option<Ending>,
+    pub processes: BTreeMap<u32, Process>,
+    pub zombies: BTreeMap<u32, Zombie>,
+    pub threads: BTreeMap<u32, Thread>,
+    pub runnable_threads: Vec<u32>,
+    pub descriptions: BTreeMap<DescriptionId, Description>,
+    /// The socket of each stream of the simulated network.
+    pub streams: BTreeMap<StreamId, DescriptionId>,
+    pub bound_sockets: Vec<DescriptionId>,
+    /// The handle that holds the `flock` of a description.
+    pub flock_handles: BTreeMap<DescriptionId, FileHandle>,
+    /// The System V segments by ID, each with its key and length.
+    pub segments: BTreeMap<u64, (i32, u64, Rc<SharedObject>)>,
+    /// The wall-clock time of each file that this node has written since its start.
+    pub modification_times: BTreeMap<FileId, u64>,
+    pub timers: BTreeMap<TimerOwner, Timer>,
+    pub canceled_timers: Vec<TimerId>,
+    /// No timer has an earlier deadline.
+    pub next_deadline: u64,
+    /// The monotonic clock in nanoseconds. Each call advances it, so it may lead the simulator's.
+    pub now: u64,
+    /// What the wall clock adds to `now`, with wraparound.
+    pub wall_clock_offset: u64,
+    /// It is drawn anew in each handler, so that shrinking leaves unrelated choices alone.
+    pub random_key: RandomKey,
+    pub output: OutputLog,
+    /// What the driver has written and the host has not parsed.
+    pub driver_output: Vec<u8>,
+    last_process_id: u32,
+    last_description_id: u32,
+    sequence: u64,
+}
+
+impl Kernel {
+    /// `main_process_id` is the first ID that `allocate_process_id` returns.
+    pub fn new(settings: NodeSettings, main_process_id: u32) -> Self {
+        Self {
+            settings,
+            main_process_id,
+            ending: None,
+            processes: BTreeMap::new(),
+            zombies: BTreeMap::new(),
+            threads: BTreeMap::new(),
+            runnable_threads: Vec::new(),
+            descriptions: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            bound_sockets: Vec::new(),
+            flock_handles: BTreeMap::new(),
+            segments: BTreeMap::new(),
+            modification_times: BTreeMap::new(),
+            timers: BTreeMap::new(),
+            canceled_timers: Vec::new(),
+            next_deadline: u64::MAX,
+            now: 0,
+            wall_clock_offset: 0,
+            random_key: RandomKey::default(),
+            output: OutputLog::default(),
+            driver_output: Vec::new(),
+            last_process_id: main_process_id - 1,
+            last_description_id: 0,
+            sequence: 0,
+        }
+    }
+
+    /// Returns the ID of a new process or thread.
+    pub fn allocate_process_id(&mut self) -> u32 {
+        self.last_process_id += 1;
+        self.last_process_id
+    }
+
+    /// Returns 1, 2 and so on.
+    pub fn allocate_sequence(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    pub fn draw_random_key(&mut self) -> RandomKey {
+        self.random_key = self.random_key.derive(0);
+        self.random_key.derive(1)
+    }
+
+    pub fn generate_entropy(&mut self, byte_count: usize) -> Vec<u8> {
+        let key = self.draw_random_key();
+        let words = (0..).flat_map(|index| key.derive(index).0.to_le_bytes());
+        words.take(byte_count).collect()
+    }
+
+    /// The wall clock in nanoseconds since the Unix epoch.
+    pub fn get_wall_clock(&self) -> u64 {
+        self.now.wrapping_add(self.wall_clock_offset)
+    }
+
+    /// Adds a description to which no descriptor refers yet.
+    pub fn add_description(&mut self, object: Object, status_flags: i32) -> DescriptionId {
+        self.last_description_id += 1;
+        let id = DescriptionId(self.last_description_id);
+        let description = Description {
+            object,
+            status_flags,
+            offset: 0,
+            reference_count: 0,
+            watchers: Vec::new(),
+        };
+        self.descriptions.insert(id, description);
+        id
+    }
+
+    #[inline]
+    pub fn get_description(&mut self, id: DescriptionId) -> &mut Description {
+        (self.descriptions.get_mut(&id)).expect("a description lasts while it is referred to")
+    }
+
+    #[inline]
+    pub fn get_thread(&mut self, thread_id: u32) -> &mut Thread {
+        self.threads.get_mut(&thread_id).expect("the thread exists")
+    }
+
+    #[inline]
+    pub fn get_process(&mut self, process_id: u32) -> &mut Process {
+        (self.processes.get_mut(&process_id)).expect("the process exists")
+    }
+
+    pub fn add_thread(&mut self, thread_id: u32, thread: Thread) {
+        self.threads.insert(thread_id, thread);
+        self.runnable_threads.push(thread_id);
+    }
+
+    pub fn remove_thread(&mut self, thread_id: u32) {
+        self.threads.remove(&thread_id);
+        self.runnable_threads.retain(|&other| other != thread_id);
+        self.cancel_timer(TimerOwner::Thread(thread_id));
+    }
+
+    /// Makes a blocked thread execute its call again, or return `result` from it.
+    pub fn wake_thread(&mut self, thread_id: u32, result: Option<i64>) {
+        let thread = self.get_thread(thread_id);
+        if let Some(call) = &mut thread.call
+            && thread.is_blocked
+            && (result.is_some() || !call.is_uninterruptible)
+        {
+            call.result = result;
+            thread.is_blocked = false;
+            thread.wait_keys.clear();
+            self.runnable_threads.push(thread_id);
+        }
+    }
+
+    /// Wakes each thread that waits for `key`. See `wake_thread`.
+    pub fn wake_waiters(&mut self, key: WaitKey, result: Option<i64>) {
+        let threads = self.threads.iter();
+        let waiters = threads.filter(|(_, thread)| thread.wait_keys.contains(&key));
+        for thread_id in Vec::from_iter(waiters.map(|(&id, _)| id)) {
+            self.wake_thread(thread_id, result);
+        }
+    }
+
+    /// Replaces the timer of `owner`.
+    pub fn set_timer(&mut self, owner: TimerOwner, name: &'static str, deadline: u64) {
+        if self
+            .timers
+            .get(&owner)
+            .is_some_and(|it| it.deadline == deadline)
+        {
+            return;
+        }
+        self.cancel_timer(owner);
+        let id = None;
+        self.timers.insert(owner, Timer { deadline, name, id });
+        self.next_deadline = self.next_deadline.min(deadline);
+    }
+
+    pub fn cancel_timer(&mut self, owner: TimerOwner) {
+        let timer = self.timers.remove(&owner);
+        self.canceled_timers.extend(timer.and_then(|it| it.id));
+    }
+
+    /// Returns the time until the timer of `owner` expires, or 0 if it has none.
+    pub fn get_remaining_time(&self, owner: TimerOwner) -> u64 {
+        let timer = self.timers.get(&owner);
+        timer.map_or(0, |timer| timer.deadline.saturating_sub(self.now).max(1))
+    }
+}

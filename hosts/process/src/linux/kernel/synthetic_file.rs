@@ -1,0 +1,132 @@
+//! The files of `/etc`, `/proc` and `/sys` that describe the simulated machine.
+
+use std::fmt::Write;
+
+use super::address::get_service_address;
+use super::process::USER_ID;
+use super::state::{Kernel, MEMORY_BYTES, PROCESSOR_COUNT};
+use crate::linux::machine::address_space::STACK_AREA;
+use crate::linux::machine::platform::PAGE_BYTES;
+use crate::linux::machine::region::Backing;
+
+/// Resolves to the main service in every execution.
+pub const BACKEND_HOST_NAME: &str = "backend";
+pub const HOME_DIRECTORY: &str = "/home/user";
+/// The resident size that every process reports.
+pub const RESIDENT_BYTES: u64 = 32 << 20;
+
+impl Kernel {
+    /// Returns the content of `path` for the process `process_id`, if it is such a file.
+    pub fn generate_file(&self, process_id: u32, path: &str) -> Option<String> {
+        let own_path = path
+            .strip_prefix("/proc/")
+            .and_then(|path| path.split_once('/'));
+        if let Some((owner, name)) = own_path
+            && (owner == "self" || owner.parse() == Ok(process_id))
+        {
+            return self.generate_process_file(process_id, name);
+        }
+        let memory_kibibytes = MEMORY_BYTES >> 10;
+        let list_processors =
+            |line: fn(u64) -> String| String::from_iter((0..PROCESSOR_COUNT).map(line));
+        Some(match path {
+            "/etc/hosts" => self.generate_hosts(),
+            "/etc/hostname" => format!("{}\n", self.settings.host_name),
+            "/etc/nsswitch.conf" => "passwd: files\ngroup: files\nhosts: files\n".into(),
+            "/etc/resolv.conf" => "nameserver 127.0.0.1\n".into(),
+            "/etc/passwd" => format!("user:x:{USER_ID}:{USER_ID}::{HOME_DIRECTORY}:/bin/sh\n"),
+            "/etc/group" => format!("user:x:{USER_ID}:\n"),
+            "/proc/meminfo" => (["MemTotal", "MemFree", "MemAvailable"].iter())
+                .map(|name| format!("{name}: {memory_kibibytes} kB\n"))
+                .collect(),
+            "/proc/cpuinfo" => list_processors(|index| {
+                format!("processor\t: {index}\nmodel name\t: x86-64-v3\ncpu MHz\t\t: 1000.000\n\n")
+            }),
+            "/proc/stat" => {
+                let lines = list_processors(|index| format!("cpu{index} 0 0 0 0 0 0 0 0 0 0\n"));
+                format!("cpu  0 0 0 0 0 0 0 0 0 0\n{lines}btime 0\n")
+            }
+            "/proc/loadavg" => format!("0.00 0.00 0.00 1/1 {process_id}\n"),
+            "/proc/sys/net/core/somaxconn" => "4096\n".into(),
+            "/proc/sys/vm/overcommit_memory" => "1\n".into(),
+            "/sys/devices/system/cpu/online"
+            | "/sys/devices/system/cpu/possible"
+            | "/sys/devices/system/cpu/present" => format!("0-{}\n", PROCESSOR_COUNT - 1),
+            _ => return None,
+        })
+    }
+
+    fn generate_process_file(&self, process_id: u32, name: &str) -> Option<String> {
+        let page_count = RESIDENT_BYTES / PAGE_BYTES;
+        Some(match name {
+            "maps" => self.generate_maps(process_id),
+            "statm" => format!("{page_count} {page_count} 0 0 0 0 0\n"),
+            "stat" => {
+                let [before, after] = [19, 28].map(|count| " 0".repeat(count));
+                format!("{process_id} (guest) R{before} {RESIDENT_BYTES} {page_count}{after}\n")
+            }
+            "status" => format!("Pid:\t{process_id}\nVmRSS:\t{} kB\n", RESIDENT_BYTES >> 10),
+            _ => return None,
+        })
+    }
+
+    fn generate_hosts(&self) -> String {
+        let settings = &self.settings;
+        let main_address = get_service_address(0);
+        let services = (settings.service_names.iter().enumerate())
+            .filter(|(_, name)| !name.is_empty())
+            .map(|(index, name)| (get_service_address(index), name.as_str()));
+        let aliases = settings
+            .host_names
+            .iter()
+            .map(String::as_str)
+            .chain([BACKEND_HOST_NAME]);
+        let own_entry = (settings.address, settings.host_name.as_str());
+        let mut text = String::from("127.0.0.1 localhost\n");
+        let mut names = Vec::new();
+        for (address, name) in services
+            .chain(aliases.map(|name| (main_address, name)))
+            .chain([own_entry])
+        {
+            if !names.contains(&name) {
+                names.push(name);
+                writeln!(text, "{address} {name}").expect("a string can be written");
+            }
+        }
+        text
+    }
+
+    fn generate_maps(&self, process_id: u32) -> String {
+        let regions = self.processes[&process_id].memory.get_regions();
+        let lines = regions.list_regions().map(|region| {
+            let permissions: String = [
+                (libc::PROT_READ, 'r'),
+                (libc::PROT_WRITE, 'w'),
+                (libc::PROT_EXEC, 'x'),
+            ]
+            .iter()
+            .map(|&(bit, letter)| {
+                if region.protection & bit != 0 {
+                    letter
+                } else {
+                    '-'
+                }
+            })
+            .collect();
+            let (sharing, name) = match &region.backing {
+                Backing::Image(file) => ('p', file.path.as_str()),
+                Backing::Shared(_) => ('s', ""),
+                Backing::Anonymous if region.range.end == STACK_AREA.end => ('p', "[stack]"),
+                Backing::Anonymous => ('p', ""),
+            };
+            let offset = if name.starts_with('/') {
+                region.offset
+            } else {
+                0
+            };
+            let std::ops::Range { start, end } = region.range;
+            format!("{start:08x}-{end:08x} {permissions}{sharing} {offset:08x} 00:00 0 {name}\n")
+        });
+        lines.collect()
+    }
+}

@@ -1,0 +1,106 @@
+//! A guest's thread. All threads of a node take turns on the simulator's one thread of control.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::engine::SyncId;
+
+use super::description::DescriptionId;
+use crate::linux::machine::cpu::ThreadState;
+
+/// What a blocked thread waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitKey {
+    Description(DescriptionId),
+    Futex(FutexKey),
+    Sync(SyncId),
+    /// The end of a child of this process.
+    Child(u32),
+    /// The `execve` or the end of this child of `vfork`.
+    Release(u32),
+    Signal,
+    Lock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FutexKey {
+    Private { process_id: u32, address: u64 },
+    Shared { object_id: u64, offset: u64 },
+}
+
+/// A system call that has begun. It is executed again each time that its thread is woken.
+#[derive(Clone, Copy, Default)]
+pub struct PendingCall {
+    /// The time at which it times out, once it has been computed.
+    pub deadline: Option<u64>,
+    /// How many bytes it has transferred.
+    pub transferred_bytes: u64,
+    /// The value that whoever woke the thread has decided on.
+    pub result: Option<i64>,
+    /// Orders the waiters of a futex. It is 0 until the thread has blocked.
+    pub wait_sequence: u64,
+    /// The bitset of a futex wait.
+    pub futex_mask: u32,
+    /// Whether only `result` ends the wait, and no signal.
+    pub is_uninterruptible: bool,
+}
+
+/// A signal with the fields of its `siginfo_t`.
+#[derive(Clone, Copy, Debug)]
+pub struct Signal {
+    pub number: i32,
+    pub code: i32,
+    /// The address of a fault, or the ID of the sender and of its user.
+    pub source: u64,
+    /// The status of a child.
+    pub status: i32,
+}
+
+pub struct Thread {
+    pub process_id: u32,
+    pub state: Box<ThreadState>,
+    pub call: Option<PendingCall>,
+    pub is_blocked: bool,
+    pub wait_keys: Vec<WaitKey>,
+    /// Is cleared and woken when the thread ends.
+    pub clear_address: u64,
+    pub signal_mask: u64,
+    /// The mask to restore after a call that has replaced it.
+    pub saved_signal_mask: Option<u64>,
+    pub pending_signals: Vec<Signal>,
+    /// The start and the length of the alternate signal stack.
+    pub signal_stack: [u64; 2],
+    /// The state before each running signal handler, by the address of its frame. The format of the
+    /// vector registers depends on the real processor, so they are not written to the guest's stack.
+    pub interrupted_states: BTreeMap<u64, Box<ThreadState>>,
+    pub name: [u8; 16],
+}
+
+impl Thread {
+    pub fn new(process_id: u32, state: Box<ThreadState>, signal_mask: u64) -> Self {
+        Self {
+            process_id,
+            state,
+            call: None,
+            is_blocked: false,
+            wait_keys: Vec::new(),
+            clear_address: 0,
+            signal_mask,
+            saved_signal_mask: None,
+            pending_signals: Vec::new(),
+            signal_stack: [0; 2],
+            interrupted_states: BTreeMap::new(),
+            name: [0; 16],
+        }
+    }
+
+    /// Returns true if the thread runs on its alternate signal stack.
+    pub fn is_on_signal_stack(&self) -> bool {
+        let [start, length] = self.signal_stack;
+        self.state.registers.rsp.wrapping_sub(start + 1) < length
+    }
+}
+
+/// Returns the bit of the signal `number` in a mask.
+pub const fn get_signal_bit(number: i32) -> u64 {
+    1 << (number - 1)
+}

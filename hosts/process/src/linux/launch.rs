@@ -1,0 +1,154 @@
+//! Starts the main process of a node: its initial files, its environment and its descriptors.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::engine::file_system::{Access, OpenMode};
+use syncsim_core::engine::{Context, SyncScope};
+
+use crate::linux::image::ImageEntry;
+use crate::linux::kernel::description::{Channel, DescriptionId, Device, Object, Peer, Socket};
+use crate::linux::kernel::error::CallResult;
+use crate::linux::kernel::file_tree::{create_durable_directory, get_parent};
+use crate::linux::kernel::loader::Invocation;
+use crate::linux::kernel::process::{Descriptor, Process};
+use crate::linux::kernel::state::Kernel;
+use crate::linux::kernel::synthetic_file::HOME_DIRECTORY;
+use crate::linux::kernel::thread::Thread;
+use crate::manifest::{PROJECT_DIRECTORY, Program, normalize_path};
+
+const DEFAULT_ENVIRONMENT: [(&str, &str); 7] = [
+    ("HOME", HOME_DIRECTORY),
+    ("LANG", "C.UTF-8"),
+    ("PATH", "/app/bin:/usr/local/bin:/usr/bin:/bin"),
+    // Otherwise each empty disk would get a copy of the project's bytecode.
+    ("PYTHONDONTWRITEBYTECODE", "1"),
+    ("PYTHONUNBUFFERED", "1"),
+    ("TZ", "UTC0"),
+    ("USER", "user"),
+];
+
+/// Replaces each `${name}` in `text` whose name is in `variables`.
+fn expand_variables(text: &str, variables: &BTreeMap<String, String>) -> String {
+    let mut parts = text.split("${");
+    let mut result = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        match part
+            .split_once('}')
+            .and_then(|(name, rest)| Some([variables.get(name)?, rest]))
+        {
+            Some(replacement) => result.extend(replacement),
+            None => result.extend(["${", part]),
+        }
+    }
+    result
+}
+
+impl Kernel {
+    /// Returns the socket that the process has as descriptor 3.
+    pub fn launch_program(
+        &mut self,
+        program: &Program,
+        variables: &BTreeMap<String, String>,
+    ) -> CallResult<DescriptionId> {
+        let mut environment = BTreeMap::from(DEFAULT_ENVIRONMENT);
+        environment.extend(
+            (program.environment.iter()).map(|(name, value)| (name.as_str(), value.as_str())),
+        );
+        let assignments = environment
+            .iter()
+            .map(|(name, value)| format!("{name}={value}"));
+        let expand = |text: &str| expand_variables(text, variables).into_bytes();
+        let loaded = self.load_program(Invocation {
+            path: program.command[0].clone(),
+            arguments: program.command.iter().map(|word| expand(word)).collect(),
+            environment: assignments.map(|assignment| expand(&assignment)).collect(),
+        })?;
+        let process_id = self.allocate_process_id();
+        let mut process = Process::new(loaded.memory, process_id, PROJECT_DIRECTORY.into());
+        process.executable_path = loaded.executable_path;
+        let ids = [
+            (Object::Device(Device::Null), libc::O_RDONLY),
+            (
+                Object::Pipe(Channel::connect_to(Peer::Output)),
+                libc::O_WRONLY,
+            ),
+            (
+                Object::Pipe(Channel::connect_to(Peer::Output)),
+                libc::O_WRONLY,
+            ),
+            (
+                Object::Socket(Socket::create_paired(libc::SOCK_STREAM, Peer::Driver)),
+                libc::O_RDWR,
+            ),
+        ]
+        .map(|(object, flags)| self.add_description(object, flags));
+        for description in ids {
+            self.get_description(description).reference_count += 1;
+            process.descriptors.push(Some(Descriptor {
+                description,
+                closes_on_exec: false,
+            }));
+        }
+        self.processes.insert(process_id, process);
+        self.add_thread(process_id, Thread::new(process_id, loaded.state, 0));
+        Ok(ids[3])
+    }
+
+    /// Copies each directory of `initial_files` that the disk lacks. A crash leaves all or nothing.
+    pub fn install_initial_files(
+        &self,
+        context: &mut Context<'_>,
+        program: &Program,
+    ) -> CallResult<()> {
+        for (target, source) in &program.initial_files {
+            let target = normalize_path(PROJECT_DIRECTORY, target);
+            if context.get_path_metadata(&target).is_err() {
+                let staging_path = format!("{target}.initial");
+                create_durable_directory(context, get_parent(&target))?;
+                self.copy_tree(
+                    context,
+                    &normalize_path(PROJECT_DIRECTORY, source),
+                    &staging_path,
+                )?;
+                context.sync_blocking(SyncScope::All);
+                context.rename_path(&staging_path, &target)?;
+                context.sync_blocking(SyncScope::All);
+            }
+        }
+        Ok(())
+    }
+
+    fn copy_tree(&self, context: &mut Context<'_>, source: &str, target: &str) -> CallResult<()> {
+        let image = &self.settings.image;
+        if let Some(ImageEntry::File(file)) = image.find_entry(source) {
+            let handle = context.open_path(target, Access::Write, OpenMode::CreateOrTruncate)?;
+            context.write_handle(handle, 0, &file.read_bytes(0, file.length))?;
+            return Ok(context.close_handle(handle)?);
+        }
+        if context.get_path_metadata(target).is_err() {
+            context.create_directory(target)?;
+        }
+        for name in image.list_names(source) {
+            self.copy_tree(
+                context,
+                &format!("{source}/{name}"),
+                &format!("{target}/{name}"),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_known_variables_are_expanded_and_only_once() {
+        let variables = BTreeMap::from([("a".into(), "${b}".into()), ("b".into(), "2".into())]);
+        assert_eq!(
+            expand_variables("${a}-${b}${c}${b", &variables),
+            "${b}-2${c}${b"
+        );
+    }
+}

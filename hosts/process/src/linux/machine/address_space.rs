@@ -1,0 +1,295 @@
+//! The memory of one guest: its mappings, and checked access to them.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+use std::ffi::c_void;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+use bytemuck::Pod;
+use libc::{PROT_READ, PROT_WRITE};
+
+use super::platform::{GUEST_ADDRESS_LIMIT, PAGE_BYTES, check_status, require_success};
+use super::process::RealProcess;
+use super::region::{Backing, Region, RegionTable};
+
+/// Executables and libraries are loaded here, within reach of a 32-bit jump to `STUB_AREA`.
+pub const CODE_AREA: Range<u64> = 0x4000_0000..0x7000_0000;
+/// The stubs of patched call sites.
+pub const STUB_AREA: Range<u64> = 0x3fff_0000..0x4000_0000;
+/// The heap of `brk`.
+pub const BREAK_AREA: Range<u64> = 0x80_0000_0000..0x90_0000_0000;
+/// The stack of the main thread.
+pub const STACK_AREA: Range<u64> = 0xa0_0000_0000 - (8 << 20)..0xa0_0000_0000;
+/// All other mappings.
+pub const MAPPING_AREA: Range<u64> = 0x100_0000_0000..GUEST_ADDRESS_LIMIT;
+/// The addresses at which a guest may ask for a mapping.
+pub const GUEST_AREA: Range<u64> = 0x1_0000..GUEST_ADDRESS_LIMIT;
+
+/// An access to memory that is not mapped with the needed protection.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryFault;
+
+pub struct AddressSpace {
+    process: RealProcess,
+    regions: RefCell<RegionTable>,
+    pub program_break: Cell<u64>,
+    /// The number of bytes of `STUB_AREA` that are in use.
+    pub(super) stub_bytes: Cell<u64>,
+    /// The sites of system calls that have trapped, by the address after them.
+    pub(super) call_sites: RefCell<BTreeMap<u64, CallSite>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct CallSite {
+    pub trap_count: u32,
+    /// Where a thread that has trapped here continues, once the site is patched.
+    pub resume_address: Option<u64>,
+}
+
+fn get_pointer(address: u64) -> *mut c_void {
+    std::ptr::with_exposed_provenance_mut(address as usize)
+}
+
+fn get_length(range: &Range<u64>) -> usize {
+    assert!(
+        range.start <= range.end && range.end <= GUEST_ADDRESS_LIMIT,
+        "{range:x?} is not a range of a guest's addresses"
+    );
+    (range.end - range.start) as usize
+}
+
+/// Mappings. Each range must consist of whole pages.
+impl AddressSpace {
+    /// Returns an address space without a mapping.
+    pub fn spawn() -> Self {
+        Self {
+            process: RealProcess::spawn(),
+            regions: RefCell::default(),
+            program_break: Cell::new(BREAK_AREA.start),
+            stub_bytes: Cell::new(0),
+            call_sites: RefCell::default(),
+        }
+    }
+
+    /// Returns a copy that shares only the shared mappings.
+    pub fn fork(&self) -> Self {
+        Self {
+            process: self.process.fork(),
+            regions: self.regions.clone(),
+            program_break: self.program_break.clone(),
+            stub_bytes: self.stub_bytes.clone(),
+            call_sites: self.call_sites.clone(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn activate(&self) {
+        self.process.activate();
+    }
+
+    pub fn get_regions(&self) -> Ref<'_, RegionTable> {
+        self.regions.borrow()
+    }
+
+    /// Replaces whatever overlaps `region`.
+    pub fn map_region(&self, region: Region) {
+        let (flags, descriptor) = match &region.backing {
+            Backing::Anonymous => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1),
+            Backing::Image(file) => (libc::MAP_PRIVATE, file.get_file().as_raw_fd()),
+            Backing::Shared(object) => (libc::MAP_SHARED, object.pages.as_raw_fd()),
+        };
+        self.process.activate();
+        // SAFETY: `get_length` checks that the range is a guest's, where the simulator has no data.
+        let address = unsafe {
+            libc::mmap(
+                get_pointer(region.range.start),
+                get_length(&region.range),
+                region.protection,
+                flags | libc::MAP_FIXED | libc::MAP_NORESERVE,
+                descriptor,
+                region.offset as i64,
+            )
+        };
+        require_success("map memory", check_status(address.addr() as i64));
+        region.record_protection();
+        self.regions.borrow_mut().insert_region(region);
+    }
+
+    pub fn map_anonymous(&self, range: Range<u64>, protection: i32) {
+        self.map_region(Region {
+            range,
+            protection,
+            backing: Backing::Anonymous,
+            offset: 0,
+        });
+    }
+
+    /// Moves the pages of `old_range`, which is within one region, to the start of `region`.
+    pub fn move_region(&self, old_range: Range<u64>, region: Region) {
+        let old_length = get_length(&old_range);
+        let target = get_pointer(region.range.start);
+        self.map_region(region);
+        // The kernel may hold one region as several mappings, and moves only one in a call.
+        let mut offset = 0;
+        let mut length = old_length;
+        while offset < old_length {
+            let source = get_pointer(old_range.start + offset as u64);
+            let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+            // SAFETY: as in `map_region`.
+            let address =
+                unsafe { libc::mremap(source, length, length, flags, target.wrapping_add(offset)) };
+            let result = check_status(address.addr() as i64);
+            if result.is_err() && length > PAGE_BYTES as usize {
+                length = (length / 2).next_multiple_of(PAGE_BYTES as usize);
+                continue;
+            }
+            require_success("move memory", result);
+            offset += length;
+            length = old_length - offset;
+        }
+        self.regions.borrow_mut().remove_range(old_range);
+    }
+
+    /// Returns what was mapped.
+    pub fn unmap_range(&self, range: Range<u64>) -> Vec<Region> {
+        self.process.activate();
+        // SAFETY: as in `map_region`.
+        let status = unsafe { libc::munmap(get_pointer(range.start), get_length(&range)) };
+        require_success("unmap memory", check_status(status));
+        (self.call_sites.borrow_mut())
+            .extract_if(range.clone(), |_, _| true)
+            .for_each(drop);
+        self.regions.borrow_mut().remove_range(range)
+    }
+
+    pub fn protect_range(&self, range: Range<u64>, protection: i32) -> Result<(), MemoryFault> {
+        self.check_access(range.start, range.end - range.start, 0)?;
+        self.set_real_protection(&range, protection);
+        let mut regions = self.regions.borrow_mut();
+        for mut region in regions.remove_range(range) {
+            region.protection = protection;
+            region.record_protection();
+            regions.insert_region(region);
+        }
+        Ok(())
+    }
+
+    /// Returns private pages to their initial content, like `MADV_DONTNEED`.
+    pub fn discard_range(&self, range: Range<u64>) -> Result<(), MemoryFault> {
+        let pointer = self.check_access(range.start, range.end - range.start, 0)?;
+        // SAFETY: as in `map_region`.
+        let status = unsafe { libc::madvise(pointer, get_length(&range), libc::MADV_DONTNEED) };
+        require_success("discard memory", check_status(status));
+        Ok(())
+    }
+
+    fn set_real_protection(&self, range: &Range<u64>, protection: i32) {
+        let pointer = get_pointer(range.start);
+        // SAFETY: as in `map_region`.
+        let status = unsafe { libc::mprotect(pointer, get_length(range), protection) };
+        require_success("protect memory", check_status(status));
+    }
+}
+
+/// Access.
+impl AddressSpace {
+    /// Migrates to this address space, and returns a pointer that is valid until the next migration.
+    #[inline]
+    fn check_access(
+        &self,
+        address: u64,
+        length: u64,
+        protection: i32,
+    ) -> Result<*mut c_void, MemoryFault> {
+        let end = address.checked_add(length).ok_or(MemoryFault)?;
+        if !self.get_regions().is_accessible(address..end, protection) {
+            return Err(MemoryFault);
+        }
+        self.process.activate();
+        // A slice must not be null, even if it is empty.
+        Ok(get_pointer(address.max(1)))
+    }
+
+    #[inline]
+    pub fn read_value<T: Pod>(&self, address: u64) -> Result<T, MemoryFault> {
+        let pointer = self.check_access(address, size_of::<T>() as u64, PROT_READ)?;
+        // SAFETY: the bytes are readable, and any bytes are a valid `T`.
+        Ok(unsafe { pointer.cast::<T>().read_unaligned() })
+    }
+
+    /// Returns `None` for the address 0.
+    pub fn read_optional<T: Pod>(&self, address: u64) -> Result<Option<T>, MemoryFault> {
+        (address != 0).then(|| self.read_value(address)).transpose()
+    }
+
+    #[inline]
+    pub fn write_value<T: Pod>(&self, address: u64, value: T) -> Result<(), MemoryFault> {
+        self.write_bytes(address, bytemuck::bytes_of(&value))
+    }
+
+    /// Does nothing for the address 0.
+    pub fn write_optional<T: Pod>(&self, address: u64, value: T) -> Result<(), MemoryFault> {
+        match address {
+            0 => Ok(()),
+            _ => self.write_value(address, value),
+        }
+    }
+
+    /// Appends `length` bytes from `address` to `bytes`.
+    pub fn append_bytes(
+        &self,
+        address: u64,
+        length: u64,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), MemoryFault> {
+        let pointer = self.check_access(address, length, PROT_READ)?;
+        // SAFETY: the bytes are readable, and no guest runs while the slice exists.
+        let source = unsafe { std::slice::from_raw_parts(pointer.cast(), length as usize) };
+        bytes.extend_from_slice(source);
+        Ok(())
+    }
+
+    pub fn read_bytes(&self, address: u64, length: u64) -> Result<Vec<u8>, MemoryFault> {
+        let mut bytes = Vec::new();
+        self.append_bytes(address, length, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    #[inline]
+    pub fn write_bytes(&self, address: u64, bytes: &[u8]) -> Result<(), MemoryFault> {
+        let pointer = self.check_access(address, bytes.len() as u64, PROT_WRITE)?;
+        // SAFETY: the target is writable, and `bytes` is in the simulator's memory.
+        unsafe { (pointer.cast::<u8>()).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+        Ok(())
+    }
+
+    /// Returns the bytes before the next NUL.
+    pub fn read_string(&self, address: u64) -> Result<Vec<u8>, MemoryFault> {
+        const CHUNK_BYTES: u64 = 128;
+        let mut bytes = Vec::new();
+        loop {
+            let start_index = bytes.len();
+            let start = address.wrapping_add(start_index as u64);
+            self.append_bytes(start, CHUNK_BYTES - start % CHUNK_BYTES, &mut bytes)?;
+            if let Some(index) = bytes[start_index..].iter().position(|&byte| byte == 0) {
+                bytes.truncate(start_index + index);
+                return Ok(bytes);
+            }
+        }
+    }
+
+    /// Overwrites code. The bytes must be within one region, whose protection is `protection`.
+    pub(super) fn write_code(&self, address: u64, bytes: &[u8], protection: i32) {
+        let end = (address + bytes.len() as u64).next_multiple_of(PAGE_BYTES);
+        let pages = address - address % PAGE_BYTES..end;
+        let pointer = self.check_access(address, bytes.len() as u64, 0);
+        let pointer = pointer
+            .expect("the caller has found the region")
+            .cast::<u8>();
+        self.set_real_protection(&pages, protection | PROT_WRITE);
+        // SAFETY: the target is now writable, and `bytes` is in the simulator's memory.
+        unsafe { pointer.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+        self.set_real_protection(&pages, protection);
+    }
+}

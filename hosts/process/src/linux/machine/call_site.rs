@@ -1,0 +1,118 @@
+//! Rewrites the site of a frequent system call into a jump, which costs a fraction of a trap.
+//!
+//! A jump needs 5 bytes and `syscall` has 2, so the jump replaces a neighbouring instruction, which a
+//! stub then executes. The stub has a `syscall` before its return address, so that a call can be
+//! restarted as at any other site.
+
+use std::ops::Range;
+
+use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
+
+use super::address_space::{AddressSpace, CODE_AREA, STUB_AREA};
+use super::cpu::{Exit, ThreadState, get_call_entry};
+use super::region::Backing;
+
+/// The length of `syscall`.
+pub const CALL_BYTES: u64 = 2;
+/// A site is patched once it has trapped this often, because patching costs several traps.
+const PATCH_THRESHOLD: u32 = 4;
+const JUMP_BYTES: u64 = 5;
+const STUB_BYTES: u64 = 64;
+/// Where a stub keeps the address after the original `syscall`.
+const ORIGIN_OFFSET: u64 = 56;
+/// `cmp rax, imm32`.
+const COMPARISON_BYTES: u64 = 6;
+
+fn encode_jump(from: u64, to: u64) -> [u8; 5] {
+    let [a, b, c, d] = (to.wrapping_sub(from + JUMP_BYTES) as u32).to_le_bytes();
+    [0xe9, a, b, c, d]
+}
+
+impl AddressSpace {
+    /// Runs a thread of this address space until it stops.
+    #[inline]
+    pub fn run_thread(&self, state: &mut ThreadState) -> Exit {
+        if state.is_trapped() {
+            // A jump may have overwritten the instruction at which the thread would continue.
+            let site = self.call_sites.borrow().get(&state.registers.rip).copied();
+            let resume_address = site.and_then(|site| site.resume_address);
+            state.registers.rip = resume_address.unwrap_or(state.registers.rip);
+        }
+        self.activate();
+        let exit = state.run();
+        if state.is_trapped() {
+            let mut sites = self.call_sites.borrow_mut();
+            let site = sites.entry(state.registers.rip).or_default();
+            site.trap_count = site.trap_count.saturating_add(1);
+            if site.trap_count == PATCH_THRESHOLD {
+                site.resume_address =
+                    self.patch_call_site(state.registers.rip, state.registers.rax as u32);
+            }
+        }
+        exit
+    }
+
+    /// Patches the call that returns to `return_address`, if its code has a known form. Returns the
+    /// address at which the threads that are in this call must continue.
+    fn patch_call_site(&self, return_address: u64, number: u32) -> Option<u64> {
+        let stub_address = STUB_AREA.start + self.stub_bytes.get();
+        let replaced = self.find_replaceable_code(return_address, number)?;
+        let region = self.get_regions().find_region(replaced.start)?.clone();
+        if !matches!(region.backing, Backing::Image(_))
+            || replaced.end > region.range.end.min(CODE_AREA.end)
+            || !STUB_AREA.contains(&stub_address)
+        {
+            return None;
+        }
+        let call_address = return_address - CALL_BYTES;
+        let mut stub = self
+            .read_bytes(replaced.start, call_address - replaced.start)
+            .ok()?;
+        // `lea rcx, [rip + 16]`, `jmp [rip]` with its target, and `syscall`.
+        stub.extend([0x48, 0x8d, 0x0d, 16, 0, 0, 0, 0xff, 0x25, 0, 0, 0, 0]);
+        stub.extend(get_call_entry().to_le_bytes());
+        stub.extend([0x0f, 0x05]);
+        let resume_address = stub_address + stub.len() as u64;
+        (self.append_bytes(return_address, replaced.end - return_address, &mut stub)).ok()?;
+        stub.extend(encode_jump(stub_address + stub.len() as u64, replaced.end));
+        stub.resize(ORIGIN_OFFSET as usize, 0);
+        stub.extend(return_address.to_le_bytes());
+        if stub_address == STUB_AREA.start {
+            self.get_regions().is_free(STUB_AREA).then_some(())?;
+            self.map_anonymous(STUB_AREA, PROT_READ | PROT_WRITE | PROT_EXEC);
+        }
+        self.write_bytes(stub_address, &stub).ok()?;
+        self.stub_bytes.update(|byte_count| byte_count + STUB_BYTES);
+        let jump = encode_jump(replaced.start, stub_address);
+        self.write_code(replaced.start, &jump, region.protection);
+        Some(resume_address)
+    }
+
+    /// Returns the address in the guest's own code that `address` stands for.
+    pub fn get_original_address(&self, address: u64) -> u64 {
+        let origin = || self.read_value(address - address % STUB_BYTES + ORIGIN_OFFSET);
+        let is_in_stub =
+            (STUB_AREA.start..STUB_AREA.start + self.stub_bytes.get()).contains(&address);
+        is_in_stub
+            .then(origin)
+            .and_then(Result::ok)
+            .unwrap_or(address)
+    }
+
+    /// Recognizes `mov eax, number` or `mov rax, number` before the call, or `cmp rax` after it.
+    fn find_replaceable_code(&self, return_address: u64, number: u32) -> Option<Range<u64>> {
+        let call_address = return_address - CALL_BYTES;
+        let before: [u8; 7] = self.read_value(call_address - 7).ok()?;
+        let after: [u8; 2] = self.read_value(return_address).ok()?;
+        let has_number = before[3..] == number.to_le_bytes();
+        match (before, after) {
+            // With a REX prefix, the opcode would load another register.
+            ([_, prefix, 0xb8, ..], _) if has_number && prefix & 0xf0 != 0x40 => {
+                Some(call_address - 5..return_address)
+            }
+            ([0x48, 0xc7, 0xc0, ..], _) if has_number => Some(call_address - 7..return_address),
+            (_, [0x48, 0x3d]) => Some(call_address..return_address + COMPARISON_BYTES),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! Runs a guest thread's instructions until its next system call or fault.
+
+use std::arch::naked_asm;
+use std::ffi::c_void;
+use std::io;
+use std::mem::offset_of;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicPtr, AtomicU64};
+
+use super::platform::{GUEST_ADDRESS_LIMIT, install_handler};
+
+/// Makes a guest that is running return to the simulator.
+pub(super) const INTERRUPT_SIGNAL: i32 = libc::SIGUSR2;
+const FAULT_SIGNALS: [i32; 6] = [
+    libc::SIGSYS,
+    libc::SIGSEGV,
+    libc::SIGBUS,
+    libc::SIGILL,
+    libc::SIGFPE,
+    libc::SIGTRAP,
+];
+/// The x87, SSE, AVX and AVX-512 registers. The simulator's own `memcpy` changes the last too.
+const VECTOR_COMPONENTS: u32 = 0xe7;
+/// Enough for those components, in the compacted format of `xsavec`.
+const VECTOR_STATE_BYTES: usize = 2496;
+/// Where the state says which format it has.
+const FORMAT_OFFSET: usize = 520;
+const COMPACTED_FORMAT: u64 = 1 << 63;
+const HWCAP2_FSGSBASE: u64 = 2;
+/// The interrupt flag, and the bit that is always set.
+pub const INITIAL_FLAGS: u64 = 0x202;
+
+/// The general registers, in the order of Linux's `sigcontext`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Registers {
+    pub r8: u64,
+    pub r9: u64,
+    pub r10: u64,
+    pub r11: u64,
+    pub r12: u64,
+    pub r13: u64,
+    pub r14: u64,
+    pub r15: u64,
+    pub rdi: u64,
+    pub rsi: u64,
+    pub rbp: u64,
+    pub rbx: u64,
+    pub rdx: u64,
+    pub rax: u64,
+    pub rcx: u64,
+    pub rsp: u64,
+    pub rip: u64,
+    pub flags: u64,
+}
+
+// SAFETY: the type consists of integers of one size.
+unsafe impl bytemuck::Zeroable for Registers {}
+// SAFETY: as above.
+unsafe impl bytemuck::Pod for Registers {}
+
+/// All that the processor holds for one thread.
+#[derive(Clone)]
+#[repr(C, align(64))]
+pub struct ThreadState {
+    pub registers: Registers,
+    /// The address of the thread's local storage.
+    pub fs_base: u64,
+    /// The signal that stopped the thread with its code and address, or zeros for a patched call.
+    exit: [u64; 3],
+    vector_state: VectorState,
+}
+
+#[derive(Clone)]
+#[repr(C, align(64))]
+struct VectorState([u8; VECTOR_STATE_BYTES]);
+
+/// Why a thread has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// `rip` is after the `syscall` instruction.
+    SystemCall,
+    /// `rip` is at the instruction that caused `signal`.
+    Fault {
+        signal: i32,
+        code: i32,
+        address: u64,
+    },
+    /// The monitor has interrupted it.
+    Interrupt,
+}
+
+/// The state of the thread that is running, or null while the simulator is.
+static RUNNING_THREAD: AtomicPtr<ThreadState> = AtomicPtr::new(std::ptr::null_mut());
+static HOST_STACK_POINTER: AtomicU64 = AtomicU64::new(0);
+static HOST_FS_BASE: AtomicU64 = AtomicU64::new(0);
+static RESUME_ADDRESS: AtomicU64 = AtomicU64::new(0);
+/// The runner's own handlers of `FAULT_SIGNALS`.
+static HOST_HANDLERS: OnceLock<[usize; FAULT_SIGNALS.len()]> = OnceLock::new();
+
+impl ThreadState {
+    /// Returns the state of a thread that starts at `rip` with the stack `rsp`.
+    pub fn new(rip: u64, rsp: u64) -> Box<Self> {
+        let mut state = Box::new(Self {
+            registers: Registers {
+                rip,
+                rsp,
+                flags: INITIAL_FLAGS,
+                ..Registers::default()
+            },
+            fs_base: 0,
+            exit: [0; 3],
+            vector_state: VectorState([0; VECTOR_STATE_BYTES]),
+        });
+        state.reset_vector_state();
+        state
+    }
+
+    /// Sets the vector registers to their initial values.
+    pub fn reset_vector_state(&mut self) {
+        let bytes = &mut self.vector_state.0;
+        bytes.fill(0);
+        bytes[FORMAT_OFFSET..][..8].copy_from_slice(&COMPACTED_FORMAT.to_le_bytes());
+    }
+
+    /// Returns true if the thread last stopped at a system call whose site was not patched.
+    #[inline]
+    pub(super) fn is_trapped(&self) -> bool {
+        self.exit[0] == libc::SIGSYS as u64
+    }
+
+    /// Runs the thread in the active process, which must be that of its address space.
+    #[inline]
+    pub(super) fn run(&mut self) -> Exit {
+        self.exit = [0; 3];
+        // SAFETY: the guest's code reaches the simulator only through `leave_guest`, which restores
+        // all that the C ABI requires. Its addresses are far from the simulator's.
+        unsafe { enter_guest(self) };
+        let [signal, code, address] = self.exit;
+        match signal as i32 {
+            0 | libc::SIGSYS => Exit::SystemCall,
+            INTERRUPT_SIGNAL => Exit::Interrupt,
+            signal => Exit::Fault {
+                signal,
+                code: code as i32,
+                address,
+            },
+        }
+    }
+}
+
+/// Returns the name of a feature that the host needs, and that this processor or kernel lacks.
+pub fn find_missing_feature() -> Option<&'static str> {
+    // SAFETY: the call only reads the auxiliary vector.
+    let capabilities = unsafe { libc::getauxval(libc::AT_HWCAP2) };
+    let features = [
+        ("fsgsbase", capabilities & HWCAP2_FSGSBASE != 0),
+        ("xsavec", is_x86_feature_detected!("xsavec")),
+        ("avx2", is_x86_feature_detected!("avx2")),
+        ("bmi2", is_x86_feature_detected!("bmi2")),
+        ("fma", is_x86_feature_detected!("fma")),
+        ("aes", is_x86_feature_detected!("aes")),
+    ];
+    let missing = features.iter().find(|(_, is_present)| !is_present);
+    missing.map(|(name, _)| *name)
+}
+
+/// Returns the address to which a patched call site jumps, with its return address in `rcx`.
+pub(super) fn get_call_entry() -> u64 {
+    enter_from_call_site as *const () as u64
+}
+
+pub(super) fn install_guest_handlers() -> io::Result<()> {
+    let handler = handle_signal as *const () as usize;
+    let mut host_handlers = [0; FAULT_SIGNALS.len()];
+    // SAFETY: the handler takes three arguments, and uses no thread-local storage.
+    unsafe {
+        for (signal, host_handler) in FAULT_SIGNALS.into_iter().zip(&mut host_handlers) {
+            let flags = libc::SA_SIGINFO | libc::SA_NODEFER;
+            *host_handler = install_handler(signal, handler, flags)?.sa_sigaction;
+        }
+        install_handler(INTERRUPT_SIGNAL, handler, libc::SA_SIGINFO)?;
+    }
+    HOST_HANDLERS.get_or_init(|| host_handlers);
+    Ok(())
+}
+
+/// Records why the guest has stopped, and makes the signal return to `leave_guest`.
+extern "C" fn handle_signal(signal: i32, details: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes a valid `ucontext_t`, whose registers begin with those of `Registers`.
+    let registers = unsafe {
+        let context = context.cast::<libc::ucontext_t>();
+        &mut *(&raw mut (*context).uc_mcontext.gregs).cast::<Registers>()
+    };
+    if signal == INTERRUPT_SIGNAL && registers.rip >= GUEST_ADDRESS_LIMIT {
+        return;
+    }
+    // SAFETY: `enter_guest` holds the only reference to the state, and does not use it now.
+    let Some(state) = (unsafe { RUNNING_THREAD.load(Relaxed).as_mut() }) else {
+        return call_host_handler(signal, details, context);
+    };
+    // SAFETY: the kernel passes a valid `siginfo_t`, whose address is a plain integer.
+    let (code, address) = unsafe { ((*details).si_code, (*details).si_addr().addr()) };
+    state.registers = *registers;
+    state.exit = [signal as u64, code as u64, address as u64];
+    registers.r11 = std::ptr::from_mut(state).expose_provenance() as u64;
+    registers.rip = leave_guest as *const () as u64;
+    registers.flags = INITIAL_FLAGS;
+}
+
+fn call_host_handler(signal: i32, details: *mut libc::siginfo_t, context: *mut c_void) {
+    type Handler = extern "C" fn(i32, *mut libc::siginfo_t, *mut c_void);
+    let index = FAULT_SIGNALS.iter().position(|&other| other == signal);
+    if let (Some(index), Some(handlers)) = (index, HOST_HANDLERS.get()) {
+        // SAFETY: a runner has handlers of this type for all of these signals.
+        let handler = unsafe { std::mem::transmute::<usize, Handler>(handlers[index]) };
+        handler(signal, details, context);
+    }
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn enter_guest(state: &mut ThreadState) {
+    naked_asm!(
+        "push rbp; push rbx; push r12; push r13; push r14; push r15",
+        "mov [rip + {stack_pointer}], rsp",
+        "rdfsbase rax; mov [rip + {host_fs_base}], rax",
+        "mov eax, {components}; xor edx, edx; xrstor64 [rdi + {vector_state}]",
+        "mov rax, [rdi + {fs_base}]; wrfsbase rax",
+        "mov [rip + {running}], rdi",
+        "mov rax, [rdi + 128]; mov [rip + {resume_address}], rax",
+        "push qword ptr [rdi + 136]; popfq",
+        "mov r8, [rdi]; mov r9, [rdi + 8]; mov r10, [rdi + 16]; mov r11, [rdi + 24]",
+        "mov r12, [rdi + 32]; mov r13, [rdi + 40]; mov r14, [rdi + 48]; mov r15, [rdi + 56]",
+        "mov rsi, [rdi + 72]; mov rbp, [rdi + 80]; mov rbx, [rdi + 88]; mov rdx, [rdi + 96]",
+        "mov rax, [rdi + 104]; mov rcx, [rdi + 112]; mov rsp, [rdi + 120]; mov rdi, [rdi + 64]",
+        "jmp [rip + {resume_address}]",
+        stack_pointer = sym HOST_STACK_POINTER,
+        host_fs_base = sym HOST_FS_BASE,
+        running = sym RUNNING_THREAD,
+        resume_address = sym RESUME_ADDRESS,
+        components = const VECTOR_COMPONENTS,
+        vector_state = const offset_of!(ThreadState, vector_state),
+        fs_base = const offset_of!(ThreadState, fs_base),
+    )
+}
+
+/// Saves the registers as `syscall` leaves them. It does not write the guest's stack, which may be
+/// full or have live data below its top.
+#[unsafe(naked)]
+unsafe extern "C" fn enter_from_call_site() {
+    naked_asm!(
+        "mov r11, [rip + {running}]",
+        "mov [r11], r8; mov [r11 + 8], r9; mov [r11 + 16], r10",
+        "mov [r11 + 32], r12; mov [r11 + 40], r13; mov [r11 + 48], r14; mov [r11 + 56], r15",
+        "mov [r11 + 64], rdi; mov [r11 + 72], rsi; mov [r11 + 80], rbp; mov [r11 + 88], rbx",
+        "mov [r11 + 96], rdx; mov [r11 + 104], rax; mov [r11 + 112], rcx; mov [r11 + 120], rsp",
+        "mov [r11 + 128], rcx",
+        "mov rsp, [rip + {stack_pointer}]",
+        "pushfq; pop rax; mov [r11 + 136], rax; mov [r11 + 24], rax; cld",
+        "jmp {leave_guest}",
+        running = sym RUNNING_THREAD,
+        stack_pointer = sym HOST_STACK_POINTER,
+        leave_guest = sym leave_guest,
+    )
+}
+
+/// Returns from `enter_guest`. `r11` holds the state, whose general registers have been saved.
+#[unsafe(naked)]
+unsafe extern "C" fn leave_guest() {
+    naked_asm!(
+        "mov qword ptr [rip + {running}], 0",
+        "mov eax, {components}; xor edx, edx; xsavec64 [r11 + {vector_state}]",
+        "vzeroupper",
+        "mov rax, [rip + {host_fs_base}]; wrfsbase rax",
+        "mov rsp, [rip + {stack_pointer}]",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
+        "ret",
+        running = sym RUNNING_THREAD,
+        stack_pointer = sym HOST_STACK_POINTER,
+        host_fs_base = sym HOST_FS_BASE,
+        components = const VECTOR_COMPONENTS,
+        vector_state = const offset_of!(ThreadState, vector_state),
+    )
+}

@@ -1,0 +1,42 @@
+//! What touches the real machine: processes, address spaces and registers.
+//!
+//! Each address space of a guest is a real process, forked from the task. The task's statics, heap
+//! and stack are shared with all of them, and only one runs at a time. So the simulator is one thread
+//! of control that *migrates* to the process whose guest it runs next. There it reads the guest's
+//! memory directly, and a system call costs no process switch.
+#![expect(unsafe_code, reason = "this module runs foreign machine code")]
+
+pub mod address_space;
+pub mod call_site;
+pub mod cpu;
+pub mod cpuid;
+pub mod monitor;
+pub mod platform;
+pub mod process;
+pub mod region;
+pub mod shared_object;
+mod slot;
+
+use std::io;
+
+/// Runs `body` on a machine that can start guests, and returns in the task's own process.
+///
+/// No child process may be spawned once it has begun.
+pub fn run_on_machine<T>(
+    memory_limit_bytes: u64,
+    has_other_hosts: bool,
+    body: impl FnOnce() -> T,
+) -> io::Result<T> {
+    let run_body = || {
+        process::prepare_home_process(has_other_hosts)?;
+        cpu::install_guest_handlers()?;
+        monitor::start_monitor(memory_limit_bytes)?;
+        let output = body();
+        process::return_home();
+        monitor::stop_monitor()?;
+        Ok(output)
+    };
+    // SAFETY: a runner with child processes is uncontained and has one thread, and `process` lets
+    // only one process run at a time.
+    unsafe { syncsim_sandbox::run_in_shared_memory(memory_limit_bytes, run_body)? }
+}

@@ -1,0 +1,116 @@
+//! Watches the guests' processes from the task's own: their deaths, CPU time, memory and hangs.
+//!
+//! It runs in a signal handler while another process uses the shared heap, so it never allocates.
+
+use std::ffi::CStr;
+use std::io::{self, Write};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use syncsim::runner::is_stack_requested;
+
+use super::cpu::INTERRUPT_SIGNAL;
+use super::platform::{PAGE_BYTES, check_status, install_handler};
+use super::slot::{ACTIVE_INDEX, HOME_INDEX, REAPED_CPU_MICROS, SLOTS, list_guest_process_ids};
+
+const TICK_MICROS: i64 = 50_000;
+const TICKS_PER_MEMORY_CHECK: u64 = 10;
+
+static TICK_COUNT: AtomicU64 = AtomicU64::new(0);
+static MEMORY_LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);
+static HAS_EXCEEDED_MEMORY: AtomicBool = AtomicBool::new(false);
+
+/// Returns true once the private memory of all guests has exceeded the execution's limit.
+#[inline]
+pub fn has_exceeded_memory_limit() -> bool {
+    HAS_EXCEEDED_MEMORY.load(Relaxed)
+}
+
+pub(super) fn start_monitor(memory_limit_bytes: u64) -> io::Result<()> {
+    MEMORY_LIMIT_BYTES.store(memory_limit_bytes, Relaxed);
+    syncsim_sandbox::report_guest_cpu_micros(0);
+    for signal in [libc::SIGALRM, libc::SIGCHLD] {
+        // SAFETY: the handler takes one argument, and makes only system calls.
+        unsafe { install_handler(signal, handle_signal as *const () as usize, 0)? };
+    }
+    set_tick_interval(TICK_MICROS)
+}
+
+pub(super) fn stop_monitor() -> io::Result<()> {
+    set_tick_interval(0)
+}
+
+fn set_tick_interval(micros: i64) -> io::Result<()> {
+    let interval = libc::timeval {
+        tv_sec: 0,
+        tv_usec: micros,
+    };
+    let timer = libc::itimerval {
+        it_interval: interval,
+        it_value: interval,
+    };
+    // SAFETY: the kernel only reads `timer`.
+    check_status(unsafe { libc::setitimer(libc::ITIMER_REAL, &timer, std::ptr::null_mut()) })?;
+    Ok(())
+}
+
+extern "C" fn handle_signal(signal: i32) {
+    // SAFETY: the location is this process's own `errno`, which the interrupted code may yet read.
+    let errno = unsafe { *libc::__errno_location() };
+    if signal == libc::SIGALRM {
+        measure_usage();
+    }
+    let index = ACTIVE_INDEX.load(Relaxed);
+    let process_id = Pid::from_raw(SLOTS[index].process_id.load(Relaxed));
+    if let Some(process_id) = process_id.filter(|_| index != HOME_INDEX) {
+        watch_active_process(index, process_id);
+    }
+    // SAFETY: as above.
+    unsafe { *libc::__errno_location() = errno };
+}
+
+fn watch_active_process(index: usize, process_id: Pid) {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let status = waitid(WaitId::Pid(process_id), options).ok().flatten();
+    let is_active = ACTIVE_INDEX.load(Relaxed) == index;
+    // SAFETY: these calls take integers, and only this process reaps `process_id`.
+    unsafe {
+        match status {
+            // The simulator has ended the task there, and has recorded why.
+            Some(status) if is_active && status.exited() => libc::_exit(0),
+            Some(_) if is_active => _ = libc::raise(libc::SIGKILL),
+            _ if is_stack_requested() || has_exceeded_memory_limit() => {
+                libc::kill(process_id.as_raw_pid(), INTERRUPT_SIGNAL);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn measure_usage() {
+    let cpu_micros = list_guest_process_ids().filter_map(syncsim_sandbox::read_cpu_micros);
+    let total_micros = REAPED_CPU_MICROS.load(Relaxed) + cpu_micros.sum::<u64>();
+    syncsim_sandbox::report_guest_cpu_micros(total_micros);
+    if TICK_COUNT.fetch_add(1, Relaxed) % TICKS_PER_MEMORY_CHECK == TICKS_PER_MEMORY_CHECK - 1 {
+        let private_bytes = list_guest_process_ids().filter_map(read_private_bytes);
+        if private_bytes.sum::<u64>() > MEMORY_LIMIT_BYTES.load(Relaxed) {
+            HAS_EXCEEDED_MEMORY.store(true, Relaxed);
+        }
+    }
+}
+
+/// Returns the resident memory of a process that no file backs, or `None` without `/proc`.
+fn read_private_bytes(process_id: i32) -> Option<u64> {
+    let mut path = [0; 32];
+    write!(&mut path[..], "/proc/{process_id}/statm").ok()?;
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let file = rustix::fs::open(path, OFlags::RDONLY, Mode::empty()).ok()?;
+    let mut buffer = [0; 128];
+    let length = rustix::io::read(file, &mut buffer).ok()?;
+    let fields = str::from_utf8(&buffer[..length]).ok()?.split(' ');
+    let mut page_counts = fields.skip(1).map(str::parse::<u64>);
+    let resident_count = page_counts.next()?.ok()?;
+    Some(resident_count.saturating_sub(page_counts.next()?.ok()?) * PAGE_BYTES)
+}

@@ -1,0 +1,224 @@
+//! The real processes, and the migration of the simulator between them.
+
+use std::arch::naked_asm;
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::thread::futex;
+use syncsim::runner::abandon_execution;
+
+use super::platform::{GUEST_ADDRESS_LIMIT, check_status, require_success};
+use super::slot::{
+    ACTIVE_INDEX, HOME_INDEX, REAPED_CPU_MICROS, SLOT_COUNT, SLOTS, Slot, USED_SLOT_COUNT,
+};
+
+const PRIVATE_STACK_BYTES: usize = 64 << 10;
+const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
+const DISPATCH_OFF: u64 = 0;
+const DISPATCH_ON: u64 = 1;
+
+/// The stack on which a process waits. Each has its own copy at this address.
+static PRIVATE_STACK_TOP: AtomicUsize = AtomicUsize::new(0);
+/// The top of the shared stack while no process uses it.
+static SHARED_STACK_POINTER: AtomicUsize = AtomicUsize::new(0);
+/// Whether other hosts have state that only the task's own process holds.
+static HAS_OTHER_HOSTS: AtomicBool = AtomicBool::new(false);
+/// The processes that were killed and that the task's own process has yet to reap.
+static KILLED_PROCESS_IDS: Mutex<Vec<i32>> = Mutex::new(Vec::new());
+
+/// A fork of the task whose addresses below `GUEST_ADDRESS_LIMIT` belong to one guest.
+pub struct RealProcess {
+    index: usize,
+}
+
+impl RealProcess {
+    /// Starts a process without a guest's mappings, and migrates to it.
+    pub fn spawn() -> Self {
+        return_home();
+        reap_killed_processes();
+        Self::fork_active_process(0)
+    }
+
+    /// Starts a copy of this process, and migrates to it.
+    pub fn fork(&self) -> Self {
+        self.activate();
+        Self::fork_active_process(libc::CLONE_PARENT)
+    }
+
+    /// Continues the simulator in this process.
+    #[inline]
+    pub fn activate(&self) {
+        migrate_to(self.index);
+    }
+
+    fn fork_active_process(flags: i32) -> Self {
+        let is_free = |slot: &Slot| slot.process_id.load(Relaxed) == 0;
+        let Some(index) = SLOTS.iter().position(is_free) else {
+            abandon_execution(&format!("more than {SLOT_COUNT} processes run at once"));
+        };
+        USED_SLOT_COUNT.fetch_max(index + 1, Relaxed);
+        SLOTS[index].is_activated.store(0, Relaxed);
+        // With one table of descriptors, a file that the simulator opens is open wherever it runs.
+        let flags = flags | libc::CLONE_FILES | libc::SIGCHLD;
+        // SAFETY: the child waits until it is activated, and only then uses shared memory.
+        let result = unsafe { call_on_private_stack(index, flags as usize, fork_and_wait) };
+        if SLOTS[index].process_id.load(Relaxed) == 0 {
+            let error = io::Error::from_raw_os_error(result as i32);
+            require_success::<()>("start a process", Err(error));
+        }
+        migrate_to(index);
+        let result = rustix::process::set_parent_process_death_signal(Some(Signal::KILL));
+        require_success("tie a process to its task", result);
+        require_success("trap system calls", set_call_dispatch(DISPATCH_ON));
+        Self { index }
+    }
+}
+
+impl Drop for RealProcess {
+    fn drop(&mut self) {
+        if ACTIVE_INDEX.load(Relaxed) == self.index {
+            return_home();
+        }
+        let process_id = SLOTS[self.index].process_id.swap(0, Relaxed);
+        // SAFETY: the process has not been reaped, so the ID is still its own.
+        unsafe { libc::kill(process_id, libc::SIGKILL) };
+        (KILLED_PROCESS_IDS.lock().expect("no holder panicked")).push(process_id);
+    }
+}
+
+/// Continues the simulator in the task's own process.
+pub fn return_home() {
+    migrate_to(HOME_INDEX);
+}
+
+/// Call it when a handler of a guest ends.
+pub fn end_handler() {
+    if HAS_OTHER_HOSTS.load(Relaxed) {
+        return_home();
+    }
+}
+
+/// Checks that this kernel can send a guest's system calls to a signal handler.
+pub fn probe_call_dispatch() -> io::Result<()> {
+    set_call_dispatch(DISPATCH_OFF)
+}
+
+/// Sets up what all forks of this process inherit.
+pub(super) fn prepare_home_process(has_other_hosts: bool) -> io::Result<()> {
+    HAS_OTHER_HOSTS.store(has_other_hosts, Relaxed);
+    let protection = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: a mapping at no given address replaces no other.
+    let stack = unsafe {
+        let address = std::ptr::null_mut();
+        mmap_anonymous(address, PRIVATE_STACK_BYTES, protection, MapFlags::PRIVATE)?
+    };
+    PRIVATE_STACK_TOP.store(stack.expose_provenance() + PRIVATE_STACK_BYTES, Relaxed);
+    let process_id = rustix::process::getpid().as_raw_pid();
+    SLOTS[HOME_INDEX].process_id.store(process_id, Relaxed);
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let current = maximum;
+    setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
+    // A switch on one core costs a fraction of a wake-up across cores, and under `SCHED_BATCH` a
+    // process that is woken lets its waker go to sleep first. A failure of either costs only speed.
+    let mut cores = rustix::thread::CpuSet::new();
+    cores.set(rustix::thread::sched_getcpu());
+    let _ = rustix::thread::sched_setaffinity(None, &cores);
+    // SAFETY: all zeros is the one valid `sched_param` of this policy.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+    Ok(())
+}
+
+fn set_call_dispatch(mode: u64) -> io::Result<()> {
+    let [start, length] = match mode {
+        DISPATCH_OFF => [0, 0],
+        _ => [GUEST_ADDRESS_LIMIT, 1 << 62],
+    };
+    // SAFETY: the option takes integers. Calls from the runner's addresses stay untrapped.
+    let status = unsafe { libc::prctl(PR_SET_SYSCALL_USER_DISPATCH, mode, start, length, 0_u64) };
+    check_status(status).map(drop)
+}
+
+fn reap_killed_processes() {
+    let mut process_ids = KILLED_PROCESS_IDS.lock().expect("no holder panicked");
+    for process_id in process_ids.drain(..) {
+        // SAFETY: all zeros is a valid `rusage`, and the kernel writes only to it.
+        let usage = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::wait4(process_id, std::ptr::null_mut(), 0, &mut usage);
+            usage
+        };
+        let times = [usage.ru_utime, usage.ru_stime];
+        let micros = times.map(|time| time.tv_sec as u64 * 1_000_000 + time.tv_usec as u64);
+        REAPED_CPU_MICROS.fetch_add(micros.iter().sum(), Relaxed);
+    }
+}
+
+#[inline]
+fn migrate_to(index: usize) {
+    let active_index = ACTIVE_INDEX.load(Relaxed);
+    if active_index != index {
+        // SAFETY: the target waits in `wait_for_activation`, and this process then does.
+        unsafe { call_on_private_stack(active_index, index, switch_process) };
+    }
+}
+
+/// Calls `function` with both arguments, and returns its result on the shared stack, in whichever
+/// process returns from a call of this function next.
+///
+/// # Safety
+///
+/// `function` must return in only one process at a time.
+#[unsafe(naked)]
+unsafe extern "C" fn call_on_private_stack(
+    first: usize,
+    second: usize,
+    function: extern "C" fn(usize, usize) -> usize,
+) -> usize {
+    naked_asm!(
+        "push rbp; push rbx; push r12; push r13; push r14; push r15",
+        "mov [rip + {shared}], rsp",
+        "mov rsp, [rip + {private}]",
+        "call rdx",
+        "mov rsp, [rip + {shared}]",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp",
+        "ret",
+        shared = sym SHARED_STACK_POINTER,
+        private = sym PRIVATE_STACK_TOP,
+    )
+}
+
+extern "C" fn switch_process(own_index: usize, target_index: usize) -> usize {
+    let target = &SLOTS[target_index].is_activated;
+    ACTIVE_INDEX.store(target_index, Relaxed);
+    target.store(1, Release);
+    // The call fails only for an invalid address.
+    let _ = futex::wake(target, futex::Flags::empty(), 1);
+    wait_for_activation(own_index)
+}
+
+/// Returns an error number in the parent if there is no child.
+extern "C" fn fork_and_wait(child_index: usize, flags: usize) -> usize {
+    // SAFETY: without `CLONE_VM`, the child continues on its own copy of this stack.
+    match unsafe { syscalls::syscall5(syscalls::Sysno::clone, flags, 0, 0, 0, 0) } {
+        Ok(0) => wait_for_activation(child_index),
+        Ok(process_id) => {
+            (SLOTS[child_index].process_id).store(process_id as i32, Relaxed);
+            0
+        }
+        Err(error) => error.into_raw() as usize,
+    }
+}
+
+fn wait_for_activation(index: usize) -> usize {
+    let word = &SLOTS[index].is_activated;
+    while word.load(Acquire) == 0 {
+        // An error means that the word has changed or that a signal has arrived.
+        let _ = futex::wait(word, futex::Flags::empty(), 0, None);
+    }
+    word.store(0, Relaxed);
+    0
+}

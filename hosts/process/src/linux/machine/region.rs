@@ -1,0 +1,174 @@
+//! The table of an address space's mappings. It alone chooses addresses, so they never vary.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use super::shared_object::SharedObject;
+use crate::linux::image::ImageFile;
+
+/// What a region maps.
+#[derive(Clone)]
+pub enum Backing {
+    Anonymous,
+    /// A private copy of a file of the build.
+    Image(Rc<ImageFile>),
+    Shared(Rc<SharedObject>),
+}
+
+#[derive(Clone)]
+pub struct Region {
+    pub range: Range<u64>,
+    /// `PROT_READ`, `PROT_WRITE` and `PROT_EXEC`.
+    pub protection: i32,
+    pub backing: Backing,
+    /// The offset of `range.start` in the backing.
+    pub offset: u64,
+}
+
+impl Region {
+    /// Tells a shared object that it can now be written, if so.
+    pub(super) fn record_protection(&self) {
+        if let Backing::Shared(object) = &self.backing
+            && self.protection & libc::PROT_WRITE != 0
+        {
+            object.may_be_dirty.set(true);
+        }
+    }
+}
+
+/// Regions that do not overlap, by their start.
+#[derive(Clone, Default)]
+pub struct RegionTable(BTreeMap<u64, Region>);
+
+impl RegionTable {
+    #[inline]
+    pub fn find_region(&self, address: u64) -> Option<&Region> {
+        let (_, region) = self.0.range(..=address).next_back()?;
+        region.range.contains(&address).then_some(region)
+    }
+
+    pub fn list_regions(&self) -> impl Iterator<Item = &Region> {
+        self.0.values()
+    }
+
+    /// Returns true if all of `range` is mapped with at least `protection`.
+    #[inline]
+    pub fn is_accessible(&self, range: Range<u64>, protection: i32) -> bool {
+        let mut address = range.start;
+        while address < range.end {
+            match self.find_region(address) {
+                Some(region) if region.protection & protection == protection => {
+                    address = region.range.end;
+                }
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    pub fn is_free(&self, range: Range<u64>) -> bool {
+        let last = self.0.range(..range.end).next_back();
+        last.is_none_or(|(_, region)| region.range.end <= range.start)
+    }
+
+    /// Returns the lowest address in `area` at which `length` bytes are free.
+    pub fn find_free_range(&self, area: Range<u64>, length: u64) -> Option<u64> {
+        let first = self.find_region(area.start);
+        let mut address = first.map_or(area.start, |region| region.range.end);
+        for (_, region) in self.0.range(address..) {
+            if region.range.start - address >= length {
+                break;
+            }
+            address = region.range.end;
+        }
+        (address.checked_add(length)? <= area.end).then_some(address)
+    }
+
+    /// Replaces whatever overlaps `region`.
+    pub fn insert_region(&mut self, mut region: Region) {
+        self.remove_range(region.range.clone());
+        let is_mergeable = |other: &Region| {
+            let backings = (&other.backing, &region.backing);
+            other.protection == region.protection
+                && matches!(backings, (Backing::Anonymous, Backing::Anonymous))
+        };
+        let previous = self.find_region(region.range.start.wrapping_sub(1));
+        let start = previous
+            .filter(|it| is_mergeable(it))
+            .map(|it| it.range.start);
+        let next = self.0.get(&region.range.end);
+        if let Some(end) = next.filter(|it| is_mergeable(it)).map(|it| it.range.end) {
+            self.0.remove(&region.range.end);
+            region.range.end = end;
+        }
+        region.range.start = start.unwrap_or(region.range.start);
+        self.0.insert(region.range.start, region);
+    }
+
+    /// Returns the parts of regions that were within `range`.
+    pub fn remove_range(&mut self, range: Range<u64>) -> Vec<Region> {
+        self.split_region(range.start);
+        self.split_region(range.end);
+        let removed = self.0.extract_if(range, |_, _| true);
+        removed.map(|(_, region)| region).collect()
+    }
+
+    fn split_region(&mut self, address: u64) {
+        let Some((_, head)) = self.0.range_mut(..address).next_back() else {
+            return;
+        };
+        if head.range.end > address {
+            let tail = Region {
+                range: address..head.range.end,
+                offset: head.offset + (address - head.range.start),
+                ..head.clone()
+            };
+            head.range.end = address;
+            self.0.insert(address, tail);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::random::RandomKey;
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_an_array_of_addresses() {
+        let mut table = RegionTable::default();
+        let mut protections = [None; 64];
+        for key in (0..5_000).map(|index| RandomKey(0).derive(index)) {
+            let start = key.derive(0).draw_below(56);
+            let range = start..start + 1 + key.derive(1).draw_below(8);
+            let protection = key.derive(2).draw_below(4) as i32;
+            let entries = &mut protections[range.start as usize..range.end as usize];
+            assert_eq!(
+                table.is_free(range.clone()),
+                entries.iter().all(Option::is_none)
+            );
+            let is_allowed = |entry: &Option<i32>| entry.is_some_and(|it| it & 1 == 1);
+            assert_eq!(
+                table.is_accessible(range.clone(), 1),
+                entries.iter().all(is_allowed)
+            );
+            entries.fill((protection != 0).then_some(protection));
+            match protection {
+                0 => drop(table.remove_range(range)),
+                _ => table.insert_region(Region {
+                    range,
+                    protection,
+                    backing: Backing::Anonymous,
+                    offset: 0,
+                }),
+            }
+            let expected = (protections[8..].windows(3)).position(|window| window == [None; 3]);
+            assert_eq!(
+                table.find_free_range(8..64, 3),
+                expected.map(|it| it as u64 + 8)
+            );
+        }
+    }
+}

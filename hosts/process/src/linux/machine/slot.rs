@@ -1,0 +1,37 @@
+//! The table of real processes. It is a static, so a signal handler may read it at any time.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize};
+
+/// The most address spaces that exist at once, plus one for the task's own process.
+pub const SLOT_COUNT: usize = 8192;
+/// The slot of the task's own process, which runs no guest code.
+pub const HOME_INDEX: usize = 0;
+
+pub struct Slot {
+    /// 0 if the slot is free.
+    pub process_id: AtomicI32,
+    /// The futex on which the process waits: 1 once it is to continue the simulator.
+    pub is_activated: AtomicU32,
+}
+
+pub static SLOTS: [Slot; SLOT_COUNT] = [const {
+    Slot {
+        process_id: AtomicI32::new(0),
+        is_activated: AtomicU32::new(0),
+    }
+}; SLOT_COUNT];
+/// The slot of the process that runs the simulator.
+pub static ACTIVE_INDEX: AtomicUsize = AtomicUsize::new(HOME_INDEX);
+/// No slot at or above this index has been used.
+pub static USED_SLOT_COUNT: AtomicUsize = AtomicUsize::new(1);
+/// The CPU time of the processes that have been reaped.
+pub static REAPED_CPU_MICROS: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the IDs of the guests' processes.
+pub fn list_guest_process_ids() -> impl Iterator<Item = i32> {
+    let slots = SLOTS[HOME_INDEX + 1..USED_SLOT_COUNT.load(Relaxed)].iter();
+    slots
+        .map(|slot| slot.process_id.load(Relaxed))
+        .filter(|&id| id != 0)
+}

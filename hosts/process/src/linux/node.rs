@@ -1,0 +1,256 @@
+//! One running node: a kernel with its processes, and the requests to its driver.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use syncsim::runner::report_unsupported_call;
+use syncsim_core::engine::stream::StreamEvent;
+use syncsim_core::engine::{AccessChange, Client, Context, DeviceEvent, EngineResult, Event, Node};
+use syncsim_core::id::{EditId, ItemId, NotebookId};
+use syncsim_core::model::{Model, NotebookState};
+use syncsim_stdio::{parse_item, parse_notebook};
+
+use crate::linux::crash::describe_ending;
+use crate::linux::driver::{
+    Notification, Request, apply_messages, parse_json, report_unrequested_result,
+};
+use crate::linux::kernel::description::DescriptionId;
+use crate::linux::kernel::readiness::READABLE;
+use crate::linux::kernel::state::{Kernel, NodeSettings};
+use crate::linux::kernel::thread::WaitKey;
+use crate::linux::machine::process::end_handler;
+use crate::linux::scheduler::run_threads;
+use crate::manifest::Program;
+
+/// The ID of a main process is drawn from this range, as it differs between real starts.
+const MAIN_PROCESS_IDS: std::ops::Range<u64> = 1_000..30_000;
+
+/// A client or a service of the backend that runs in the process host.
+pub struct ProcessNode {
+    kernel: Box<Kernel>,
+    driver_socket: DescriptionId,
+    /// The request that the driver did not answer within its handler.
+    deferred_request: Option<Request>,
+    /// The late answer to a read, which the simulator may ask for again.
+    late_answer: Option<(Request, Box<RawValue>)>,
+}
+
+impl ProcessNode {
+    pub(crate) fn start(
+        context: &mut Context<'_>,
+        settings: NodeSettings,
+        program: &Program,
+        variables: &BTreeMap<String, String>,
+        notification: &Notification<'_>,
+    ) -> EngineResult<Self> {
+        let id_count = MAIN_PROCESS_IDS.end - MAIN_PROCESS_IDS.start;
+        let process_id = MAIN_PROCESS_IDS.start + context.generate_random_u64() % id_count;
+        let mut kernel = Box::new(Kernel::new(settings, process_id as u32));
+        kernel.begin_handler(context);
+        let result = kernel.install_initial_files(context, program);
+        let driver_socket = (result.and_then(|()| kernel.launch_program(program, variables)))
+            .unwrap_or_else(|error| {
+                report_unsupported_call(&format!(
+                    "the process host cannot start {}: {error}",
+                    program.command[0]
+                ))
+            });
+        let mut node = Self {
+            kernel,
+            driver_socket,
+            deferred_request: None,
+            late_answer: None,
+        };
+        node.notify_driver(context, notification)?;
+        Ok(node)
+    }
+
+    /// Applies `change` to the kernel, and runs the node until all its threads wait. Returns the
+    /// result that the driver has sent meanwhile.
+    fn run_handler(
+        &mut self,
+        context: &mut Context<'_>,
+        change: impl FnOnce(&mut Kernel, &mut Context<'_>),
+    ) -> EngineResult<Option<Box<RawValue>>> {
+        let kernel = &mut *self.kernel;
+        kernel.begin_handler(context);
+        change(kernel, context);
+        run_threads(kernel, context);
+        kernel.end_handler(context);
+        end_handler();
+        let result = apply_messages(context, &mut kernel.driver_output)?;
+        match &kernel.ending {
+            Some(_) if context.may_exit_process() => {
+                context.exit_process();
+                Ok(None)
+            }
+            Some(ending) => Err(describe_ending(ending, &kernel.output.get_tail())),
+            None => Ok(result),
+        }
+    }
+
+    /// Like `run_handler`, for an event, in which the driver may answer a deferred request.
+    fn handle_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: impl FnOnce(&mut Kernel, &mut Context<'_>),
+    ) -> EngineResult<()> {
+        if let Some(result) = self.run_handler(context, change)? {
+            let request = self
+                .deferred_request
+                .take()
+                .ok_or_else(report_unrequested_result)?;
+            self.late_answer = Some((request, result));
+            context.complete_operation();
+        }
+        Ok(())
+    }
+
+    /// Returns the change that passes `message` to the driver.
+    fn create_delivery<T: Serialize>(
+        &self,
+        message: &T,
+    ) -> impl FnOnce(&mut Kernel, &mut Context<'_>) + use<T> {
+        let socket = self.driver_socket;
+        let mut line = serde_json::to_vec(message).expect("a message serializes");
+        line.push(b'\n');
+        move |kernel, _| {
+            // A server may have closed the descriptor that it knows nothing of.
+            if kernel.descriptions.contains_key(&socket) {
+                kernel.get_channel(socket).received.extend(line);
+                kernel.notify_watchers(socket, READABLE);
+            }
+        }
+    }
+
+    fn notify_driver(
+        &mut self,
+        context: &mut Context<'_>,
+        notification: &Notification<'_>,
+    ) -> EngineResult<()> {
+        self.handle_change(context, self.create_delivery(notification))
+    }
+
+    /// Returns `None` if the request is deferred.
+    fn send_request<T: DeserializeOwned>(
+        &mut self,
+        context: &mut Context<'_>,
+        request: Request,
+    ) -> EngineResult<Option<T>> {
+        let result = match self.late_answer.take() {
+            Some((answered, result)) if answered == request => Some(result),
+            _ => self.run_handler(context, self.create_delivery(&request))?,
+        };
+        if result.is_none() && self.kernel.ending.is_none() {
+            context.defer_operation(request.get_description());
+            self.deferred_request = Some(request);
+        }
+        result.map(|it| parse_json(it.get().as_bytes())).transpose()
+    }
+}
+
+impl Node for ProcessNode {
+    fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
+        match event {
+            Event::Timer { .. } => self.handle_change(context, |_, _| {}),
+            Event::SyncCompleted { sync } => self.handle_change(context, |kernel, _| {
+                kernel.wake_waiters(WaitKey::Sync(sync), Some(0))
+            }),
+            Event::ConnectivityChanged { is_online } => {
+                self.notify_driver(context, &Notification::ConnectivityChanged { is_online })
+            }
+            Event::ConnectionOpened { .. }
+            | Event::ConnectionClosed { .. }
+            | Event::Message { .. } => report_unsupported_call(
+                "a node of the process host has only byte streams, but a peer opened a connection of messages to it",
+            ),
+        }
+    }
+
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        self.notify_driver(context, &Notification::AccessChanged(change))
+    }
+
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        self.handle_change(context, |kernel, _| match event {
+            DeviceEvent::SyncFailed { sync, error } => {
+                kernel.wake_waiters(
+                    WaitKey::Sync(sync),
+                    Some(-i64::from(error.get_linux_errno())),
+                );
+            }
+            DeviceEvent::LockReleased => kernel.wake_waiters(WaitKey::Lock, None),
+            _ => {}
+        })
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: StreamEvent,
+    ) -> EngineResult<()> {
+        self.handle_change(context, |kernel, context| {
+            kernel.handle_stream_event(context, event)
+        })
+    }
+}
+
+impl<M: Model> Client<M> for ProcessNode {
+    fn apply_edit(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        id: EditId,
+        edit: &M::Edit,
+    ) -> EngineResult<()> {
+        // The edits of every model serialize as `{kind: arguments}`.
+        let tagged: BTreeMap<String, _> = serde_json::from_value(serde_json::to_value(edit)?)?;
+        for (kind, arguments) in tagged {
+            let request = Request::ApplyEdit {
+                notebook,
+                edit: id,
+                kind,
+                arguments,
+            };
+            self.send_request::<serde::de::IgnoredAny>(context, request)?;
+        }
+        Ok(())
+    }
+
+    fn list_items(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        Ok((self.send_request(context, Request::ListItems { notebook })?).unwrap_or_default())
+    }
+
+    fn read_item(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+        item: ItemId,
+    ) -> EngineResult<Option<M::Item>> {
+        let result = self.send_request(context, Request::ReadItem { notebook, item })?;
+        result.map_or(Ok(None), parse_item::<M>)
+    }
+
+    fn read_notebook(
+        &mut self,
+        context: &mut Context<'_>,
+        notebook: NotebookId,
+    ) -> EngineResult<NotebookState<M>> {
+        let result = self.send_request(context, Request::ReadNotebook { notebook })?;
+        result.map_or_else(|| Ok(BTreeMap::new()), parse_notebook::<M>)
+    }
+}

@@ -1,0 +1,10 @@
+//! The entry point of the host on the platforms that cannot run it.
+
+use syncsim::runner::{RunnerError, Task, TaskOutput};
+
+/// Refuses the task.
+pub fn run_task(_task: Task) -> Result<TaskOutput, RunnerError> {
+    Err(RunnerError::IncompatibleHost(
+        crate::manifest::PLATFORM_REQUIREMENT.into(),
+    ))
+}
