@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{
     Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind, PreviousVersion, RestorePolicy,
     Service, TransportMode,
@@ -26,6 +27,11 @@ pub enum VersionError {
     DifferentPolicy(&'static str),
     #[error("the previous version needs the service {0:?}, which the engine does not have")]
     RemovedService(String),
+    #[error(
+        "`{0}` of the previous version's schema is missing in the engine's, or has another type or \
+         policy; a schema may only gain collections and fields"
+    )]
+    ChangedSchema(String),
 }
 
 /// Lowers `contract` to what `other` survives and promises too.
@@ -86,17 +92,17 @@ pub fn combine_versions(mut versions: Vec<Contract>) -> Result<Contract, Version
         weaken_client_promises(&mut contract, previous);
     }
     let can_restart = contract.survived_faults.contains(&FaultKind::ClientCrash);
-    // Only an update or a deletion can wait for an upgrade. Any other edit is made by no version.
+    // A kind that cannot wait for an upgrade is made by no version.
     contract.edit_kinds.retain(|kind| {
         versions.iter().all(|it| it.edit_kinds.contains(kind))
             || can_restart
                 && OptionalEditKind::from_edit_kind(kind).is_none()
-                && kind.get_properties().effect != ItemEffect::Create
+                && (kind.get_properties().effect != ItemEffect::Create || contract.schema.is_some())
     });
     let describe_version = |previous: &Contract| PreviousVersion {
         missing_edit_kinds: list_names(&contract.edit_kinds - &previous.edit_kinds),
+        missing_fields: &list_fields(&contract) - &list_fields(previous),
         is_separate_build: true,
-        ..PreviousVersion::default()
     };
     contract.previous_versions = versions.iter().map(describe_version).collect();
     contract.survived_faults.insert(FaultKind::Upgrade);
@@ -107,9 +113,37 @@ fn list_names(kinds: BTreeSet<EditKind>) -> BTreeSet<String> {
     kinds.iter().map(ToString::to_string).collect()
 }
 
+fn list_fields(contract: &Contract) -> BTreeSet<String> {
+    (contract.schema.iter().flat_map(Schema::list_field_names)).collect()
+}
+
+/// Checks that `schema` has all of `previous`, with the same types and policies.
+fn check_schema_extension(schema: &Schema, previous: &Schema) -> Result<(), VersionError> {
+    for old in previous.get_collections() {
+        let new = schema.find_collection(&old.name);
+        let new = new.filter(|new| new.policy == old.policy);
+        let new = new.ok_or_else(|| VersionError::ChangedSchema(old.name.clone()))?;
+        for field in &old.fields {
+            let declaration = new.find_field(&field.name);
+            if declaration
+                .is_none_or(|it| (&it.field_type, it.policy) != (&field.field_type, field.policy))
+            {
+                return Err(VersionError::ChangedSchema(format!(
+                    "{}.{}",
+                    old.name, field.name
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
 fn check_compatibility(contract: &Contract, previous: &Contract) -> Result<(), VersionError> {
     if contract.conflict_policy != previous.conflict_policy {
         return Err(VersionError::DifferentPolicy("conflict_policy"));
+    }
+    if let (Some(schema), Some(previous)) = (&contract.schema, &previous.schema) {
+        check_schema_extension(schema, previous)?;
     }
     let is_removed = |service: &&Service| {
         !service.is_optional && !contract.services.iter().any(|it| it.name == service.name)
@@ -135,6 +169,7 @@ fn weaken_client_promises(contract: &mut Contract, previous: &Contract) {
 #[cfg(test)]
 mod tests {
     use syncsim_core::contract::RegisterPolicy;
+    use syncsim_core::contract::schema::{Collection, Field, FieldType};
 
     use super::*;
 
@@ -158,6 +193,43 @@ mod tests {
         assert_eq!(added_faults, [FaultKind::Upgrade].into());
         let missing_kinds = &contract.previous_versions[0].missing_edit_kinds;
         assert_eq!(Vec::from_iter(missing_kinds), ["set_tag"]);
+    }
+
+    fn create_schema_contract(collections: &[(&str, &[&str])]) -> Contract {
+        let collections = collections.iter().map(|&(name, fields)| {
+            Collection::new(
+                name,
+                fields.iter().map(|it| Field::new(it, FieldType::Register)),
+            )
+        });
+        Contract::from_schema(Schema::new(collections).unwrap())
+    }
+
+    #[test]
+    fn schema_may_gain_fields_and_collections_but_not_lose_them() {
+        let previous = create_schema_contract(&[("card", &["title"])]);
+        let newest = create_schema_contract(&[("card", &["title", "color"]), ("board", &["name"])]);
+        let contract = combine_versions(vec![newest.clone(), previous.clone()]).unwrap();
+        assert_eq!(contract.check_deployment(), Ok(()));
+        assert_eq!(contract.edit_kinds, newest.edit_kinds);
+        let version = &contract.previous_versions[0];
+        assert_eq!(
+            Vec::from_iter(&version.missing_fields),
+            ["board.name", "card.color"]
+        );
+        let known_kinds = contract
+            .edit_kinds
+            .iter()
+            .filter(|it| version.has_edit_kind(it));
+        assert_eq!(
+            known_kinds.cloned().collect::<BTreeSet<_>>(),
+            previous.edit_kinds
+        );
+        let result = combine_versions(vec![previous, newest]);
+        assert_eq!(
+            result,
+            Err(VersionError::ChangedSchema("card.color".into()))
+        );
     }
 
     #[test]

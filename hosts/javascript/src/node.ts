@@ -73,9 +73,12 @@ export interface SimulatedNode<OptionName extends string = string> {
   readonly options: EngineOptions<OptionName>;
   /** The name of the backend's service or of the client's process. It is empty without a topology. */
   readonly processName: string;
+  /** 0 for the engine under test, 1 for the first of the contract's `previousVersions`, and so on. */
+  readonly versionAge: number;
   readonly storage: KeyValueStore;
   readonly files: FileSystem;
-  connect(peer: NodeId): Connection;
+  /** `service` selects another process of the backend than its main one. */
+  connect(peer: NodeId, service?: string): Connection;
   /** Receives each connection that another node opens with `connect`. */
   acceptConnections(accept: (connection: Connection) => void): void;
   /** Fails the `engine_error` oracle if `condition` is false. */

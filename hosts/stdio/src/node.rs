@@ -116,7 +116,11 @@ impl ChildNode {
                 self.timers.insert(timer, id);
             }
             Effect::CancelTimer { timer } => self.cancel_timer(context, timer),
-            Effect::Connect { connection, peer } => self.connect(context, connection, peer.0)?,
+            Effect::Connect {
+                connection,
+                peer,
+                service,
+            } => self.connect(context, connection, peer.0, service.as_deref())?,
             Effect::Send {
                 connection,
                 payload,
@@ -212,13 +216,18 @@ impl ChildNode {
         context: &mut Context<'_>,
         number: u64,
         peer: NodeId,
+        service: Option<&str>,
     ) -> EngineResult<()> {
         if number.is_multiple_of(2) || self.connections.contains_key(&number) {
             return Err(create_protocol_error(format!(
                 "`connect` needs an odd connection number that is not in use, but got {number}"
             )));
         }
-        self.insert_connection(number, context.connect(peer));
+        let connection = match service {
+            Some(name) => context.connect_to_service(name),
+            None => context.connect(peer),
+        };
+        self.insert_connection(number, connection);
         Ok(())
     }
 
@@ -408,9 +417,11 @@ fn resolve_scope(context: &Context<'_>, scope: Scope) -> SyncScope {
 
 fn read_stored_data(context: &Context<'_>, has_content: bool) -> StoredData {
     let services = context.list_service_names().map(String::from).collect();
+    let version_age = context.get_version_age();
     if !has_content {
         return StoredData {
             services,
+            version_age,
             ..StoredData::default()
         };
     }
@@ -423,6 +434,7 @@ fn read_stored_data(context: &Context<'_>, has_content: bool) -> StoredData {
     });
     StoredData {
         services,
+        version_age,
         values: values.collect(),
         files: files.collect(),
     }

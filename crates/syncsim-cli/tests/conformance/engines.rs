@@ -16,10 +16,10 @@ use crate::project::{
     read_scenario,
 };
 
-static NATIVE: Project = Project::new("tests/conformance/rust", BuildTarget::Native);
+pub static NATIVE: Project = Project::new("tests/conformance/rust", BuildTarget::Native);
 static WASM: Project = Project::new("tests/conformance/rust", BuildTarget::Wasm);
-static PYTHON: Project = Project::new("tests/conformance/python", BuildTarget::Native);
-static TYPESCRIPT: Project = Project::new("tests/conformance/typescript", BuildTarget::Native);
+pub static PYTHON: Project = Project::new("tests/conformance/python", BuildTarget::Native);
+pub static TYPESCRIPT: Project = Project::new("tests/conformance/typescript", BuildTarget::Native);
 
 fn read_fault_scenario() -> Scenario {
     read_scenario("tests/conformance/scenario.toml")

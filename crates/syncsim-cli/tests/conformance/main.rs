@@ -13,6 +13,7 @@ mod engines;
 mod misbehavior;
 #[cfg(target_os = "linux")]
 mod missing_landlock;
+mod mixed_hosts;
 mod project;
 mod stdio_calls;
 mod typescript;

@@ -9,8 +9,8 @@ use crate::plan::{MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES};
 
 /// The limit of a contract's `previous_versions`.
 pub const MAX_PREVIOUS_VERSION_COUNT: usize = 8;
-/// The creation of a note writes this field, so every version has it.
-const CREATED_FIELD: &str = "title";
+/// The creation of a note or a row writes these fields, so every version has them.
+const CREATED_FIELDS: [&str; 2] = ["title", "columns"];
 
 /// A process of the backend, on a device of its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,8 @@ impl Service {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PreviousVersion {
-    /// The fields of items that it neither edits nor shows. It reads them as a new item has them.
+    /// The fields of items that it neither edits nor shows, for a schema as `COLLECTION.FIELD`. It
+    /// reads them as empty.
     pub missing_fields: BTreeSet<String>,
     /// The names of further edit kinds that it does not know.
     pub missing_edit_kinds: BTreeSet<String>,
@@ -66,13 +67,31 @@ impl PreviousVersion {
         self.missing_fields.is_empty() && self.missing_edit_kinds.is_empty()
     }
 
+    /// Returns whether `missing_fields` has `field`. A built-in model has no `collection`.
+    pub fn lacks_field(&self, collection: Option<&str>, field: &str) -> bool {
+        let mut names = self.missing_fields.iter();
+        names.any(|name| match name.split_once('.') {
+            Some(parts) => collection.is_some_and(|collection| parts == (collection, field)),
+            None => collection.is_none() && name == field,
+        })
+    }
+
     /// Returns whether a client of this version may get an edit of `kind`.
     pub fn has_edit_kind(&self, kind: &EditKind) -> bool {
         let properties = kind.get_properties();
+        let lacks_collection = properties.collection.is_some_and(|collection| {
+            let mut names = self.missing_edit_kinds.iter();
+            names.any(|name| {
+                name.strip_prefix("create(")
+                    .and_then(|it| it.strip_suffix(')'))
+                    == Some(collection)
+            })
+        });
         // An optional kind may write any field.
         (self.is_complete() || OptionalEditKind::from_edit_kind(kind).is_none())
+            && !lacks_collection
             && !self.missing_edit_kinds.contains(properties.name)
-            && !(properties.field).is_some_and(|field| self.missing_fields.contains(field))
+            && !(properties.field).is_some_and(|it| self.lacks_field(properties.collection, it))
     }
 
     /// Returns the kind of `contract` that a client gets in place of one that it lacks.
@@ -89,23 +108,26 @@ impl PreviousVersion {
 
     fn check_names(&self, index: usize, contract: &Contract) -> Result<(), DeploymentError> {
         let kinds = || contract.edit_kinds.iter().map(EditKind::get_properties);
-        let fields = kinds().filter_map(|kind| kind.field);
-        let fields: BTreeSet<_> = fields
-            .filter(|&field| field != CREATED_FIELD && field != "columns")
-            .collect();
-        let names = kinds().filter(|kind| kind.effect != ItemEffect::Create);
-        let names: BTreeSet<_> = names.map(|kind| kind.name).collect();
+        let fields: BTreeSet<_> = match &contract.schema {
+            Some(schema) => schema.list_field_names().collect(),
+            None => (kinds().filter_map(|kind| kind.field))
+                .filter(|field| !CREATED_FIELDS.contains(field))
+                .map(String::from)
+                .collect(),
+        };
+        let names = kinds().filter(|it| it.effect != ItemEffect::Create || it.collection.is_some());
+        let names: BTreeSet<_> = names.map(|kind| kind.name.to_owned()).collect();
         for (key, declared_names, known_names) in [
             ("missing_fields", &self.missing_fields, fields),
             ("missing_edit_kinds", &self.missing_edit_kinds, names),
         ] {
             let mut declared_names = declared_names.iter();
-            if let Some(name) = declared_names.find(|name| !known_names.contains(name.as_str())) {
+            if let Some(name) = declared_names.find(|name| !known_names.contains(*name)) {
                 return Err(DeploymentError::UnknownName {
                     index,
                     key,
                     name: name.clone(),
-                    known_names: known_names.into_iter().map(Into::into).collect(),
+                    known_names: known_names.into_iter().collect(),
                 });
             }
         }

@@ -3,6 +3,7 @@
 mod crashes;
 mod devices;
 mod file_system;
+mod forwarded_calls;
 mod idle;
 #[cfg(target_os = "linux")]
 mod linux_file_system;

@@ -14,7 +14,7 @@ export const INCOMPATIBLE_HOST_STATUS = 78;
 
 export type Frame = { node: NodeName; process?: string; monotonic_micros: number; wall_clock_micros: number; is_online: boolean; random: number };
 
-export type StoredData = { services: string[]; values: Record<string, Base64>; files: Record<string, Base64> };
+export type StoredData = { services: string[]; version_age: number; values: Record<string, Base64>; files: Record<string, Base64> };
 
 export type Request =
   | { type: "configure"; protocol_version: number; options: Record<string, string> }
@@ -63,7 +63,7 @@ export type Scope =
 export type Effect =
   | { type: "set_timer"; timer: number; name: string; delay_micros: number }
   | { type: "cancel_timer"; timer: number }
-  | { type: "connect"; connection: number; peer: NodeName }
+  | { type: "connect"; connection: number; peer: NodeName; service?: string | null }
   | { type: "send"; connection: number; payload: Base64 }
   | { type: "close"; connection: number }
   | { type: "listen"; port: number }

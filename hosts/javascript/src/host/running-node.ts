@@ -35,6 +35,7 @@ export class RunningNode {
   readonly #driver: ClientDriver;
   readonly #operations: OperationRunner;
   readonly #options: EngineOptions;
+  readonly #versionAge: number;
   #backend: MutableBackendNode | undefined;
 
   constructor(request: Frame & StartRequest, { options, contract }: Configuration) {
@@ -43,6 +44,7 @@ export class RunningNode {
     this.#runtime = new Runtime(node === "backend" ? "node" : bundle.platform);
     this.#runtime.exitsOnStorageError = contract.exitsOnStorageError ?? false;
     this.#runtime.setFrame(request);
+    this.#versionAge = request.version_age;
     this.#realm = new Realm(this.#runtime, bundle, { node, name, services });
     this.#connections = new Connections(this.#runtime);
     watchMissingApis(this.#realm);
@@ -174,9 +176,10 @@ export class RunningNode {
     return {
       options: this.#options,
       processName: identity.name,
+      versionAge: this.#versionAge,
       storage: disk.storage,
       files: disk.files,
-      connect: (peer) => this.#connections.connect(peer),
+      connect: (peer, service) => this.#connections.connect(peer, service),
       acceptConnections: (accept) => (this.#connections.acceptConnection = accept),
       assertAlways: createAssertion("assert_always"),
       assertSometimes: createAssertion("assert_sometimes"),

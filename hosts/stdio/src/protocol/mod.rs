@@ -76,6 +76,8 @@ pub struct Frame<'a> {
 pub struct StoredData {
     /// The names of the backend's services, that of its main process first.
     pub services: Vec<String>,
+    /// 0 for the engine under test, and 1 for the first of the contract's `previous_versions`.
+    pub version_age: u32,
     pub values: BTreeMap<String, Bytes<'static>>,
     pub files: BTreeMap<String, Bytes<'static>>,
 }
@@ -255,6 +257,7 @@ pub enum Effect {
     Connect {
         connection: u64,
         peer: NodeName,
+        service: Option<String>,
     },
     Send {
         connection: u64,

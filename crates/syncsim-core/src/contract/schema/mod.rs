@@ -40,6 +40,14 @@ impl Schema {
         self.collections.iter().find(|other| other.name == name)
     }
 
+    /// Returns `COLLECTION.FIELD` for each field.
+    pub fn list_field_names(&self) -> impl Iterator<Item = String> {
+        self.collections.iter().flat_map(|collection| {
+            let fields = collection.fields.iter();
+            fields.map(|field| format!("{}.{}", collection.name, field.name))
+        })
+    }
+
     /// Returns the kinds that create and delete items and change each field. An
     /// [`OptionalEditKind`](super::OptionalEditKind) is not among them.
     pub fn list_edit_kinds(&self) -> BTreeSet<EditKind> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use crate::contract::schema::{Collection, SchemaEditKind, SchemaOperation};
-use crate::contract::{Contract, EditKind};
+use crate::contract::{Contract, EditKind, PreviousVersion};
 
 /// The operations that replace an impossible edit, in order of preference. Each is always possible.
 const FALLBACK_OPERATIONS: [SchemaOperation; 4] = [
@@ -26,6 +26,7 @@ pub(super) struct KindMeaning {
 pub struct KindTable {
     pub(in crate::model) collections: Vec<Rc<Collection>>,
     meanings: BTreeMap<EditKind, KindMeaning>,
+    previous_versions: Vec<PreviousVersion>,
 }
 
 impl KindTable {
@@ -56,8 +57,14 @@ impl KindTable {
         });
         Self {
             meanings: meanings.collect(),
+            previous_versions: contract.previous_versions.clone(),
             collections,
         }
+    }
+
+    /// Returns whether a previous version lacks `field` of a schema's `collection`.
+    pub(super) fn is_added_field(&self, collection: &str, field: &str) -> bool {
+        (self.previous_versions.iter()).any(|it| it.lacks_field(Some(collection), field))
     }
 
     /// The one `collection` gets the contract's policy, and `operations` are those of `kinds`.

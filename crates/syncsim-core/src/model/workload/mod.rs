@@ -15,7 +15,7 @@ use super::record::{Operation, Record};
 use super::schema::edit::Change;
 use super::{Model, StateReader};
 use crate::contract::OptionalEditKind;
-use crate::contract::schema::{Collection, Field, FieldType, SchemaOperation};
+use crate::contract::schema::{Collection, Field, FieldType, SchemaEditKind, SchemaOperation};
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId};
 use crate::plan::EditIntent;
@@ -120,13 +120,33 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         Ok(Some((operation, is_substitute)))
     }
 
+    /// A register that a previous version lacks begins empty, which is how that version reads it. An
+    /// author with that version gets no value for it.
+    fn find_initial_value(&self, collection: &Collection, register: &Field) -> Option<String> {
+        if !self.kinds.is_added_field(&collection.name, &register.name) {
+            return Some(format_value(
+                &register.name,
+                self.edit,
+                self.intent.non_ascii,
+            ));
+        }
+        let write = SchemaEditKind {
+            operation: SchemaOperation::Set,
+            collection: &collection.name,
+            field: Some(&register.name),
+        };
+        self.reader.has_edit_kind(&write.into()).then(String::new)
+    }
+
     /// Returns the creation of `id`, and the new item.
     fn prepare_creation(&self, id: ItemId, collection: &Rc<Collection>) -> (Operation, I) {
         let values = (collection.fields.iter())
             .filter(|field| field.field_type == FieldType::Register)
-            .map(|field| {
-                let value = format_value(&field.name, self.edit, self.intent.non_ascii);
-                (field.name.clone(), value)
+            .filter_map(|field| {
+                Some((
+                    field.name.clone(),
+                    self.find_initial_value(collection, field)?,
+                ))
             });
         let operation = Operation {
             item: id,

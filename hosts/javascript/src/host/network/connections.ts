@@ -57,10 +57,10 @@ export class Connections {
     this.#runtime = runtime;
   }
 
-  connect(peer: NodeId): Connection {
+  connect(peer: NodeId, service?: string): Connection {
     const id = this.#nextId;
     this.#nextId += 2;
-    this.#runtime.emitEffect({ type: "connect", connection: id, peer });
+    this.#runtime.emitEffect({ type: "connect", connection: id, peer, service });
     return new SimulatedConnection(this.#runtime, this.#table, id, peer);
   }
 

@@ -1,0 +1,72 @@
+//! Executions in which the implementations of the conformance engine work together.
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::{Coverage, Oracle, Outcome};
+use syncsim_executor::{Build, BuildTarget, Executor, PlanSource, combine_versions};
+use syncsim_generator::scenario::Scenario;
+use syncsim_runner::ExecutionLimits;
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+
+use crate::engines::{NATIVE, PYTHON, TYPESCRIPT};
+use crate::project::{
+    Project, execute_seed, execute_source, find_failure, read_scenario, start_executor,
+};
+
+static MIXED: Project = Project::new("tests/conformance/mixed", BuildTarget::Native);
+
+fn read_fault_scenario() -> Scenario {
+    let mut scenario = read_scenario("tests/conformance/scenario.toml");
+    scenario.services = Scenario::get_preset("quick").unwrap().services;
+    scenario
+}
+
+fn assert_passes_with_fault(executor: &mut Executor, fault: &str) {
+    let mut coverage = Coverage::default();
+    for seed in 0..4 {
+        let result = execute_seed(executor, &read_fault_scenario(), seed);
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        coverage.merge(&result.coverage);
+    }
+    assert!(coverage.fault_counts.get(fault) > Some(&0), "{coverage:?}");
+}
+
+/// The Python engine is the oldest version, and the Rust engine the newest.
+fn combine_three_versions() -> Build {
+    let builds = [&NATIVE, &TYPESCRIPT, &PYTHON].map(|project| project.get_build().clone());
+    let builds = builds.into_iter();
+    (builds.reduce(|newer, older| combine_versions(&newer, &older).unwrap())).unwrap()
+}
+
+#[test]
+fn services_on_three_hosts_have_the_trace_hash_of_the_linked_engine() {
+    let mut mixed = MIXED.start_executor(&[]).unwrap();
+    assert_passes_with_fault(&mut mixed, "service_crash");
+    let plan = (mixed.generate_plan(&read_fault_scenario(), Seed(0))).unwrap();
+    let hashes = [&mut mixed, &mut NATIVE.start_executor(&[]).unwrap()]
+        .map(|executor| execute_source(executor, PlanSource::Plan(&plan)).trace_hash);
+    assert_eq!(hashes[0], hashes[1]);
+}
+
+#[test]
+fn devices_are_upgraded_across_three_hosts() {
+    let mut executor = start_executor(&combine_three_versions(), &[]).unwrap();
+    assert_passes_with_fault(&mut executor, "upgrade");
+}
+
+#[test]
+fn defect_of_a_previous_version_shrinks_to_a_plan_with_that_version() {
+    let options = [("previous:defect", "error")];
+    let mut executor = start_executor(&combine_three_versions(), &options).unwrap();
+    let scenario = read_fault_scenario();
+    let (seed, violation) = find_failure(&mut executor, &scenario, 8);
+    assert_eq!(violation.oracle, Oracle::EngineError);
+    let source = PlanSource::Seed(&scenario, seed);
+    let outcome = executor.shrink(source, ExecutionLimits::default(), ShrinkOptions::default());
+    let Ok(Ok(ShrinkOutcome::Shrunk(shrunk))) = outcome else {
+        panic!("{outcome:?}");
+    };
+    let kinds = shrunk.plan.steps.iter().map(|it| it.action.get_kind_name());
+    let mut kinds = Vec::from_iter(kinds);
+    kinds.sort_unstable();
+    assert_eq!(kinds, ["edit", "previous_version"]);
+}
