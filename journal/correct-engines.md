@@ -130,3 +130,6 @@ timers for each item if the contract excludes the second control run. Those thre
 
 After the fixes, the engines of 9, 10 and 11 and the Python one, with `report_loading`, passed 300 `quick` seeds each, and the four
 TypeScript failures pass. An engine that leaks one resend timer for each edit fails 96 of 100. With the fix of 7, 9, 10 or 11 reverted, its test in `tests/correct-engines` fails.
+
+False alarm 13 and the three that were not run have been fixed since: a child sends its effects in parts, and
+[leaks-and-late-activity.md](leaks-and-late-activity.md) has the others.

@@ -22,7 +22,9 @@ first lease.
 A machine's first failure after a result cannot be told from one that the seed causes, and it could be a last attempt. No choice of
 machine prevents that, and a higher count of attempts would change the verdict function. So the leader leaves such an attempt out of
 its proposal while a healthy machine has not tried the seed. The release of the lease queues the task again. A seed that is killed
-everywhere then costs up to 32 attempts instead of 3. Timeouts are exempt, because 32 of them would take 11 minutes for one hang.
+everywhere then costs up to 32 attempts instead of 3. Timeouts were exempt at first, because 32 of them would take 11 minutes for one hang.
+But then two machines that stall in turn gave a correct seed `handler_timeout`. Timeouts, lost workers and memory limits now have the same
+rule with a bound of 6 machines.
 
 ## What remains
 

@@ -63,3 +63,5 @@ an idle system and a measure of memory, and would have to pass engines that coll
 One more is a TypeScript client that appends the whole log to its copy at each poll. Before the template cached its rows, that ended
 as a `handler_timeout`. A check could fail storage that grows in quiescence, but must pass a log of heartbeats that is compacted later.
 The template now drops the edits that it knows (typescript-execution-cost.md), so that mutant is equivalent, but the check is still missing.
+
+These checks came later; see [leaks-and-late-activity.md](leaks-and-late-activity.md).

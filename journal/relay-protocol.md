@@ -56,3 +56,6 @@ One yrs seed in 20,000 (508285) still fails `own_edit_missing`, also with four p
 Loro. Before the restart, yrs had integrated another author's increment across a gap in that author's updates, and the client's own
 increment followed it. After the restart the relay applies its log before its outbox, and the own increment stays hidden until the gap
 is filled. Our reading is that the same updates, in the other order, wait behind the pending one. That was not reproduced without syncsim.
+
+The relay now writes each local update into its log as well, so a restart replays the order that the library first got. The shrunk plan of
+that seed fails on the earlier relay and passes on this one, and the plans of the library's known bugs still fail.

@@ -53,6 +53,7 @@ build_project yrs syncsim-yrs
 assert_seeds_pass 20
 assert_plans fail yrs/regressions/0.28.2
 assert_plans pass yrs/regressions/0.27.4
+assert_plans pass yrs/regressions/relay
 assert_equal "yrs 0.28.2" "$(list_yrs_failures)" "two_authors: an update is never applied"
 
 build_project yrs/0.27.4 syncsim-yrs-0-27-4

@@ -59,6 +59,7 @@ fn create_record(step: &Step, intent: &EditIntent) -> EditRecord {
         acknowledged_local_at: None,
         acknowledged_backend_at: None,
         is_queued: false,
+        waiting_wall_clock_micros: None,
         rejected_at: None,
         requirement: Requirement::Required,
         exemption: None,

@@ -39,6 +39,9 @@ pub struct EditRecord {
     pub time: VirtualTime,
     /// The author's wall clock, in microseconds since the Unix epoch.
     pub wall_clock_micros: u64,
+    /// For a deferred edit, the lowest and the highest wall clock in the handlers that ran until its
+    /// completion. The engine may have read any of them.
+    pub waiting_wall_clock_micros: Option<(u64, u64)>,
     /// Whether the edit waited for its client's start to finish. The engine may then have read the
     /// wall clock at any later time.
     pub is_queued: bool,
@@ -86,7 +89,18 @@ impl EditRecord {
     pub(crate) fn has_later_wall_clock(&self, other: &Self) -> bool {
         !self.is_queued
             && !other.is_queued
-            && self.wall_clock_micros / 1_000 > other.wall_clock_micros / 1_000
+            && self.get_wall_clock_bounds().0 / 1_000 > other.get_wall_clock_bounds().1 / 1_000
+    }
+
+    /// Returns the lowest and the highest timestamp that the engine may have read, in microseconds.
+    pub(crate) fn get_wall_clock_bounds(&self) -> (u64, u64) {
+        (self.waiting_wall_clock_micros).unwrap_or((self.wall_clock_micros, self.wall_clock_micros))
+    }
+
+    /// Records that the engine may have read the timestamp `micros`.
+    pub(crate) fn add_wall_clock(&mut self, micros: u64) {
+        let (lowest, highest) = self.get_wall_clock_bounds();
+        self.waiting_wall_clock_micros = Some((lowest.min(micros), highest.max(micros)));
     }
 
     /// Returns the time of the edit's first acknowledgement at `level`.

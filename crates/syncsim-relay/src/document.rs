@@ -12,6 +12,10 @@ use crate::{Replica, ReplicaId};
 /// scenarios save and load snapshots too.
 const MIN_COMPACTION_COUNT: u64 = 8;
 
+/// The stored log has the updates in the order in which the replica got them, because a library may
+/// show less of the same updates in another order. A local update has no sequence number.
+type Batch = Vec<(Option<Sequence>, Update)>;
+
 pub struct Document<R> {
     pub replica: R,
     notebook: NotebookId,
@@ -26,7 +30,7 @@ pub struct Document<R> {
     early_entries: BTreeSet<Sequence>,
     /// The number of stored batches of entries.
     batch_count: u64,
-    unstored_entries: Vec<(Sequence, Update)>,
+    unstored_entries: Batch,
     /// The outbox indexes of the updates that `unstored_entries` acknowledge.
     unstored_acknowledgements: Vec<u64>,
 }
@@ -52,14 +56,14 @@ impl<R: Replica> Document<R> {
         for (_, snapshot) in Table::Snapshot.read_records(context, notebook)? {
             document.apply_snapshot(&snapshot)?;
         }
-        for (_, batch) in Table::Log.read_records::<Vec<(Sequence, Update)>>(context, notebook)? {
+        for (_, batch) in Table::Log.read_records::<Batch>(context, notebook)? {
             document.batch_count += 1;
             for (sequence, update) in batch {
-                document.apply_entry(sequence, &update)?;
+                match sequence {
+                    Some(sequence) => document.apply_entry(sequence, &update)?,
+                    None => document.replica.apply_update(&update.payload)?,
+                }
             }
-        }
-        for (_, update) in document.outbox.values() {
-            document.replica.apply_update(&update.payload)?;
         }
         Ok(document)
     }
@@ -78,8 +82,15 @@ impl<R: Replica> Document<R> {
         };
         self.next_update.counter += 1;
         let index = self.outbox.last_key_value().map_or(0, |last| last.0 + 1);
-        let key = Table::Outbox.encode_key(self.notebook, index);
-        context.put_value(&key, &postcard::to_allocvec(&(id, &update))?);
+        let outbox_key = Table::Outbox.encode_key(self.notebook, index);
+        let outbox_value = postcard::to_allocvec(&(id, &update))?;
+        let log_key = Table::Log.encode_key(self.notebook, self.batch_count);
+        let log_value = postcard::to_allocvec(&Batch::from([(None, update.clone())]))?;
+        self.batch_count += 1;
+        context.write_batch(&[
+            (&outbox_key, Some(&outbox_value)),
+            (&log_key, Some(&log_value)),
+        ]);
         context.sync_blocking(SyncScope::KeyValueStore);
         context.acknowledge_edit(id, AcknowledgementLevel::Local);
         self.outbox.insert(index, (id, update));
@@ -108,7 +119,7 @@ impl<R: Replica> Document<R> {
             self.outbox.remove(&index);
             self.unstored_acknowledgements.push(index);
         }
-        self.unstored_entries.push((sequence, update));
+        self.unstored_entries.push((Some(sequence), update));
         Ok(())
     }
 

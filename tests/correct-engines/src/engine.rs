@@ -18,6 +18,7 @@ use crate::models::RecordModel;
 use crate::record::{Change, Record};
 use crate::record_sync::{CachingClient, RecordBackend, StoringClient};
 use crate::slow_client::SlowClient;
+use crate::waiting_client::WaitingClient;
 
 /// A client that is independent of the model.
 pub trait RecordClient: Node {
@@ -106,6 +107,9 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 Box::new(LogClient::start(context, config, options, policy.deletion))
             }
             Protocol::StoredRecords => Box::new(StoringClient::start(context, config, policy)),
+            Protocol::WaitingEdits => Box::new(WaitingClient::new(StoringClient::start(
+                context, config, policy,
+            ))),
             Protocol::SlowStart(delay) => {
                 Box::new(SlowClient::start(context, config, policy, delay))
             }
@@ -135,9 +139,10 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
             Protocol::Log(options) => {
                 Box::new(LogBackend::start(context, config, options, deletion))
             }
-            Protocol::SlowStart(_) | Protocol::StoredRecords | Protocol::CachedRecords => {
-                Box::new(RecordBackend { deletion })
-            }
+            Protocol::SlowStart(_)
+            | Protocol::WaitingEdits
+            | Protocol::StoredRecords
+            | Protocol::CachedRecords => Box::new(RecordBackend { deletion }),
             Protocol::Background(_) => Box::new(LogBackend::start(
                 context,
                 config,

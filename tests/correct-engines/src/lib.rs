@@ -18,6 +18,7 @@ mod record;
 mod record_sync;
 mod slow_client;
 mod text;
+mod waiting_client;
 
 pub use designs::DESIGNS;
 pub use engine::CorrectEngine;

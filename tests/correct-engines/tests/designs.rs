@@ -96,4 +96,5 @@ test_designs! {
     truncation,
     update_wins,
     validating,
+    waiting_edits,
 }

@@ -213,6 +213,7 @@ mod tests {
                 time: VirtualTime(0),
                 wall_clock_micros: 0,
                 is_queued: false,
+                waiting_wall_clock_micros: None,
                 start_count: 1,
                 disk_replacement_count: 0,
                 acknowledged_local_at: None,

@@ -194,7 +194,12 @@ impl Context<'_> {
                 self.world
                     .emit_effect(Effect::Send(connection, payload), cause);
             }
-            Some((_, (end, _))) if end.process == process && end.state == EndState::Closed => {}
+            Some((_, (end, peer_end)))
+                if end.process == process && end.state == EndState::Closed =>
+            {
+                let peer = peer_end.process;
+                self.world.record_stale_send(connection, peer);
+            }
             _ => self.report_misuse(
                 "send_before_open",
                 format_args!("sent on {connection:?} before its `ConnectionOpened` event"),

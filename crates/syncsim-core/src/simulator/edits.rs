@@ -128,6 +128,7 @@ impl<E: Engine> Simulation<'_, E> {
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();
         serde_json::to_writer(&mut json, &edit).expect("a model's edits serialize as JSON");
+        world.payload_meter.record_edit(&json);
         world.enter_handler(process, Handler::Edit, cause, xxh3_64(&json));
         world.record_trace(process, || TraceEvent::Edit {
             id,
@@ -148,7 +149,7 @@ impl<E: Engine> Simulation<'_, E> {
         }
         self.finish_event_handler(result)?;
         if self.world.is_operation_deferred(process) {
-            (self.world).set_continuation(process, Continuation::FinishEdit(notebook));
+            (self.world).set_continuation(process, Continuation::FinishEdit { notebook, index });
             return Ok(());
         }
         self.finish_edit(process, notebook)
@@ -168,6 +169,18 @@ impl<E: Engine> Simulation<'_, E> {
             return Ok(());
         };
         self.apply_edit(process, step_index, cause, Some(&state))
+    }
+
+    /// Call it before a handler of `process`, in which a deferred edit may get its timestamp.
+    #[inline]
+    pub(super) fn record_waiting_edit_clock(&mut self, process: ProcessIndex) {
+        let world = &mut self.world;
+        if let Some(index) = world.find_deferred_edit(process) {
+            let micros = world.get_device(process).clock.get_micros(world.now);
+            let record = &mut world.ledger.get_records_mut()[index as usize];
+            record.add_wall_clock(micros);
+            self.view_log.record_waiting_edit(record, index);
+        }
     }
 
     /// Reads the author of an edit, until some read has shown that edits take effect.
@@ -222,6 +235,7 @@ impl World {
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
             is_queued: false,
+            waiting_wall_clock_micros: None,
             rejected_at: None,
             requirement: Requirement::Optional,
             exemption: None,

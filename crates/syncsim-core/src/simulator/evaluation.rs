@@ -52,6 +52,9 @@ impl<E: Engine> Simulation<'_, E> {
         result?;
         self.world.finish_isolation()?;
         self.check_persistent_timers()?;
+        self.check_stale_sends()?;
+        self.check_storage_growth()?;
+        self.check_fault_leaks()?;
         self.check_leaked_state()?;
         self.check_not_vacuous()
     }

@@ -23,6 +23,7 @@ const LEAK_CHECK_DURATION: VirtualDuration = VirtualDuration::from_secs(120);
 pub(super) enum EmptyDisks {
     All,
     Clients,
+    None,
 }
 
 /// The disks before a fresh start, each with the first process of its device.
@@ -81,8 +82,11 @@ impl<E: Engine> Simulation<'_, E> {
                 self.world.restart_process(process, crash);
             }
             let disk = std::mem::replace(&mut self.world.get_device_mut(first).disk, Disk::new());
-            let is_kept = empty_disks == EmptyDisks::Clients
-                && self.world.get_node_id(first) == NodeId::Backend;
+            let is_kept = match empty_disks {
+                EmptyDisks::All => false,
+                EmptyDisks::Clients => self.world.get_node_id(first) == NodeId::Backend,
+                EmptyDisks::None => true,
+            };
             new_disks.push((first, if is_kept { disk.clone() } else { Disk::new() }));
             saved_disks.push((first, disk));
         }

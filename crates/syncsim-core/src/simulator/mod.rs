@@ -52,6 +52,7 @@ mod storage_errors;
 mod storage_failure;
 mod stream_calls;
 mod stream_events;
+mod suspension;
 mod tabs;
 mod timers;
 mod tracer;

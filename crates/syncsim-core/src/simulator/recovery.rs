@@ -69,7 +69,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.check_started_clients(settled, &new_clients, StartKind::New)
     }
 
-    fn survives_fault(&self, fault: FaultKind) -> bool {
+    pub(super) fn survives_fault(&self, fault: FaultKind) -> bool {
         self.contract.survived_faults.contains(&fault)
     }
 

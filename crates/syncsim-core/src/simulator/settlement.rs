@@ -53,17 +53,22 @@ impl<E: Engine> Simulation<'_, E> {
         self.begin_idle_period(timeout);
         let baseline = self.measure_activity();
         let connection_counts = self.count_outgoing_connections();
+        let disk_change_counts = self.count_disk_changes();
         let start = self.world.now;
         let period = self.plan.settlement.quiescence_period;
         let sampled_clients = self.sample_clients();
         let interval = period.0 / PROBE_COUNT;
         for (index, &client) in (0..PROBE_COUNT).zip(sampled_clients.iter().cycle()) {
             let key = self.world.seed_key.derive_named("probe").derive(index);
-            self.run_until(start + VirtualDuration(interval * index + key.draw_below(interval)))?;
+            self.run_quiescence(
+                start,
+                start + VirtualDuration(interval * index + key.draw_below(interval)),
+            )?;
             let sample = self.observe_clients(&[client])?;
             self.check_unchanged(&at_timeout, &sample, start, &baseline)?;
         }
-        self.run_until(start + period)?;
+        self.run_quiescence(start, start + period)?;
+        self.record_idle_writers(disk_change_counts);
         self.wait_for_settled_timers(timeout)?;
         self.check_connection_growth(&connection_counts)?;
         self.drain_events()?;

@@ -70,6 +70,8 @@ pub(super) struct Simulation<'a, E: Engine> {
     pub(super) has_visible_edit: bool,
     pub(super) event_limit: u64,
     pub(super) idle: IdleState,
+    /// One process of each device that wrote during quiescence, if this seed looks for a storage leak.
+    pub(super) idle_writers: Vec<ProcessIndex>,
     pub(super) next_backlog_check_bytes: u64,
     max_causal_depth: u32,
 }
@@ -108,6 +110,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
             has_visible_edit: false,
             event_limit: plan.event_limit,
             idle: IdleState::default(),
+            idle_writers: Vec::new(),
             next_backlog_check_bytes: FIRST_BACKLOG_CHECK_BYTES,
             max_causal_depth: MAX_CAUSAL_DEPTH.max(planned_edit_count * MAX_CAUSAL_DEPTH_PER_EDIT),
         }
@@ -195,6 +198,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                 && let Some((input, cause)) = state.inbox.pop_front()
             {
                 if state.operation.is_none() || !self.world.hold_input(process, input, cause) {
+                    self.record_waiting_edit_clock(process);
                     self.handle_input(process, input, cause)?;
                 }
             } else {
@@ -451,6 +455,10 @@ impl<'a, E: Engine> Simulation<'a, E> {
         is_copy: bool,
         cause: Cause,
     ) -> Result<(), Abort> {
+        if self.world.payloads.get(&payload).len() >= self.world.payload_meter.min_examined_length {
+            let sender = self.world.get_ends(connection, process).1.process;
+            self.examine_payload(sender, payload)?;
+        }
         let world = &mut self.world;
         if !world.inspect_delivery(process, connection, payload, cause) {
             return Ok(());

@@ -33,13 +33,6 @@ impl StepEnvironment<'_> {
             .expect("an action that changes a process or a device names its node")
     }
 
-    fn change_device_processes(&mut self, change_process: fn(&mut Process)) {
-        self.world
-            .visit_device_processes(self.get_process(), |world, process| {
-                change_process(&mut world.processes[process])
-            });
-    }
-
     fn queue_input(&mut self, input: Input, cause: Cause) {
         let process = self.world.find_open_process(self.get_process());
         self.world.processes[process]
@@ -120,37 +113,21 @@ impl Environment for StepEnvironment<'_> {
     }
 
     fn begin_suspension(&mut self) {
-        let process = self.get_process();
-        if !self.world.processes[process].is_suspended() {
-            self.world
-                .backend_pause
-                .record_client_suspension(self.world.now);
-            self.world
-                .activity
-                .record_suspension_change(process, self.world.now);
-        }
-        self.change_device_processes(Process::begin_suspension);
-        self.world.record_trace(process, || TraceEvent::Suspended);
+        self.world.suspend_device(self.get_process());
     }
 
     fn end_suspension(&mut self) {
-        let process = self.get_process();
-        self.change_device_processes(Process::end_suspension);
-        if !self.world.processes[process].is_suspended() {
-            self.world
-                .activity
-                .record_suspension_change(process, self.world.now);
-            self.world.record_trace(process, || TraceEvent::Resumed);
-            self.world.record_client_resumption();
-        }
+        self.world.resume_device(self.get_process());
     }
 
     fn begin_downtime(&mut self) {
-        self.change_device_processes(Process::begin_downtime);
+        self.world
+            .change_device_processes(self.get_process(), Process::begin_downtime);
     }
 
     fn end_downtime(&mut self) {
-        self.change_device_processes(Process::end_downtime);
+        self.world
+            .change_device_processes(self.get_process(), Process::end_downtime);
     }
 
     fn crash_process(

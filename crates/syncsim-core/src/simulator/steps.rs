@@ -91,6 +91,16 @@ impl World {
         }
     }
 
+    /// Begins again the fault that the event `end`, an `Internal::EndFault`, has ended.
+    pub(super) fn repeat_fault(&mut self, plan: &Plan, end: &Pending) {
+        let PendingKind::Internal(Internal::EndFault(index)) = end.kind else {
+            unreachable!("the event is the end of a fault");
+        };
+        let step = &plan.steps[index as usize];
+        let cause = Cause::from_key(end.cause.key.derive(self.now.0));
+        (step.action.as_kind()).begin(&mut self.create_environment(step, index, cause));
+    }
+
     fn create_environment<'a>(
         &'a mut self,
         step: &'a Step,

@@ -11,7 +11,7 @@ use super::backend_restore::BackendBackups;
 use super::counters::Counters;
 use super::device::Device;
 use super::handler::{Choice, RunningHandler};
-use super::idle::TimerMeter;
+use super::idle::{PayloadMeter, StaleSends, TimerMeter};
 use super::inspection::IsolationState;
 use super::network::{Conditions, Connections, Proxy, ProxyRule};
 use super::payloads::Payloads;
@@ -61,6 +61,8 @@ pub(super) struct World {
     pub(super) devices: IndexedVec<DeviceIndex, Device>,
     pub(super) timers: Timers,
     pub(super) timer_meter: TimerMeter,
+    pub(super) payload_meter: PayloadMeter,
+    pub(super) stale_sends: StaleSends,
     pub(super) backend_pause: BackendPause,
     pub(super) connections: Connections,
     pub(super) payloads: Payloads,
@@ -99,6 +101,8 @@ impl World {
             devices: table.device_processes.map(|_| Device::new()),
             timers: Timers::default(),
             timer_meter: TimerMeter::new(plan, contract, &table),
+            payload_meter: PayloadMeter::default(),
+            stale_sends: StaleSends::default(),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Connections::new(contract.transport_mode),
             payloads: Payloads::default(),

@@ -114,7 +114,8 @@ pub enum TraceEvent<'a> {
     FaultPoint {
         name: Cow<'a, str>,
     },
-    /// A phase of settlement began: `barrier`, `quiescence`, `drain` or `recovery`. Before the
+    /// A phase of settlement began: `barrier`, `quiescence`, `drain`, `recovery`, `fresh_start` or
+    /// `leak_check`. Before the
     /// barrier, `idle_probe` interrupts the plan and `plan` continues it.
     Phase {
         name: Cow<'a, str>,

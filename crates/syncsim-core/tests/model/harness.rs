@@ -127,6 +127,7 @@ impl<M: LocalEdits> Harness<M> {
             acknowledged_local_at: None,
             acknowledged_backend_at: None,
             is_queued: false,
+            waiting_wall_clock_micros: None,
             rejected_at: None,
             requirement: Requirement::Required,
         });

@@ -2,9 +2,11 @@
 
 mod crashes;
 mod devices;
+mod edit_activity;
 mod file_system;
 mod forwarded_calls;
 mod idle;
+mod leaks;
 #[cfg(target_os = "linux")]
 mod linux_file_system;
 mod network;

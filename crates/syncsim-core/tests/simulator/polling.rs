@@ -110,7 +110,7 @@ fn fast_poll_passes_although_an_edit_restarts_it_or_it_writes() {
 
 #[test]
 fn fast_gossip_of_a_state_that_is_not_empty_passes() {
-    for poll in list_polls(Condition::HasItems).filter(|poll| !poll.waits_for_response) {
+    for poll in list_polls(Condition::HasItems) {
         let execution = execute_unrecorded(&create_one_edit_plan(), create_script(poll));
         assert_eq!(execution.describe_outcome(), "pass", "{poll:?}");
     }

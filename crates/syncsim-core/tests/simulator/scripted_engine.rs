@@ -31,7 +31,7 @@ pub struct SetModel;
 
 impl Model for SetModel {
     const NAME: &'static str = "set";
-    type Edit = ();
+    type Edit = String;
     type Item = ();
 
     fn new(_: &Plan, _: &Contract) -> Self {
@@ -41,12 +41,12 @@ impl Model for SetModel {
 
     fn prepare_edit(
         &mut self,
-        _: EditId,
+        id: EditId,
         _: &EditIntent,
         _: &mut dyn StateReader<Self>,
-    ) -> EngineResult<Option<()>> {
+    ) -> EngineResult<Option<String>> {
         assert_is_in_model(true);
-        Ok(Some(()))
+        Ok(Some(format!("value-{}", id.0)))
     }
 
     fn check_durability(
@@ -194,7 +194,7 @@ impl Client<SetModel> for ScriptedNode {
         context: &mut Context<'_>,
         _: NotebookId,
         id: EditId,
-        (): &(),
+        _: &String,
     ) -> EngineResult<()> {
         assert_is_in_model(false);
         self.0(&mut self.1, context, Call::Edit(id));

@@ -411,6 +411,7 @@ fn describe_phase(name: &str) -> Option<&'static str> {
         "barrier" => Some("Barrier: faults stop and the system settles"),
         "quiescence" => Some("Settlement timeout: the visible state must not change any more"),
         "idle_probe" => Some("Idle probe: faults stop and later steps wait"),
+        "leak_check" => Some("Leak check: the system runs on without edits"),
         "plan" => Some("The plan continues"),
         "recovery" => Some("Recovery check: nodes restart from their storage"),
         _ => None,

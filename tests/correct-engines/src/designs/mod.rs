@@ -27,6 +27,7 @@ mod state_reupload;
 mod truncation;
 mod update_wins;
 mod validating;
+mod waiting_edits;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -50,6 +51,8 @@ pub enum Protocol {
     SlowStart(Duration),
     /// The default `Log`, with a client that also makes requests of another service.
     Background(BackgroundTraffic),
+    /// `StoredRecords`, with a client that defers each edit.
+    WaitingEdits,
     StoredRecords,
     CachedRecords,
     Delta,
@@ -114,6 +117,7 @@ pub const DESIGNS: &[DesignEntry] = list_designs! {
     truncation: ALL_MODELS,
     update_wins: ALL_MODELS,
     validating: ALL_MODELS,
+    waiting_edits: ROW_MODEL,
 };
 
 fn list_faults_except(excluded_faults: &[FaultKind]) -> BTreeSet<FaultKind> {

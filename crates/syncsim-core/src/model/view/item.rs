@@ -164,6 +164,24 @@ impl ItemCells {
         }
     }
 
+    /// Records that the edit with the ledger index `index` may get any timestamp in the bounds of
+    /// `record`. It may then lose to the previous edit, or win over the next.
+    pub(super) fn widen_wall_clock(&mut self, record: &EditRecord, index: u32) {
+        let Some(position) = self.edits.iter().rposition(|origin| origin.index == index) else {
+            return;
+        };
+        let (lowest, highest) = record.get_wall_clock_bounds();
+        let millis = &mut self.edits[position].wall_clock_millis;
+        *millis = (*millis).max(highest / 1_000);
+        let previous = self.edits[..position].last();
+        let next = self.edits.get(position + 1);
+        if previous.is_some_and(|previous| lowest / 1_000 <= previous.wall_clock_millis)
+            || next.is_some_and(|next| next.wall_clock_millis <= highest / 1_000)
+        {
+            self.first_conflict_index = Some(self.first_conflict_index.unwrap_or(index).min(index));
+        }
+    }
+
     /// Records that the current edit turned the version `seen` into `version`.
     pub(super) fn record_version(&mut self, seen: u128, version: u128, uses_wall_clock: bool) {
         let may_lose_by_clock = uses_wall_clock

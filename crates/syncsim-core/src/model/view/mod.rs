@@ -193,6 +193,17 @@ impl ViewLog {
         }
     }
 
+    /// Records the wall clocks that the deferred edit `record`, with the ledger index `index`, may get.
+    pub(crate) fn record_waiting_edit(&mut self, record: &EditRecord, index: u32) {
+        let id = self.edited_items.get(index as usize);
+        if let Some(item) = id.and_then(|id| self.items.get_mut(id))
+            && item.collection.policy.uses_wall_clock()
+            && item.collection.policy.scope != ConflictScope::PerField
+        {
+            item.widen_wall_clock(record, index);
+        }
+    }
+
     /// Records the read of one item that precedes an edit.
     pub fn record_item<M: Model>(&mut self, reader: Reader, id: ItemId, item: Option<&M::Item>) {
         self.record_cells::<M>(reader, id, item, true);

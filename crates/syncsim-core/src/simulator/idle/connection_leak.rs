@@ -13,9 +13,13 @@ use crate::time::VirtualDuration;
 const MIN_SUSPECT_CONNECTION_COUNT: usize = 16;
 /// A leak must grow in each of at least this many windows. A pool or an idle timeout ends the growth.
 const MIN_WINDOW_COUNT: u32 = 8;
-/// Up to this count the growth may be a pool that fills slowly, so more windows follow.
-const MAX_POOL_SIZE: usize = 256;
-const MAX_WINDOW_COUNT: u32 = 96;
+/// The growth may be a pool that fills slowly, so it is followed up to this count or for 30 days.
+const MAX_POOL_SIZE: usize = 4_096;
+const MAX_WINDOW_COUNT: u32 = 30 * 96;
+/// After this many events, a smaller count or a shorter time decides.
+const MAX_EVENT_COUNT: u64 = 3_000_000;
+const MAX_COSTLY_POOL_SIZE: usize = 256;
+const MAX_COSTLY_WINDOW_COUNT: u32 = 96;
 const WINDOW: VirtualDuration = VirtualDuration::from_secs(900);
 
 impl<E: Engine> Simulation<'_, E> {
@@ -56,6 +60,8 @@ impl<E: Engine> Simulation<'_, E> {
             })
             .collect();
         let mut counts = start_counts.clone();
+        let max_event_count =
+            self.world.event_count + MAX_EVENT_COUNT.min(self.count_spare_events());
         for window_count in 1..=MAX_WINDOW_COUNT {
             if suspects.is_empty() {
                 break;
@@ -70,7 +76,13 @@ impl<E: Engine> Simulation<'_, E> {
             suspects.retain(|&process| {
                 counts[process] >= start_counts[process] + MIN_SUSPECT_CONNECTION_COUNT
             });
-            if (suspects.iter()).any(|&process| counts[process] > MAX_POOL_SIZE) {
+            let (max_pool_size, max_window_count) = match self.world.event_count > max_event_count {
+                true => (MAX_COSTLY_POOL_SIZE, MAX_COSTLY_WINDOW_COUNT),
+                false => (MAX_POOL_SIZE, MAX_WINDOW_COUNT),
+            };
+            if window_count >= max_window_count
+                || (suspects.iter()).any(|&process| counts[process] > max_pool_size)
+            {
                 break;
             }
         }

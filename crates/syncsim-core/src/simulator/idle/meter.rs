@@ -69,7 +69,12 @@ pub(super) struct Overload {
     pub(super) is_loop: bool,
     pub(super) activity: TimerActivity,
     pub(super) window_end: VirtualTime,
-    process: ProcessIndex,
+    pub(super) process: ProcessIndex,
+    /// Whether another client of this version, with all notebooks of this one, has less than half of
+    /// its activity.
+    pub(super) has_quiet_peer: bool,
+    /// Whether this is a resend that gave up, long after the timeout.
+    pub(super) has_ended: bool,
 }
 
 /// The timers of one process with one name and similar delays.
@@ -318,10 +323,16 @@ impl TimerMeter {
         }
     }
 
-    /// Returns true if the timer of `overload` has at least half of that rate in the current window.
-    pub(super) fn has_similar_activity(&self, overload: &Overload, now: VirtualTime) -> bool {
+    /// Returns true if the timer of `overload` has at least half of that rate on `process` in the
+    /// current window.
+    pub(super) fn has_similar_activity(
+        &self,
+        overload: &Overload,
+        process: ProcessIndex,
+        now: VirtualTime,
+    ) -> bool {
         let window = now - self.window_start;
-        let load = &self.processes[overload.process];
+        let load = &self.processes[process];
         let expected = u128::from(overload.activity.firing_count) * u128::from(window.0);
         load.timers.iter().any(|timer| {
             timer.get_class(load.is_backend) == overload.class
@@ -385,6 +396,8 @@ impl TimerMeter {
                     },
                     window_end: reading.now,
                     process,
+                    has_quiet_peer: false,
+                    has_ended: false,
                 });
             }
         }

@@ -3,18 +3,26 @@
 //! `meter` compares each timer's activity with the contract's idle budget. Being above it is no
 //! failure by itself, because edits and faults cause work. It is one if it lasts although no edit or
 //! fault follows. Before the barrier that is tested by a probe, which interrupts the plan. Activity
-//! that lasts may still be a poll, which `control` decides.
+//! that lasts may still be a poll, which `control` decides. The modules of leaks find what
+//! grows without an edit: connections, timers and storage.
 
 mod connection_leak;
 mod control;
+mod fault_leak;
+mod inactivity;
 mod meter;
+mod payload_meter;
 mod probe;
 mod reconnect_loop;
+mod stale_sends;
 mod state;
+mod storage_leak;
 
 pub(super) use self::meter::TimerMeter;
 use self::meter::{Excess, MIN_SLOW_MAGNITUDE, MIN_WINDOW, Overload, Reading};
+pub(super) use self::payload_meter::PayloadMeter;
 pub(super) use self::reconnect_loop::ReconnectMeter;
+pub(super) use self::stale_sends::StaleSends;
 pub(super) use self::state::IdleState;
 use super::pending::{Pending, PendingKind};
 use super::simulation::{Abort, Simulation};
@@ -22,8 +30,9 @@ use super::timers::Timer;
 use super::world::World;
 use crate::contract::Check;
 use crate::engine::Engine;
+use crate::id::NodeId;
 use crate::oracle::settlement::{self, ActivityEnd};
-use crate::time::VirtualTime;
+use crate::time::{VirtualDuration, VirtualTime};
 
 /// The meter is evaluated after this many events, plus `CHECK_EVENTS_PER_PROCESS` for each process.
 const CHECK_EVENT_COUNT: u64 = 10_000;
@@ -40,9 +49,6 @@ const DELAY_EVENT_FACTOR: u64 = 8;
 /// After the settlement timeout, this many consecutive windows above the budget are a failure.
 /// Fewer may be a compaction that proceeds in steps.
 const CONFIRMING_WINDOW_COUNT: u32 = 4;
-/// A timer that is slow enough for a poll gets this many instead, because an engine may poll faster
-/// until its user has been inactive for half an hour.
-const INACTIVITY_WINDOW_COUNT: u32 = 60;
 
 impl World {
     /// Call it after the handler of `timer`.
@@ -128,8 +134,29 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Ends the quiescence period. Call `check_persistent_timers` after the other oracles.
     pub(super) fn wait_for_settled_timers(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
-        self.idle.persistent_overloads = self.wait_until_idle(timeout, |_| true)?;
+        let mut overloads = self.wait_until_idle(timeout, |_| true)?;
+        inactivity::add_ended_resends(
+            &mut overloads,
+            std::mem::take(&mut self.idle.persistent_overloads),
+        );
+        self.idle.persistent_overloads = overloads;
         Ok(())
+    }
+
+    /// Runs a part of the quiescence period, until `deadline`. A resend may give up before the
+    /// period ends, so it is looked for once it has outlasted `timeout`.
+    pub(super) fn run_quiescence(
+        &mut self,
+        timeout: VirtualTime,
+        deadline: VirtualTime,
+    ) -> Result<(), Abort> {
+        let search_time =
+            timeout + VirtualDuration(MIN_WINDOW.0 * u64::from(CONFIRMING_WINDOW_COUNT));
+        if self.world.now < search_time && search_time <= deadline {
+            self.run_until(search_time)?;
+            self.idle.persistent_overloads = self.find_resends()?;
+        }
+        self.run_until(deadline)
     }
 
     /// Runs until no overload that `is_selected` accepts is left. Returns those that outlast
@@ -137,6 +164,22 @@ impl<E: Engine> Simulation<'_, E> {
     fn wait_until_idle(
         &mut self,
         timeout: VirtualTime,
+        is_selected: impl Fn(&Overload) -> bool,
+    ) -> Result<Vec<Overload>, Abort> {
+        let mut overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, is_selected)?;
+        let polling_timers = &self.world.timer_meter.polling_timers;
+        let polls: Vec<_> = overloads
+            .extract_if(.., |it| polling_timers.contains(&it.class))
+            .collect();
+        Ok([self.wait_for_inactivity(overloads)?, polls].concat())
+    }
+
+    /// Returns the overloads that `is_selected` accepts in each of `max_window_count` windows after
+    /// `timeout`.
+    fn wait_for_windows(
+        &mut self,
+        timeout: VirtualTime,
+        max_window_count: u32,
         is_selected: impl Fn(&Overload) -> bool,
     ) -> Result<Vec<Overload>, Abort> {
         let mut late_window_count = 0;
@@ -153,12 +196,6 @@ impl<E: Engine> Simulation<'_, E> {
             };
             let selected = overloads.iter().filter(|overload| is_selected(overload));
             persistent_overloads = selected.filter(has_persisted).copied().collect();
-            let polling_timers = &self.world.timer_meter.polling_timers;
-            let is_poll = |overload: &Overload| polling_timers.contains(&overload.class);
-            let max_window_count = match persistent_overloads.iter().all(is_poll) {
-                true => CONFIRMING_WINDOW_COUNT,
-                false => INACTIVITY_WINDOW_COUNT,
-            };
             match excessive {
                 Some(overload) if excessive_window_count == CONFIRMING_WINDOW_COUNT => {
                     let end = ActivityEnd::Timeout(self.get_settlement_timeout());
@@ -175,6 +212,54 @@ impl<E: Engine> Simulation<'_, E> {
             late_window_count += u32::from(self.world.now >= timeout);
             self.run_until(self.world.now + MIN_WINDOW)?;
         }
+    }
+
+    /// Runs a window of the meter that `has_similar_activity` can then be asked about.
+    fn run_window(&mut self) -> Result<(), Abort> {
+        self.world.restart_meter_window();
+        // An `IdleCheck` would restart a complete window.
+        self.run_until(self.world.now + VirtualDuration(MIN_WINDOW.0 - 1))
+    }
+
+    fn has_similar_activity(&self, overload: &Overload) -> bool {
+        (self.world.timer_meter).has_similar_activity(overload, overload.process, self.world.now)
+    }
+
+    fn has_quiet_peer(&self, overload: &Overload) -> bool {
+        if overload.activity.node == NodeId::Backend {
+            return false;
+        }
+        let world = &self.world;
+        let notebooks = self.list_accessible_notebooks(overload.process);
+        let is_old = |process| world.find_previous_version(process).is_some();
+        let is_comparable = |&peer: &_| {
+            let peer_notebooks = self.list_accessible_notebooks(peer);
+            is_old(peer) == is_old(overload.process)
+                && notebooks.iter().all(|it| peer_notebooks.contains(it))
+        };
+        let is_active =
+            |&process| (world.timer_meter).has_similar_activity(overload, process, world.now);
+        (self.list_client_devices(None).into_iter())
+            .filter(is_comparable)
+            .any(|peer| {
+                !world
+                    .table
+                    .list_device_processes(peer)
+                    .iter()
+                    .any(is_active)
+            })
+    }
+
+    /// Lets an idle system run on after the other oracles.
+    fn begin_leak_check(&mut self) {
+        self.begin_phase("leak_check");
+        self.begin_idle_period(self.world.now);
+        self.resume_timers();
+    }
+
+    /// Returns how many events a search for a leak may take without risking the plan's event limit.
+    fn count_spare_events(&self) -> u64 {
+        self.event_limit.saturating_sub(self.world.event_count) / 4
     }
 
     /// Returns the worst overload that may be too costly to wait for: during the plan one that needs
@@ -204,10 +289,13 @@ impl<E: Engine> Simulation<'_, E> {
     fn evaluate_meter(&mut self) {
         let now = self.world.now;
         let is_enabled = self.contract.is_check_enabled(Check::EndlessActivity);
-        let overloads = match is_enabled {
+        let mut overloads = match is_enabled {
             true => self.world.list_overloads(),
             false => Vec::new(),
         };
+        for overload in &mut overloads {
+            overload.has_quiet_peer = self.has_quiet_peer(overload);
+        }
         let is_complete = self.world.timer_meter.is_window_complete(self.world.now);
         let get_worst_excess = |overloads: &[Overload]| Some(overloads.first()?.excess);
         if is_complete || get_worst_excess(&overloads) >= get_worst_excess(&self.idle.overloads) {

@@ -2,12 +2,13 @@
 //!
 //! A probe is an early barrier. A livelock fails there, before it has filled the memory. Any other
 //! engine becomes idle or is found to poll, and the plan continues, delayed by the length of the probe.
+//! A suspension or an outage that the probe has interrupted continues too.
 
 use std::mem::take;
 
 use super::meter::Excess;
 use crate::engine::Engine;
-use crate::plan::Plan;
+use crate::plan::{Action, Plan};
 use crate::simulator::pending::{Internal, PendingKind};
 use crate::simulator::simulation::{Abort, Simulation};
 
@@ -20,6 +21,11 @@ impl<E: Engine> Simulation<'_, E> {
         let postponed_events = world
             .scheduler
             .take_matching(start, |kind| is_postponed(self.plan, kind));
+        let absence_ends =
+            (world.scheduler).take_matching(start, |kind| is_absence_end(self.plan, kind));
+        for &(time, event) in &absence_ends {
+            world.scheduler.push(time, event);
+        }
         let faults = take(&mut world.faults);
         let armed_crashes: Vec<_> = (world.processes.iter_mut())
             .map(|process| take(&mut process.armed_crashes))
@@ -46,9 +52,13 @@ impl<E: Engine> Simulation<'_, E> {
         for (process, crashes) in world.processes.iter_mut().zip(armed_crashes) {
             process.armed_crashes = crashes;
         }
-        world
-            .scheduler
-            .postpone_plan(postponed_events, world.now - start);
+        for (_, end) in &absence_ends {
+            world.repeat_fault(self.plan, end);
+        }
+        // Each has scheduled an end after its whole duration.
+        (world.scheduler).take_matching(world.now, |kind| is_absence_end(self.plan, kind));
+        let events = [postponed_events, absence_ends].concat();
+        world.scheduler.postpone_plan(events, world.now - start);
         Ok(())
     }
 }
@@ -62,4 +72,14 @@ fn is_postponed(plan: &Plan, kind: PendingKind) -> bool {
         }
         PendingKind::Internal(_) | PendingKind::Input(_) | PendingKind::IdleCheck => false,
     }
+}
+
+fn is_absence_end(plan: &Plan, kind: PendingKind) -> bool {
+    let PendingKind::Internal(Internal::EndFault(index)) = kind else {
+        return false;
+    };
+    matches!(
+        plan.steps[index as usize].action,
+        Action::Suspend(_) | Action::Offline(_)
+    )
 }

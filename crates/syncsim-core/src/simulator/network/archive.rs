@@ -1,34 +1,39 @@
 //! The oldest connections of an execution that has opened very many.
 //!
 //! An engine or a pending event may use an ID at any later time, so each stays valid. But a closed
-//! connection keeps only its two processes.
+//! connection keeps only its two processes, and whether it is a stream.
 
 use std::collections::BTreeMap;
 
+use super::stream_end::StreamEnd;
 use super::table::{Connection, End, EndState};
 use crate::index::ProcessIndex;
+
+/// The two processes of a connection, and whether it is a stream.
+type ConnectionKind = ([ProcessIndex; 2], bool);
 
 #[derive(Default)]
 pub(super) struct ConnectionArchive {
     /// By the ID of the connection.
-    processes: Vec<[ProcessIndex; 2]>,
-    /// One closed connection for each pair of processes, which stands for all of them.
-    closed: BTreeMap<[ProcessIndex; 2], Connection>,
+    kinds: Vec<ConnectionKind>,
+    /// One closed connection of each kind, which stands for all of them.
+    closed: BTreeMap<ConnectionKind, Connection>,
     /// Those that are still in use, or that were changed since the last call of `extend`.
     retained: BTreeMap<usize, Connection>,
 }
 
-/// A closed stream still has its error and its unread bytes.
+/// A failed stream still has its error and its unread bytes.
 fn is_in_use(connection: &Connection) -> bool {
-    (connection.ends.iter())
-        .any(|end| matches!(end.state, EndState::Opening | EndState::Open) || end.stream.is_some())
+    (connection.ends.iter()).any(|end| {
+        matches!(end.state, EndState::Opening | EndState::Open) || end.has_stream_error()
+    })
 }
 
 fn create_closed_copy(connection: &Connection) -> Connection {
     Connection {
         ends: connection.ends.each_ref().map(|end| End {
             state: EndState::Closed,
-            stream: None,
+            stream: (end.stream.as_ref()).map(|stream| Box::new(StreamEnd::new(stream.port))),
             ..*end
         }),
         is_broken: true,
@@ -38,7 +43,11 @@ fn create_closed_copy(connection: &Connection) -> Connection {
 impl ConnectionArchive {
     #[inline(always)]
     pub(super) fn get_count(&self) -> usize {
-        self.processes.len()
+        self.kinds.len()
+    }
+
+    pub(super) fn list_retained(&self) -> impl Iterator<Item = &Connection> {
+        self.retained.values()
     }
 
     /// Adds the connections with the next IDs.
@@ -47,29 +56,31 @@ impl ConnectionArchive {
         self.retained.retain(|_, connection| is_in_use(connection));
         for connection in connections {
             let processes = connection.ends.each_ref().map(|end| end.process);
-            (self.closed.entry(processes)).or_insert_with(|| create_closed_copy(&connection));
+            let kind = (processes, connection.ends[0].stream.is_some());
+            (self.closed.entry(kind)).or_insert_with(|| create_closed_copy(&connection));
             if is_in_use(&connection) {
-                self.retained.insert(self.processes.len(), connection);
+                self.retained.insert(self.kinds.len(), connection);
             }
-            self.processes.push(processes);
+            self.kinds.push(kind);
         }
     }
 
     #[cold]
     pub(super) fn get_connection(&self, index: usize) -> &Connection {
-        (self.retained.get(&index)).unwrap_or_else(|| &self.closed[&self.processes[index]])
+        (self.retained.get(&index)).unwrap_or_else(|| &self.closed[&self.kinds[index]])
     }
 
     #[cold]
     pub(super) fn get_connection_mut(&mut self, index: usize) -> &mut Connection {
         (self.retained.entry(index))
-            .or_insert_with(|| create_closed_copy(&self.closed[&self.processes[index]]))
+            .or_insert_with(|| create_closed_copy(&self.closed[&self.kinds[index]]))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::engine::stream::StreamError;
     use crate::id::NodeId;
     use crate::time::VirtualTime;
 
@@ -88,6 +99,28 @@ mod tests {
             ends: [create_end(), create_end()],
             is_broken: false,
         }
+    }
+
+    #[test]
+    fn closed_stream_is_archived_as_a_stream_unless_its_error_is_unread() {
+        let create_stream = |error| {
+            let mut connection = create_connection(EndState::Closed);
+            for end in &mut connection.ends {
+                let mut stream = StreamEnd::new(80);
+                stream.error = error;
+                end.stream = Some(Box::new(stream));
+            }
+            connection
+        };
+        let mut archive = ConnectionArchive::default();
+        let message_connection = create_connection(EndState::Closed);
+        let streams = [None, Some(StreamError::Reset), None].map(create_stream);
+        archive.extend(std::iter::once(message_connection).chain(streams));
+        assert_eq!(Vec::from_iter(archive.retained.keys().copied()), [2]);
+        let are_streams =
+            [0, 1, 2, 3].map(|index| archive.get_connection(index).ends[0].stream.is_some());
+        assert_eq!(are_streams, [false, true, true, true]);
+        assert!(!archive.get_connection_mut(3).ends[1].has_stream_error());
     }
 
     #[test]

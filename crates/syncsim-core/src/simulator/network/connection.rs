@@ -212,6 +212,21 @@ impl World {
         broken_count
     }
 
+    /// Delays by `duration` whatever is sent now on a connection of the device of `process`.
+    pub(in crate::simulator) fn stall_connections(
+        &mut self,
+        process: ProcessIndex,
+        duration: VirtualDuration,
+    ) {
+        self.visit_device_processes(process, |world, process| {
+            for &connection in &world.processes[process].connections {
+                for end in &mut world.connections[connection].ends {
+                    end.earliest_arrival = end.earliest_arrival.max(world.now + duration);
+                }
+            }
+        });
+    }
+
     /// Returns the time until `process` learns that `connection` has broken silently, if it ever does.
     fn get_silence_timeout(
         &mut self,

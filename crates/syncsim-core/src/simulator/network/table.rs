@@ -40,6 +40,11 @@ pub(in crate::simulator) struct End {
 }
 
 impl End {
+    /// Whether this is a stream that has failed, and that its process has not closed.
+    pub(super) fn has_stream_error(&self) -> bool {
+        (self.stream.as_ref()).is_some_and(|stream| stream.error.is_some())
+    }
+
     /// Returns the time at which a message arrives that is due at `time`.
     #[inline(always)]
     pub(super) fn reserve_arrival(&mut self, time: VirtualTime) -> VirtualTime {
@@ -120,6 +125,16 @@ impl Connections {
             is_broken: false,
         });
         connection
+    }
+
+    /// Returns the process of each end of a stream that has failed and that it has not closed.
+    pub(in crate::simulator) fn list_failed_stream_owners(
+        &self,
+    ) -> impl Iterator<Item = ProcessIndex> {
+        let connections = self.archive.list_retained().chain(&self.recent);
+        (connections.flat_map(|connection| &connection.ends))
+            .filter(|end| end.has_stream_error())
+            .map(|end| end.process)
     }
 
     /// For an ID from the engine, which may be invalid.

@@ -88,7 +88,7 @@ impl<E: Engine> Simulation<'_, E> {
             Continuation::PrepareEdit { step_index, cause } => {
                 self.resume_edit(process, step_index, cause)?;
             }
-            Continuation::FinishEdit(notebook) => self.finish_edit(process, notebook)?,
+            Continuation::FinishEdit { notebook, .. } => self.finish_edit(process, notebook)?,
             Continuation::RecordReads { notebooks, is_step } => {
                 self.record_reads(process, notebooks, is_step)?;
             }

@@ -34,8 +34,8 @@ const MAX_FOREIGN_WRITE_ATTEMPT_COUNT: u32 = 32;
 pub(super) enum Continuation {
     /// Reads the notebook, and hands over the edit of this step.
     PrepareEdit { step_index: u32, cause: Cause },
-    /// The engine has applied an edit of this notebook.
-    FinishEdit(NotebookId),
+    /// The engine has applied an edit of this notebook, which has this index in the ledger.
+    FinishEdit { notebook: NotebookId, index: u32 },
     /// Reads these notebooks for the `view` oracle.
     RecordReads {
         notebooks: VecDeque<NotebookId>,
@@ -147,6 +147,16 @@ impl World {
     pub(super) fn is_operation_deferred(&self, process: ProcessIndex) -> bool {
         (self.processes[process].operation.as_ref())
             .is_some_and(|operation| operation.progress != Progress::Resumed)
+    }
+
+    /// Returns the ledger index of the edit that `process` has deferred and not completed.
+    #[inline]
+    pub(super) fn find_deferred_edit(&self, process: ProcessIndex) -> Option<u32> {
+        let operation = self.processes[process].operation.as_deref()?;
+        match (&operation.continuation, operation.progress) {
+            (Some(Continuation::FinishEdit { index, .. }), Progress::Waiting) => Some(*index),
+            _ => None,
+        }
     }
 
     /// Returns the tag for the cause of the next read of `process`.

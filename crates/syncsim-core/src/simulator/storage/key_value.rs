@@ -72,6 +72,10 @@ impl KeyValueIndex {
         }
     }
 
+    pub(super) fn get_live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
     pub(super) fn get_value<'a>(&self, log: &'a [u8], key: &[u8]) -> Option<&'a [u8]> {
         self.value_ranges.get(key).map(|range| &log[range.clone()])
     }

@@ -114,6 +114,14 @@ impl Disk {
             .is_some_and(|inode| inode.parent.is_some() && inode.entries.is_none())
     }
 
+    /// Returns the size of the keys and values, and of the files that are linked or open.
+    pub(super) fn count_used_bytes(&self) -> u64 {
+        let files =
+            (self.inodes.iter()).filter(|inode| inode.parent.is_some() || inode.handle_count > 0);
+        let file_bytes: usize = files.map(|inode| inode.file.content.len()).sum();
+        (file_bytes + self.key_value_index.get_live_bytes()) as u64
+    }
+
     pub(super) fn get_name(&self, file: FileId) -> &str {
         &self.inodes[file.0 as usize].name
     }
