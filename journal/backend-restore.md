@@ -59,3 +59,14 @@ Earlier bugs that need rare timing are found as often as before, on 400 `release
 | `backend_ack_before_write` | 9.9% | 13.5% |
 | `compaction_deletes_snapshot` | 8.1% | 10.8% |
 | `move_cycle` | 10.4% | 15.0% |
+
+The three new bugs, on 150 new `release` seeds each. Every shrunk plan passes on the correct engine.
+
+| Bug | Failing seeds | Shrunk | Median steps | Most steps |
+| --- | --- | --- | --- | --- |
+| `grant_skips_backfill` | 45 | 30 | 2 | 2 |
+| `restore_not_reuploaded` | 24 | 24 | 2 | 3 |
+| `error_response_drops_batch` | 38 | 30 | 2.5 | 7 |
+
+The first form of `grant_skips_backfill` also skipped the client's own pending operations, which it then pushed for ever. Half of its
+failures were livelocks that hid the defect that it stands for, so it now needs an empty outbox.

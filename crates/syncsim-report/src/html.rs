@@ -78,8 +78,9 @@ impl ReportPage<'_> {
         let coverage = &self.summary.coverage;
         let fraction =
             coverage.checked_edit_count as f64 / coverage.required_edit_count.max(1) as f64;
+        let excused_edits = text::describe_excused_edits(coverage.excused_edit_count);
         format!(
-            "The loss of {} of {} ({:.1}%) would have been visible in the final state.",
+            "The loss of {} of {} ({:.1}%) would have been visible in the final state{excused_edits}.",
             text::format_count(coverage.checked_edit_count),
             text::format_quantity(coverage.required_edit_count, "required edit"),
             fraction * 100.0

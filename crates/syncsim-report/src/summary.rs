@@ -11,7 +11,7 @@ use syncsim_generator::list_disabled_features;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
 
-use crate::text::{format_count, format_quantity, join_items};
+use crate::text::{describe_excused_edits, format_count, format_quantity, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
 pub const SUMMARY_VERSION: u32 = 1;
@@ -161,10 +161,7 @@ impl Summary {
         if !self.complete {
             text += &format!(", {} pending", format_count(self.pending_count));
         }
-        if self.coverage.excused_edit_count > 0 {
-            let edits = format_quantity(self.coverage.excused_edit_count, "acknowledged edit");
-            text += &format!("; {edits} excused by restores or revocations");
-        }
+        text += &describe_excused_edits(self.coverage.excused_edit_count);
         text + &describe_reduced_checks(&self.engine)
     }
 }

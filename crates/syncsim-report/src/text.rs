@@ -128,6 +128,17 @@ pub(crate) fn get_level_name(level: AcknowledgementLevel) -> &'static str {
     }
 }
 
+/// Returns a clause with a leading semicolon, or an empty string if `count` is 0.
+pub(crate) fn describe_excused_edits(count: u64) -> String {
+    match count {
+        0 => String::new(),
+        _ => format!(
+            "; {} excused by restores or revocations",
+            format_quantity(count, "acknowledged edit")
+        ),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

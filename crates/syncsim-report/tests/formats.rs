@@ -122,6 +122,20 @@ fn campaign_that_checked_nothing_is_a_harness_error_in_every_format() {
 }
 
 #[test]
+fn excused_edits_are_counted_in_every_format() {
+    let mut summary = create_summary("notebook", 0);
+    for count in [0, 7] {
+        summary.coverage.excused_edit_count = count;
+        for text in [render_html(&summary, &[]), render_junit(&summary)] {
+            assert_eq!(
+                text.contains(&format!("{count} acknowledged edits excused")),
+                count > 0
+            );
+        }
+    }
+}
+
+#[test]
 fn incomplete_and_convergence_only_campaigns_are_labeled() {
     let mut summary = create_summary("engine", 0);
     let render_all = |summary: &Summary| {
