@@ -40,7 +40,9 @@ impl SqliteRows {
         syncsim_sqlite::install()?;
         let database = Connection::open("rows.db")?;
         database.pragma_update(None, "synchronous", &self.synchronous)?;
-        database.pragma_update(None, "journal_mode", &self.journal_mode)?;
+        // `pragma_update` stops at the first row, before the commit, and would hide its error.
+        let pragma = format!("PRAGMA journal_mode = {}", self.journal_mode);
+        (database.prepare(&pragma)?.query_map([], |_| Ok(()))?).collect::<Result<(), _>>()?;
         database.execute_batch(&format!("BEGIN; {schema} {COUNT_START} COMMIT;"))?;
         Ok(database)
     }

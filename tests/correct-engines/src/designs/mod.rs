@@ -63,7 +63,10 @@ impl Protocol {
     /// Returns whether several clients can run on one disk: they share all their state there, or none.
     pub fn allows_tabs(self) -> bool {
         match self {
-            Self::Log(options) => options.persistence == Persistence::Disabled,
+            Self::Log(options) => {
+                !matches!(options.persistence, Persistence::Debounced(_))
+                    && !options.coalesces_outbox
+            }
             protocol => matches!(protocol, Self::StoredRecords),
         }
     }

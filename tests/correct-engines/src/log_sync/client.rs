@@ -3,8 +3,8 @@ use std::mem;
 use std::rc::Rc;
 
 use syncsim::{
-    AcknowledgementLevel, ClientConfig, Context, DeletionPolicy, EditId, EngineResult, Event,
-    ItemId, Node, NotebookId, SyncScope,
+    AcknowledgementLevel, ClientConfig, Context, DeletionPolicy, DeviceEvent, EditId, EngineResult,
+    Event, ItemId, Node, NotebookId, SyncScope,
 };
 
 use super::replica::{JournalEntry, Replica};
@@ -110,6 +110,7 @@ impl LogClient {
         let key = build_key(JOURNAL_TABLE, id, self.get_notebook(id).journal_length);
         match self.options.persistence {
             Persistence::Blocking | Persistence::Asynchronous => {
+                context.notify_device_processes(&id.0.to_le_bytes());
                 context.put_value(&key, &encode_value(entry))
             }
             Persistence::Debounced(delay) => {
@@ -127,6 +128,26 @@ impl LogClient {
         notebook.replica.apply_entry(entry, deletion)
     }
 
+    /// Applies the journal entries that other processes of the device have appended.
+    fn load_new_entries(&mut self, context: &mut Context<'_>, id: NotebookId) {
+        let deletion = self.deletion;
+        let reports_rejections = self.options.reports_rejections;
+        let notebook = self.get_notebook(id);
+        while let Some(bytes) =
+            context.get_value(&build_key(JOURNAL_TABLE, id, notebook.journal_length))
+        {
+            let entry = decode_value(bytes);
+            notebook.journal_length += 1;
+            let decided_operations = notebook.replica.apply_entry(&entry, deletion);
+            // The process that has stored the page may have stopped before its acknowledgements.
+            if let JournalEntry::Page(page) = &entry {
+                list_edits(&decided_operations)
+                    .filter(|edit| !reports_rejections || !page.refused_edits.contains(edit))
+                    .for_each(|edit| context.acknowledge_edit(edit, AcknowledgementLevel::Backend));
+            }
+        }
+    }
+
     fn start_sync(&mut self, context: &mut Context<'_>) {
         context.start_sync(SyncScope::All);
         self.syncing_edits
@@ -137,6 +158,7 @@ impl LogClient {
         if !self.link.is_connected() {
             return;
         }
+        self.load_new_entries(context, id);
         let confirms_cursor = self.options.retention == Retention::UnconfirmedSuffix;
         let notebook = self.get_notebook(id);
         let cursor = notebook.replica.confirmed.length;
@@ -177,6 +199,7 @@ impl LogClient {
             is_broadcast,
             page,
         } = response;
+        self.load_new_entries(context, id);
         let notebook = self.get_notebook(id);
         notebook.is_request_pending &= is_broadcast;
         let cursor = notebook.replica.confirmed.length;
@@ -236,6 +259,28 @@ fn list_edits<'a>(
 }
 
 impl Node for LogClient {
+    fn handle_device_event(
+        &mut self,
+        context: &mut Context<'_>,
+        event: DeviceEvent<'_>,
+    ) -> EngineResult<()> {
+        match event {
+            DeviceEvent::SyncFailed { error, .. } => return Err(error.into()),
+            DeviceEvent::Notification { payload } => {
+                let id = NotebookId(u32::from_le_bytes(payload.try_into()?));
+                self.load_new_entries(context, id);
+                // The author of an edit may close before it has sent it.
+                let notebook = self.get_notebook(id);
+                notebook
+                    .unsent_edits
+                    .extend(list_edits(&notebook.replica.outbox));
+                self.push_unsent_edits(context, id);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.link.observe_event(context, &event);
         match event {
@@ -274,9 +319,10 @@ impl Node for LogClient {
 impl RecordClient for LogClient {
     fn list_visible_items(
         &mut self,
-        _context: &mut Context<'_>,
+        context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> Vec<ItemId> {
+        self.load_new_entries(context, notebook);
         let deletion = self.deletion;
         self.get_view(notebook)
             .records
@@ -288,10 +334,11 @@ impl RecordClient for LogClient {
 
     fn get_visible_record(
         &mut self,
-        _context: &mut Context<'_>,
+        context: &mut Context<'_>,
         notebook: NotebookId,
         item: ItemId,
     ) -> Option<Rc<Record>> {
+        self.load_new_entries(context, notebook);
         let deletion = self.deletion;
         self.get_view(notebook)
             .records

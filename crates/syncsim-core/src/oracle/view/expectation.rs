@@ -88,16 +88,20 @@ impl ReadContext<'_> {
     }
 
     /// Returns true if the earlier process `start_count` had to write its state of `time`, and no
-    /// write has been lost since.
+    /// write has been lost since. One that ran beside the reader does not count.
     pub(super) fn is_state_persisted(&self, start_count: u32, time: VirtualTime) -> bool {
         let activity = self.evidence.activity;
         let processes = activity.list_starts(self.reader.client);
+        let started_at = processes[self.reader.start_count as usize - 1].started_at;
         let processes = &processes[start_count as usize - 1..self.reader.start_count as usize - 1];
         let delay = self.evidence.contract.persistence_delay;
         !self.is_memory_only()
             && processes.iter().all(|process| !process.has_lost_writes)
             && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
-                |stopped_at| activity.has_run_for(self.reader.client, time, stopped_at, delay),
+                |stopped_at| {
+                    stopped_at <= started_at
+                        && activity.has_run_for(self.reader.client, time, stopped_at, delay)
+                },
             )
     }
 
