@@ -16,3 +16,4 @@ run_mypy tests/audit
 run_mypy tests/conformance/python tests/conformance/misbehaving
 run_mypy tests/conformance/access
 run_mypy tests/conformance/streams
+run_mypy tests/conformance/storage-faults

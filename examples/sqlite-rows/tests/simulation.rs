@@ -225,3 +225,15 @@ fn generated_plans_pass() {
         assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
     }
 }
+
+#[test]
+fn rare_plans_with_two_processes_pass() {
+    for text in [
+        include_str!("plans/failed_sync_of_the_journal_mode.json"),
+        include_str!("plans/rejection_by_another_tab.json"),
+    ] {
+        let plan = serde_json::from_str(text).unwrap();
+        let result = execute_exclusively(&create_engine(&[]), &plan);
+        assert_eq!(result.outcome, Outcome::Pass, "{text}");
+    }
+}

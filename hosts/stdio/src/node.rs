@@ -178,7 +178,11 @@ impl ChildNode {
             Effect::SyncBlocking { scope } => context.sync_blocking(resolve_scope(context, scope)),
             Effect::NotifyProcesses { payload } => context.notify_device_processes(&payload.0),
             Effect::WatchLocks {} => context.watch_locks(),
-            Effect::ExitProcess {} => context.exit_process(),
+            Effect::ExitProcess {} => {
+                // The response of a process that has exited needs no result.
+                self.is_request_deferred = true;
+                context.exit_process();
+            }
             Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
             Effect::RejectEdit { edit } => context.reject_edit(edit),
             Effect::ReportLoading { is_loading } => context.report_loading(is_loading),

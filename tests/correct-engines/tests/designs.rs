@@ -44,6 +44,14 @@ fn pessimistic_engine_may_lose_every_unacknowledged_edit() {
 }
 
 #[test]
+fn designs_pass_with_several_processes_on_a_failing_disk() {
+    for design in ["rebase", "server_wins", "validating", "live_query"] {
+        TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", design)])
+            .assert_seeds_pass("tests/shared_device.toml", 0..100);
+    }
+}
+
+#[test]
 fn each_item_may_have_its_own_polling_timer() {
     TestRunner::start(NOTEBOOK_RUNNER_PATH, &[("design", "item_polling")])
         .assert_seeds_pass("tests/many_items.toml", 0..2);

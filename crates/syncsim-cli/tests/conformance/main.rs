@@ -16,6 +16,7 @@ mod missing_landlock;
 mod mixed_hosts;
 mod project;
 mod stdio_calls;
+mod storage_faults;
 mod typescript;
 mod typescript_platform;
 mod typescript_probes;
