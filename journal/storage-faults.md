@@ -40,6 +40,10 @@ for its length, through the log of stalls that suspensions already use.
   evicted processes. 77 of 5,000 `quick` seeds failed on the correct engine.
 - **Missed at first:** a read that waits was accepted once two attempts agreed. Another tab can write during the third, and the edit's
   offsets were then stale. Writes of other processes now force up to 32 attempts.
+- **Missed at first:** the `view` oracle took every earlier start of a device for one that had ended, so a tab had to hide an edit that
+  another tab would reject only later. The SQLite example showed it in 1 of 300 seeds. Likewise, the rule that an update may be applied on top
+  of one that its read lacked held only within a process; `live_query_server_wins` failed 4 of 600 seeds. So the log-based designs now
+  run in tabs too.
 
 ## Closed tabs
 
@@ -62,6 +66,19 @@ seed took seconds to reach the limit on causal depth. Now the echo confirms both
 Its locks and WAL index were local to one process, so two tabs would have corrupted a database. They are now shared by the device. A
 crash undoes the rest of its handler's writes, but not what SQLite has put into the index, so the destructor of a crashed process clears the
 index's header and the others rebuild it. For that, a stopped process is dropped before any other of its device runs.
+
+The fault also found a defect of the example: `pragma_update` stops at the first row of `PRAGMA journal_mode`, so a failed commit went
+unnoticed, and a second process found the database in another mode.
+
+## Results
+
+500 `release` seeds from 700,000. Every shrunk plan passes on the correct engine.
+
+| Bug | Failing seeds | Shrunk steps: median, maximum |
+| --- | --- | --- |
+| `read_error_overwrites` | 50 | 4, 6 |
+| `write_error_acknowledged` | 165 | 2, 10 |
+| `tabs_share_sequence` | 205 | 3, 8 |
 
 ## Directory syncs
 

@@ -171,6 +171,9 @@ export default defineEngine({
       "write_edge_case",
       "write_nul",
     ],
+    // An error of the storage is not caught, so it ends the process, which then recovers.
+    survivedFaults: [...ALL_FAULTS, "storage_error"],
+    exitsOnStorageError: true,
   },
   // Try `--engine-option bug=ack_before_sync` to see a failure.
   options: { bug: "" },

@@ -278,7 +278,7 @@ impl<'a> WriteOrder<'a, Option<u128>> {
         }
     }
 
-    /// Returns the updates whose read lacked their process's previous update, before that was due.
+    /// Returns the updates whose read lacked their client's previous update, before that was due.
     /// The engine may have applied one on top of the other, which gives an unrecorded version.
     fn list_undetermined_updates(&self, report: &Report<'_>) -> Vec<usize> {
         let writes = &self.register.writes;
@@ -295,9 +295,12 @@ impl<'a> WriteOrder<'a, Option<u128>> {
                 last_updates
                     .get(&author)
                     .is_some_and(|&(previous, was_undetermined)| {
+                        let is_of_other_process =
+                            report.find_process(previous.edit) != report.find_process(write.edit);
+                        let is_pending = report.has_same_process(previous.edit, write.edit)
+                            && !report.is_due_before(previous.edit, write.edit);
                         (was_undetermined || seen_version != previous.value)
-                            && report.has_same_process(previous.edit, write.edit)
-                            && !report.is_due_before(previous.edit, write.edit)
+                            && (is_of_other_process || is_pending)
                     });
             indexes.extend(is_undetermined.then_some(index));
             last_updates.insert(author, (write, is_undetermined));
