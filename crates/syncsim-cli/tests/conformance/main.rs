@@ -20,6 +20,7 @@ mod storage_faults;
 mod typescript;
 mod typescript_platform;
 mod typescript_probes;
+mod typescript_server;
 #[path = "../end_to_end/workspace.rs"]
 #[expect(dead_code, reason = "the end-to-end tests use the rest")]
 mod workspace;

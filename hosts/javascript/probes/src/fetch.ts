@@ -64,6 +64,23 @@ export const FETCH_PROBES: Probes = {
     await reader?.cancel();
     return text;
   },
+  async compression_streams() {
+    const compressed = new Blob(["a".repeat(5000)])
+      .stream()
+      .pipeThrough(new CompressionStream("gzip"));
+    const decompress = (stream: ReadableStream) =>
+      new Response(stream.pipeThrough(new DecompressionStream("gzip"))).text();
+    const [invalid] = await Promise.allSettled([decompress(new Blob(["no gzip"]).stream())]);
+    return [(await decompress(compressed)).length, invalid.status];
+  },
+  streamed_wasm: (host) =>
+    Promise.all(
+      ["data:application/wasm;base64,AGFzbQEAAAA=", `http://${host}/json`].map((url) =>
+        captureOutcome(async () =>
+          Object.keys(await WebAssembly.instantiateStreaming(fetch(url))).sort(),
+        ),
+      ),
+    ),
   async data_url() {
     const responses = await Promise.all([
       fetch("data:,a%20b"),

@@ -34,3 +34,5 @@ export const loadEventSource = prepareFetchClasses(
 export const loadXmlHttpRequest = prepareFetchClasses(
   () => require("./network/xml-http-request.js") as typeof import("./network/xml-http-request.js"),
 );
+export const loadCompressionStreams = () =>
+  require("./web/compression-streams.js") as typeof import("./web/compression-streams.js");

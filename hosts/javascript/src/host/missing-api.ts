@@ -21,7 +21,6 @@ const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
     "use `queueMicrotask`, `setImmediate` or `setTimeout`",
   ],
   [/^RTC[A-Z]\w+$/, "use `node.connect`"],
-  [/^(Compression|Decompression)Stream$/, "use node:zlib"],
   [/^FileReader$/, "use the methods of `Blob`"],
   [
     /^(document|location|history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,

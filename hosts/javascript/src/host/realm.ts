@@ -11,7 +11,7 @@ import { type RealmServices, registerRealm } from "./active-realm.js";
 import { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
-import { loadFetch, loadWebSocket } from "./lazy-modules.js";
+import { loadCompressionStreams, loadFetch, loadWebSocket } from "./lazy-modules.js";
 import { CloseEvent, MessageEvent } from "./network/events.js";
 import { Network, type ProcessIdentity } from "./network/network.js";
 import { createRequire, loadModule } from "./node/modules.js";
@@ -125,6 +125,9 @@ export class Realm implements RealmServices {
       MessageEvent,
     });
     defineLazily(global, "WebSocket", () => loadWebSocket().createWebSocketClass(this));
+    for (const name of ["CompressionStream", "DecompressionStream"] as const) {
+      defineLazily(global, name, () => loadCompressionStreams()[name]);
+    }
     defineLazily(global, "fetch", () => loadFetch().createFetch(this));
   }
 }

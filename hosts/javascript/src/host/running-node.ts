@@ -41,8 +41,7 @@ export class RunningNode {
   constructor(request: Frame & StartRequest, { options, contract }: Configuration) {
     const { node, process: name = "", services } = request;
     const bundle = (node === "backend" && findBundle(BACKEND_BUNDLE)) || getEngineBundle();
-    this.#runtime = new Runtime(node === "backend" ? "node" : bundle.platform);
-    this.#runtime.exitsOnStorageError = contract.exitsOnStorageError ?? false;
+    this.#runtime = new Runtime(node === "backend" ? "node" : bundle.platform, contract);
     this.#runtime.setFrame(request);
     this.#versionAge = request.version_age;
     this.#realm = new Realm(this.#runtime, bundle, { node, name, services });

@@ -4,6 +4,7 @@ import { EventEmitter } from "node:events";
 import { constants } from "node:os";
 import { format } from "node:util";
 
+import type { Contract } from "../contract.js";
 import type { Platform } from "./bundle.js";
 import { replaceLoneSurrogates } from "./bytes.js";
 import { readMessage, writeResponse } from "./channel.js";
@@ -82,8 +83,6 @@ export class Runtime {
     notification: [payload: Buffer];
     storage_evicted: [];
   }>();
-  /** The contract's key of that name. */
-  exitsOnStorageError = false;
   /** Whether this start has met a storage error or an eviction. */
   hasMetStorageFault = false;
 
@@ -97,7 +96,10 @@ export class Runtime {
   #waitError: UnsupportedError | undefined;
 
   /** `platform` decides what an unhandled rejection does. */
-  constructor(readonly platform: Platform) {}
+  constructor(
+    readonly platform: Platform,
+    readonly contract: Contract = {},
+  ) {}
 
   setFrame(frame: Frame): void {
     this.monotonicMicros = frame.monotonic_micros;
@@ -188,7 +190,7 @@ export class Runtime {
    */
   fail(error: unknown): void {
     if (this.#hasExited) return;
-    if (this.exitsOnStorageError && this.hasMetStorageFault && !isUnsupported(error)) {
+    if (this.contract.exitsOnStorageError && this.hasMetStorageFault && !isUnsupported(error)) {
       this.writeLog("The process exits with", error);
       this.emitEffect({ type: "exit_process" });
       this.#hasExited = true;

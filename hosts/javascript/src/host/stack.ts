@@ -99,7 +99,9 @@ export function describeFrame(frame: SourceFrame): string {
 /** Replaces each stack frame in `message` by its source line, and removes those of the SDK. */
 export function mapLoggedFrames(message: string): string {
   return message.replace(LOGGED_FRAME_PATTERN, (text, indentation: string) => {
-    const frame = mapFrame(text);
-    return frame ? `\n${indentation}${describeFrame(frame)}` : "";
+    const [, functionName = "<anonymous>", fileName, line] = FRAME_PATTERN.exec(text) ?? [];
+    const location = findBundle(fileName)?.findLineStart(Number(line));
+    const isEngineCode = location && !location.startsWith("syncsim:");
+    return isEngineCode ? `\n${indentation}at ${functionName} (${location})` : "";
   });
 }

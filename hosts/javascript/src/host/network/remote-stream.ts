@@ -15,6 +15,7 @@ export class RemoteStream implements ByteStream {
   readonly #id: number;
   readonly #runInContext = captureAsyncContext();
   #lastWrite: { effect: Effect; chunks: Buffer[] } | undefined;
+  #shutdown: Effect | undefined;
   #uncheckedByteCount = 0;
   #isPaused = false;
 
@@ -76,7 +77,8 @@ export class RemoteStream implements ByteStream {
   }
 
   shutDown(): void {
-    this.#runtime.emitEffect({ type: "shut_down_stream", stream: this.#id });
+    this.#shutdown = { type: "shut_down_stream", stream: this.#id };
+    this.#runtime.emitEffect(this.#shutdown);
   }
 
   close(): void {
@@ -113,6 +115,9 @@ export class RemoteStream implements ByteStream {
 
   #release(type: "close_stream" | "reset_stream"): void {
     this.listener = undefined;
-    if (this.#table.delete(this.#id)) this.#runtime.emitEffect({ type, stream: this.#id });
+    if (!this.#table.delete(this.#id)) return;
+    // A close ends the data too, so the shutdown just before it would only be one more segment.
+    if (this.#shutdown && this.#runtime.isLastEffect(this.#shutdown)) this.#shutdown.type = type;
+    else this.#runtime.emitEffect({ type, stream: this.#id });
   }
 }

@@ -9,7 +9,13 @@ import { fileURLToPath } from "node:url";
 
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
-import { loadFileSystem, loadHttp, loadNet, loadZlib } from "../lazy-modules.js";
+import {
+  loadCompressionStreams,
+  loadFileSystem,
+  loadHttp,
+  loadNet,
+  loadZlib,
+} from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
 import { loadSharedGlobal } from "../web/shared.js";
 import { createCryptoExports } from "./crypto.js";
@@ -33,7 +39,7 @@ const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
   module: /^isBuiltin$/,
   net: /^(isIP|BlockList$|SocketAddress$)/,
   readline: /^(createInterface|Interface)$/,
-  "stream/web": /^(?!(Dec|C)ompressionStream$)/,
+  "stream/web": /^/,
   util: /^(?!getCallSites?$|setTraceSigInt$)/,
   v8: /^(serialize|deserialize)$/,
   zlib: /^crc32$/,
@@ -44,7 +50,6 @@ const ADVICE: [modules: RegExp, advice: string][] = [
   [/^(net|tls|dgram|dns|http)/, "use TCP, HTTP/1.1 or WebSocket"],
   [/^(child_process|cluster|worker_threads)/, "run the server in the process host"],
   [/^crypto/, "use a deterministic function or `crypto.subtle`"],
-  [/^stream/, "use the streams of node:zlib"],
   [/^async_hooks/, "use `AsyncLocalStorage`"],
 ];
 
@@ -75,6 +80,7 @@ const SIMULATED_EXPORTS: Partial<Record<string, (realm: RealmServices) => object
   net: () => loadNet().NET_EXPORTS,
   os: () => OS_FUNCTIONS,
   perf_hooks: (realm) => ({ performance: realm.global.performance }),
+  "stream/web": loadCompressionStreams,
   timers: ({ timers }) => ({ ...timers.functions, promises: timers.promises }),
   tls: () => loadNet().TLS_EXPORTS,
   tty: () => ({ isatty: () => false }),

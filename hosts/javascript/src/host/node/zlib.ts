@@ -78,6 +78,10 @@ function createBufferingCodec(format: string, options: Options): Codec {
   };
 }
 
+export function createCodec(format: string, options: Options): Codec {
+  return createPakoCodec(format, options) ?? createBufferingCodec(format, options);
+}
+
 function getNodeFunction(format: string): SyncFunction {
   return Reflect.get(zlib, `${getFunctionName(format)}Sync`) as SyncFunction;
 }
@@ -94,7 +98,7 @@ class ZlibStream extends Transform {
     super();
     this.#format = format;
     this.#options = options;
-    this.#codec = this.#createCodec();
+    this.#codec = createCodec(this.#format, this.#options);
   }
 
   flush(...parameters: unknown[]): void {
@@ -111,7 +115,7 @@ class ZlibStream extends Transform {
   }
 
   reset(): void {
-    this.#codec = this.#createCodec();
+    this.#codec = createCodec(this.#format, this.#options);
   }
 
   params(): never {
@@ -134,13 +138,6 @@ class ZlibStream extends Transform {
 
   override _flush(callback: TransformCallback): void {
     this.#queueChunk(Buffer.alloc(0), this.#options.finishFlush ?? Z_FINISH, callback);
-  }
-
-  #createCodec(): Codec {
-    return (
-      createPakoCodec(this.#format, this.#options) ??
-      createBufferingCodec(this.#format, this.#options)
-    );
   }
 
   #queueChunk(input: Buffer, flushMode: number, callback: TransformCallback): void {

@@ -85,6 +85,16 @@ export function adoptResults(owner: object, method: string): void {
   });
 }
 
+type ResponseSource = Response | Promise<Response>;
+
+async function readWasm(source: ResponseSource): Promise<ArrayBuffer> {
+  const response = await source;
+  if (response.ok && response.headers.get("content-type") === "application/wasm") {
+    return response.arrayBuffer();
+  }
+  throw new TypeError(`the response of ${response.url} has no module of the type application/wasm`);
+}
+
 /** The asynchronous functions compile on a thread pool, so they are replaced by synchronous ones. */
 function createWebAssembly(): object {
   const compile = (source: unknown): object => new WebAssembly.Module(toBuffer(source));
@@ -99,8 +109,11 @@ function createWebAssembly(): object {
       value: (source: unknown, imports?: object) =>
         Promise.resolve().then(() => instantiate(source, imports)),
     },
-    compileStreaming: { value: undefined },
-    instantiateStreaming: { value: undefined },
+    compileStreaming: { value: async (source: ResponseSource) => compile(await readWasm(source)) },
+    instantiateStreaming: {
+      value: async (source: ResponseSource, imports?: object) =>
+        instantiate(await readWasm(source), imports),
+    },
   }) as object;
 }
 

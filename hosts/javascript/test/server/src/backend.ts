@@ -1,0 +1,63 @@
+/** The service `api` forwards requests to `store`, which appends each new card to a file. */
+
+import { once } from "node:events";
+import { promises as fs, readFileSync } from "node:fs";
+import { createServer, type IncomingMessage, request, type ServerResponse } from "node:http";
+import { join } from "node:path";
+import { pipeline } from "node:stream";
+import { json } from "node:stream/consumers";
+
+import type { BackendNode } from "syncsim";
+import { WebSocketServer } from "ws";
+
+const STORE_PORT = 5000;
+
+function forwardRequest(incoming: IncomingMessage, outgoing: ServerResponse): void {
+  const options = { method: incoming.method, agent: false };
+  const upstream = request(`http://store:${STORE_PORT}${incoming.url ?? ""}`, options);
+  upstream.on("response", (response) => pipeline(response, outgoing, () => undefined));
+  upstream.on("error", () => outgoing.destroy());
+  pipeline(incoming, upstream, () => undefined);
+}
+
+function startApi(): void {
+  const server = createServer(forwardRequest).listen(8080);
+  new WebSocketServer({ server }).on("connection", (socket) => {
+    socket.on("error", console.error).on("message", (data: Buffer) => socket.send(data));
+  });
+}
+
+async function startStore(defect: string): Promise<void> {
+  const settings = readFileSync(new URL("settings.json", import.meta.url), "utf8");
+  const log = await fs.open(
+    join(__dirname, (JSON.parse(settings) as { logPath: string }).logPath),
+    "a+",
+  );
+  // A torn write leaves an invalid line, and each write starts a new one.
+  const cards = new Set((await log.readFile("utf8")).match(/^\d+\/card \d+;$/gm));
+  await log.sync();
+
+  async function answerRequest(incoming: IncomingMessage, outgoing: ServerResponse): Promise<void> {
+    const received = (await json(incoming).catch(() => [])) as string[];
+    const newCards = received.filter((card) => !cards.has(card));
+    if (newCards.length > 0) {
+      await log.appendFile(`\n${newCards.join("\n")}\n`);
+      if (defect !== "no_fsync") await log.sync();
+      for (const card of newCards) cards.add(card);
+    }
+    outgoing.end(JSON.stringify([...cards]));
+  }
+  await once(
+    createServer((...exchange) => void answerRequest(...exchange)).listen(STORE_PORT),
+    "listening",
+  );
+}
+
+export async function startBackend(node: BackendNode<"defect">): Promise<void> {
+  node.assertAlways(
+    "the backend is Node",
+    typeof window === "undefined" && "node" in process.versions,
+  );
+  if (node.processName === "api") startApi();
+  else await startStore(node.options.defect);
+}
