@@ -9,6 +9,7 @@ pub mod explanation;
 pub mod group;
 pub mod html;
 pub mod junit;
+pub mod stream_text;
 pub mod summary;
 pub mod text;
 pub mod trace_json;

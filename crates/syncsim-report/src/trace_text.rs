@@ -22,6 +22,8 @@ pub struct TraceLine<'a> {
     /// The plan's steps, which describe a `Step` record.
     pub steps: &'a NumberedSteps,
     pub max_payload_bytes: usize,
+    /// What to show in place of a message's payload, from `StreamDecoder`.
+    pub decoded_payload: Option<&'a [u8]>,
 }
 
 /// Displays an event without its time and node.
@@ -29,6 +31,7 @@ pub struct EventText<'a>(pub &'a TraceEvent<'a>);
 
 struct PayloadPreview<'a> {
     payload: &'a [u8],
+    decoded_payload: Option<&'a [u8]>,
     max_size_bytes: usize,
 }
 
@@ -58,21 +61,31 @@ impl Display for TraceLine<'_> {
                 escape_control_characters(&self.steps.describe_step(step))
             );
         }
-        EventText(&record.event).write_event(formatter, self.max_payload_bytes)
+        EventText(&record.event).write_event(
+            formatter,
+            self.max_payload_bytes,
+            self.decoded_payload,
+        )
     }
 }
 
 impl Display for EventText<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        self.write_event(formatter, DEFAULT_MAX_PAYLOAD_BYTES)
+        self.write_event(formatter, DEFAULT_MAX_PAYLOAD_BYTES, None)
     }
 }
 
 impl EventText<'_> {
-    fn write_event(&self, formatter: &mut Formatter<'_>, max_payload_bytes: usize) -> fmt::Result {
+    fn write_event(
+        &self,
+        formatter: &mut Formatter<'_>,
+        max_payload_bytes: usize,
+        decoded_payload: Option<&[u8]>,
+    ) -> fmt::Result {
         let escape = escape_control_characters;
         let preview = |payload| PayloadPreview {
             payload,
+            decoded_payload,
             max_size_bytes: max_payload_bytes,
         };
         match self.0 {
@@ -234,6 +247,7 @@ impl Display for PayloadPreview<'_> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let Self {
             payload,
+            decoded_payload,
             max_size_bytes,
         } = *self;
         write!(
@@ -241,6 +255,7 @@ impl Display for PayloadPreview<'_> {
             "{}: ",
             format_quantity(payload.len() as u64, "byte")
         )?;
+        let payload = decoded_payload.unwrap_or(payload);
         match decode_text_payload(payload, max_size_bytes) {
             Some(text) => formatter.write_str(&escape_control_characters(text))?,
             None => payload[..payload.len().min(max_size_bytes)]
@@ -353,6 +368,7 @@ mod tests {
         let plan = generate_plan(&Scenario::default(), &Contract::default(), Seed(0)).unwrap();
         let message = "Outbox {\r\n  length: 2\x1b\n}\n".into();
         let line = TraceLine {
+            decoded_payload: None,
             record: &TraceRecord {
                 process: None,
                 event_index: 7,

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use syncsim_core::result::Outcome;
 use syncsim_report::explanation::NumberedSteps;
+use syncsim_report::stream_text::StreamDecoder;
 use syncsim_report::summary::describe_reduced_checks;
 use syncsim_report::trace_json::write_trace_json;
 use syncsim_report::trace_text::{TraceLine, describe_result};
@@ -28,9 +29,11 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
         };
     let mut filter = TraceFilter::new(&arguments.filters);
     let mut writer = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
+    let mut decoder = StreamDecoder::default();
     let mut write_result = Ok(());
     let attempt = subject.engine.use_executor_with_output(true, |executor| {
         executor.trace(subject.get_plan_source(), subject.limits, &mut |record| {
+            let decoded_payload = decoder.decode_record(&record);
             if filter.select_record(&record) {
                 write_result = match arguments.json {
                     true => write_trace_json(&record, &mut writer),
@@ -41,6 +44,7 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
                             record: &record,
                             steps: &steps,
                             max_payload_bytes: arguments.max_payload_bytes,
+                            decoded_payload: decoded_payload.as_deref(),
                         }
                     ),
                 };

@@ -14,6 +14,7 @@ use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
 use crate::explanation::NumberedSteps;
+use crate::stream_text::StreamDecoder;
 use crate::text::get_level_name;
 use crate::text::{format_quantity, truncate_text};
 use crate::trace_text::{EventText, decode_text_payload, describe_close_reason, describe_drop};
@@ -97,6 +98,7 @@ pub struct Timeline {
     connection_chains: BTreeMap<ConnectionId, usize>,
     /// The names of the running processes of each node that has several.
     running_processes: BTreeMap<NodeId, BTreeSet<String>>,
+    stream_decoder: StreamDecoder,
 }
 
 impl Timeline {
@@ -122,6 +124,7 @@ impl Timeline {
             message_chains: BTreeMap::new(),
             connection_chains: BTreeMap::new(),
             running_processes: BTreeMap::new(),
+            stream_decoder: StreamDecoder::default(),
         }
     }
 
@@ -148,7 +151,8 @@ impl Timeline {
         let outage_changes = self.list_lane_changes(node, record).iter();
         let outage_changes = outage_changes
             .map(|&(outage, is_active)| EntryKind::OutageChange { outage, is_active });
-        let kind = self.convert_event(node, record);
+        let decoded_payload = self.stream_decoder.decode_record(record);
+        let kind = self.convert_event(node, record, decoded_payload.as_deref());
         if let Some(EntryKind::Note { text, tooltip, .. }) = &kind {
             self.text_bytes += text.len() + tooltip.len();
         }
@@ -254,7 +258,12 @@ impl Timeline {
         self.chains.len() - 1
     }
 
-    fn convert_event(&self, node: NodeId, record: &TraceRecord<'_>) -> Option<EntryKind> {
+    fn convert_event(
+        &self,
+        node: NodeId,
+        record: &TraceRecord<'_>,
+        decoded_payload: Option<&[u8]>,
+    ) -> Option<EntryKind> {
         let note = |class, text: String| {
             let text = match &record.process {
                 Some(name) => format!("[{name}] {text}"),
@@ -360,7 +369,7 @@ impl Timeline {
             } if self.lanes.contains(from) => Some(EntryKind::Delivery {
                 message: *message,
                 from: *from,
-                label: describe_payload(payload),
+                label: describe_payload(decoded_payload.unwrap_or(payload)),
             }),
             TraceEvent::MessageDropped { message, to, cause } if self.lanes.contains(to) => {
                 Some(EntryKind::Drop {

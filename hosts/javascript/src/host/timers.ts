@@ -10,7 +10,7 @@ import { createTimerPromises } from "./timer-promises.js";
 type Callback = (...parameters: unknown[]) => void;
 
 /** As in Node, a delay outside 1 ms to this value becomes 1 ms. */
-const MAX_DELAY_MILLIS = 2 ** 31 - 1;
+export const MAX_DELAY_MILLIS = 2 ** 31 - 1;
 /** After this many tasks in one handler, `setImmediate` takes 1 ms, so polling loops advance time. */
 const MAX_TASK_COUNT = 1000;
 

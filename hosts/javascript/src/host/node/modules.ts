@@ -40,9 +40,17 @@ const PURE_FUNCTIONS: Partial<Record<string, RegExp>> = {
   net: /^(isIP|BlockList$|SocketAddress$)/,
   readline: /^(createInterface|Interface)$/,
   "stream/web": /^/,
-  util: /^(?!getCallSites?$|setTraceSigInt$)/,
-  v8: /^(serialize|deserialize)$/,
+  util: /^/,
   zlib: /^crc32$/,
+};
+/**
+ * Node 20.18 lacks these, so libraries test for them. Those of `http` would also load all of Node's
+ * `fetch`.
+ */
+const OMITTED_EXPORTS: Partial<Record<string, RegExp>> = {
+  fs: /^(glob|mkdtempDisposable)/,
+  http: /^(WebSocket|\w+Event)$/,
+  util: /^(getCallSites?|setTraceSigInt)$/,
 };
 const ADVICE: [modules: RegExp, advice: string][] = [
   [/^fs/, "use files and directories without links, times or watchers"],
@@ -94,9 +102,7 @@ function mergeExports(runtime: Runtime, name: string, exports: object, simulated
   const advice = ADVICE.find(([modules]) => modules.test(name))?.[1] ?? "replace it in the adapter";
   const merged: Record<string, unknown> = { ...simulated };
   for (const key of Object.keys(exports)) {
-    // These getters of node:http load all of Node's `fetch`.
-    const isLazyClass = name === "http" && /^(WebSocket|\w+Event)$/.test(key);
-    if (isLazyClass || (key in merged && key !== "promises")) continue;
+    if (OMITTED_EXPORTS[name]?.test(key) || (key in merged && key !== "promises")) continue;
     const value: unknown = Reflect.get(exports, key);
     if (key === "promises") {
       merged[key] = mergeExports(runtime, name, value as object, merged[key] as object);

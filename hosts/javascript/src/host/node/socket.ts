@@ -4,7 +4,7 @@ import { addAbortSignal, Duplex } from "node:stream";
 
 import { getActiveRealm } from "../active-realm.js";
 import type { ByteStream } from "../network/byte-stream.js";
-import type { Timeout } from "../timers.js";
+import { MAX_DELAY_MILLIS, type Timeout } from "../timers.js";
 import { createNodeError, createSystemError } from "./system-error.js";
 
 type Callback = (error?: Error | null) => void;
@@ -53,6 +53,7 @@ export class Socket extends Duplex {
   #stream: ByteStream | undefined;
   #onDrain: Callback | undefined;
   #idleTimer: Timeout | undefined;
+  #lastActivityMicros = 0;
   #keepaliveMillis: number | undefined;
 
   constructor(options: SocketOptions = {}) {
@@ -124,13 +125,13 @@ export class Socket extends Duplex {
     stream.listener = {
       onConnect: () => {
         this.connecting = false;
-        this.#idleTimer?.refresh();
+        this.#recordActivity();
         this.emit("connect");
         this.emit("ready");
       },
       onData: (chunk) => {
         this.bytesRead += chunk.length;
-        this.#idleTimer?.refresh();
+        this.#recordActivity();
         if (!this.push(chunk)) stream.setPaused(true);
       },
       onEnd: () => {
@@ -146,11 +147,8 @@ export class Socket extends Duplex {
     if (this.destroyed) return this;
     this.timeout = millis;
     this.#idleTimer?.close();
-    const emitTimeout = (): void => void this.emit("timeout");
-    this.#idleTimer =
-      millis > 0
-        ? this.#realm.timers.startNamedTimer("socket timeout", emitTimeout, millis)
-        : undefined;
+    this.#idleTimer = undefined;
+    this.#recordActivity();
     if (onTimeout && millis > 0) this.once("timeout", onTimeout);
     else if (onTimeout) this.off("timeout", onTimeout);
     return this;
@@ -225,10 +223,33 @@ export class Socket extends Duplex {
     this.#realm.runtime.tasks.queueTask(() => void this.emit("close", error !== null));
   }
 
+  /**
+   * A running timer is not moved, and checks the time when it fires. That saves an effect for each
+   * chunk, and the versions of Node reset a keep-alive timeout at different chunks of a request.
+   */
+  #recordActivity(): void {
+    this.#lastActivityMicros = this.#realm.runtime.monotonicMicros;
+    if (this.timeout && !this.#idleTimer && !this.destroyed) this.#checkIdleTime();
+  }
+
+  #checkIdleTime(): void {
+    const { runtime, timers } = this.#realm;
+    const idleMillis = (runtime.monotonicMicros - this.#lastActivityMicros) / 1000;
+    const remainingMillis = Math.ceil((this.timeout ?? 0) - idleMillis);
+    this.#idleTimer = undefined;
+    if (remainingMillis <= 0) return void this.emit("timeout");
+    const delayMillis = Math.min(remainingMillis, MAX_DELAY_MILLIS);
+    this.#idleTimer = timers.startNamedTimer(
+      "socket timeout",
+      () => this.#checkIdleTime(),
+      delayMillis,
+    );
+  }
+
   #completeWrite(error?: Error): void {
     const callback = this.#onDrain;
     this.#onDrain = undefined;
-    this.#idleTimer?.refresh();
+    this.#recordActivity();
     callback?.(error);
   }
 
