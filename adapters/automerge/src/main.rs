@@ -8,7 +8,8 @@ mod notes;
 
 use std::collections::BTreeMap;
 
-use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
+use syncsim::model::parse_schema;
+use syncsim::model::schema::{Edit, Item, Schema, SchemaEditKind, SchemaModel, SchemaOperation};
 use syncsim::{
     AcknowledgementLevel, BackendConfig, Client, ClientConfig, Context, Contract, EditId, Engine,
     EngineError, EngineOptions, EngineResult, Event, ItemId, Node, NotebookId, SyncScope,
@@ -20,7 +21,7 @@ use crate::document::{Document, split_payload};
 
 syncsim::define_main!(AutomergeEngine);
 
-struct AutomergeEngine;
+struct AutomergeEngine(Schema);
 
 /// A client, or the backend if it has no `uplink`.
 struct Peer {
@@ -31,22 +32,30 @@ struct Peer {
 }
 
 impl Engine for AutomergeEngine {
-    type Model = NotebookModel;
+    type Model = SchemaModel;
     type Client = Peer;
     type Backend = Peer;
 
     fn configure(options: &EngineOptions) -> EngineResult<Self> {
         match options.keys().next() {
-            None => Ok(Self),
+            None => Ok(Self(parse_schema(
+                "schema.toml",
+                include_str!("../schema.toml"),
+            )?)),
             Some(key) => Err(EngineError::new(format!("unknown engine option {key:?}"))),
         }
     }
 
     fn get_contract(&self) -> Contract {
-        Contract {
-            transport_mode: TransportMode::Ordered,
-            ..Contract::default()
-        }
+        let mut contract = Contract::from_schema(self.0.clone());
+        contract.transport_mode = TransportMode::Ordered;
+        contract.forbids_interleaving = true;
+        // Automerge cannot move an element.
+        contract.edit_kinds.retain(|kind| {
+            SchemaEditKind::from_edit_kind(kind)
+                .is_none_or(|kind| kind.operation != SchemaOperation::MoveElement)
+        });
+        contract
     }
 
     fn start_client(&self, context: &mut Context<'_>, config: &ClientConfig) -> EngineResult<Peer> {
@@ -132,13 +141,13 @@ impl Node for Peer {
     }
 }
 
-impl Client<NotebookModel> for Peer {
+impl Client<SchemaModel> for Peer {
     fn apply_edit(
         &mut self,
         context: &mut Context<'_>,
         notebook: NotebookId,
         id: EditId,
-        edit: &NoteEdit,
+        edit: &Edit,
     ) -> EngineResult<()> {
         self.pending_edits.entry(notebook).or_default().push(id);
         let document = self.get_document(notebook)?;
@@ -163,7 +172,7 @@ impl Client<NotebookModel> for Peer {
         _: &mut Context<'_>,
         notebook: NotebookId,
         item: ItemId,
-    ) -> EngineResult<Option<Note>> {
+    ) -> EngineResult<Option<Item>> {
         notes::read_note(&self.get_document(notebook)?.content, item)
     }
 }

@@ -144,4 +144,11 @@ impl Replica for LoroReplica {
     fn save_snapshot(&mut self) -> EngineResult<Vec<u8>> {
         Ok(self.document.export(ExportMode::Snapshot)?)
     }
+
+    fn save_compacted_snapshot(&mut self) -> EngineResult<Option<Vec<u8>>> {
+        let heads = self.document.oplog_frontiers();
+        Ok(Some(
+            self.document.export(ExportMode::shallow_snapshot(&heads))?,
+        ))
+    }
 }

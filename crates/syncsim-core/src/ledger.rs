@@ -111,6 +111,12 @@ impl EditRecord {
         }
     }
 
+    /// Returns the highest level at which the edit was acknowledged.
+    pub fn find_highest_acknowledgement(&self) -> Option<AcknowledgementLevel> {
+        let mut levels = [AcknowledgementLevel::Backend, AcknowledgementLevel::Local].into_iter();
+        levels.find(|&level| self.get_acknowledgement_time(level).is_some())
+    }
+
     /// Returns a sentence that says who made the edit and when it was acknowledged.
     pub fn describe_history(&self) -> String {
         let mut text = format!(

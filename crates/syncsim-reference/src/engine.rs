@@ -34,8 +34,8 @@ impl Engine for ReferenceEngine {
     /// and every fault kind.
     fn get_contract(&self) -> Contract {
         Contract {
-            edit_kinds: &EditKind::list_model_kinds(NotebookModel::NAME)
-                - &[syncsim::OptionalEditKind::RecreateItem.into()].into(),
+            edit_kinds: EditKind::list_model_kinds(NotebookModel::NAME),
+            forbids_interleaving: true,
             sometimes_assertions: sometimes::ALL.map(String::from).into(),
             fault_points: fault_point::ALL.map(String::from).into(),
             survived_faults: FaultKind::KNOWN.iter().copied().collect(),

@@ -46,6 +46,7 @@ fn get_expected_oracle(bug: Bug) -> Oracle {
         | Bug::CursorPassesOpenCommit
         | Bug::UpgradeSkipsBackfill
         | Bug::PendingUpdateStuck
+        | Bug::RecreatedItemStaysDeleted
         | Bug::SkippedBatchItem
         | Bug::StaleConnectionState
         | Bug::TabsShareSequence

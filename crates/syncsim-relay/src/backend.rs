@@ -213,6 +213,12 @@ impl Topic {
                 .missing
                 .retain(|&sequence| sequence >= snapshot.entry_count);
         }
+        if fetch.needs_history
+            && let Some(snapshot) = self.log.prepare_history::<R>(replica_id)?
+        {
+            let message = BackendMessage::History(snapshot.clone());
+            send_message(context, connection, self.notebook, &message)?;
+        }
         for sequence in fetch.missing {
             context.send(connection, self.log.get_message(sequence)?);
         }

@@ -85,6 +85,7 @@ impl<R: Replica> RelayClient<R> {
                 Ok(())
             }
             BackendMessage::Snapshot(snapshot) => document.receive_snapshot(context, &snapshot),
+            BackendMessage::History(snapshot) => document.receive_history(context, snapshot),
             BackendMessage::Status { entry_count } => {
                 document.store_entries(context)?;
                 let fetch = ClientMessage::Fetch(document.create_fetch(entry_count));

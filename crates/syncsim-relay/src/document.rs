@@ -24,6 +24,10 @@ pub struct Document<R> {
     outbox: BTreeMap<u64, (EditId, Update)>,
     /// The number of entries that the stored snapshot covers.
     snapshot_entry_count: Sequence,
+    /// The number of entries whose history the replica lacks.
+    compacted_count: Sequence,
+    /// Whether an entry needs that history. No entry is applied until it has arrived.
+    needs_history: bool,
     /// Every entry before this one was applied.
     cursor: Sequence,
     /// The applied entries beyond a gap.
@@ -47,6 +51,8 @@ impl<R: Replica> Document<R> {
             },
             outbox: outbox.into_iter().collect(),
             snapshot_entry_count: 0,
+            compacted_count: 0,
+            needs_history: false,
             cursor: 0,
             early_entries: BTreeSet::new(),
             batch_count: 0,
@@ -78,6 +84,7 @@ impl<R: Replica> Document<R> {
         self.store_entries(context)?;
         let update = Update {
             id: self.next_update,
+            base: self.cursor,
             payload: self.replica.apply_edit(edit)?,
         };
         self.next_update.counter += 1;
@@ -111,6 +118,10 @@ impl<R: Replica> Document<R> {
         if sequence < self.cursor || self.early_entries.contains(&sequence) {
             return Ok(());
         }
+        self.needs_history |= update.base < self.compacted_count;
+        if self.needs_history {
+            return Ok(());
+        }
         self.apply_entry(sequence, &update)?;
         if let Some((&index, &(edit, _))) =
             self.outbox.iter().find(|(_, own)| own.1.id == update.id)
@@ -140,6 +151,7 @@ impl<R: Replica> Document<R> {
             self.snapshot_entry_count = self.cursor;
             let snapshot = Snapshot {
                 entry_count: self.cursor,
+                compacted_count: self.compacted_count,
                 payload: self.replica.save_snapshot()?,
             };
             (
@@ -172,6 +184,35 @@ impl<R: Replica> Document<R> {
         Ok(())
     }
 
+    /// Replaces the compacted replica, unless `snapshot` is late and lacks an entry that it has. The
+    /// cursor stays, so the entries after it still arrive and acknowledge their edits.
+    pub fn receive_history(
+        &mut self,
+        context: &mut Context<'_>,
+        mut snapshot: Snapshot,
+    ) -> EngineResult<()> {
+        let applied_end = self
+            .early_entries
+            .last()
+            .map_or(self.cursor, |last| last + 1);
+        if !self.needs_history || snapshot.entry_count < applied_end {
+            return Ok(());
+        }
+        self.replica = R::create(ReplicaId::generate(context))?;
+        self.replica.load_snapshot(&snapshot.payload)?;
+        for (_, update) in self.outbox.values() {
+            self.replica.apply_update(&update.payload)?;
+        }
+        self.compacted_count = 0;
+        self.needs_history = false;
+        snapshot.entry_count = self.snapshot_entry_count;
+        // The stored snapshot that this replaces may have the only copy of an edit but for the outbox.
+        snapshot.payload = self.replica.save_snapshot()?;
+        let key = Table::Snapshot.encode_key(self.notebook, 0);
+        context.put_value(&key, &postcard::to_allocvec(&snapshot)?);
+        Ok(())
+    }
+
     /// Returns the request for what this client lacks of a log with `entry_count` entries.
     pub fn create_fetch(&self, entry_count: Sequence) -> Fetch {
         Fetch {
@@ -181,6 +222,7 @@ impl<R: Replica> Document<R> {
                 .take(MAX_BATCH_COUNT)
                 .collect(),
             accepts_snapshot: self.is_empty(),
+            needs_history: self.needs_history,
         }
     }
 
@@ -191,6 +233,7 @@ impl<R: Replica> Document<R> {
     fn apply_snapshot(&mut self, snapshot: &Snapshot) -> EngineResult<()> {
         self.cursor = snapshot.entry_count;
         self.snapshot_entry_count = snapshot.entry_count;
+        self.compacted_count = snapshot.compacted_count;
         self.replica.load_snapshot(&snapshot.payload)
     }
 

@@ -92,6 +92,12 @@ pub trait Replica: Sized + 'static {
     /// Called only when every applied update's dependencies were applied too.
     fn save_snapshot(&mut self) -> EngineResult<Vec<u8>>;
 
+    /// Returns a snapshot without history, if the library has such a thing. The backend sends it to
+    /// new clients. A replica that loads it gets only updates whose authors had all of its content.
+    fn save_compacted_snapshot(&mut self) -> EngineResult<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
     /// Called only on an empty replica. Most libraries import a snapshot as they do an update.
     fn load_snapshot(&mut self, snapshot: &[u8]) -> EngineResult<()> {
         self.apply_update(snapshot)

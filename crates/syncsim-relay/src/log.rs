@@ -19,6 +19,8 @@ pub struct Log {
     /// The number of entries of each replica, which detects a repeated push.
     update_counts: BTreeMap<ReplicaId, u64>,
     snapshot: Option<Snapshot>,
+    /// `snapshot` without its history, if the library can remove that.
+    compacted_snapshot: Option<Snapshot>,
 }
 
 impl Log {
@@ -29,6 +31,7 @@ impl Log {
             messages: Vec::new(),
             update_counts: BTreeMap::new(),
             snapshot: None,
+            compacted_snapshot: None,
         };
         for (_, update) in Table::Log.read_records(context, notebook)? {
             log.push_entry(update)?;
@@ -80,12 +83,31 @@ impl Log {
         &mut self,
         id: ReplicaId,
     ) -> EngineResult<Option<&Snapshot>> {
+        self.update_snapshots::<R>(id, MIN_SNAPSHOT_COUNT)?;
+        Ok(self.compacted_snapshot.as_ref().or(self.snapshot.as_ref()))
+    }
+
+    /// Returns a snapshot of the whole log with its history, or `None` if the log is empty.
+    pub fn prepare_history<R: Replica>(
+        &mut self,
+        id: ReplicaId,
+    ) -> EngineResult<Option<&Snapshot>> {
+        self.update_snapshots::<R>(id, 1)?;
+        Ok(self.snapshot.as_ref())
+    }
+
+    /// Replaces the snapshots if they lack at least `min_entry_count` entries.
+    fn update_snapshots<R: Replica>(
+        &mut self,
+        id: ReplicaId,
+        min_entry_count: usize,
+    ) -> EngineResult<()> {
         let covered_count = self
             .snapshot
             .as_ref()
             .map_or(0, |snapshot| snapshot.entry_count);
         let new_entries = &self.entries[covered_count as usize..];
-        if new_entries.len() >= MIN_SNAPSHOT_COUNT {
+        if new_entries.len() >= min_entry_count {
             let mut replica = R::create(id)?;
             if let Some(snapshot) = &self.snapshot {
                 replica.load_snapshot(&snapshot.payload)?;
@@ -93,11 +115,19 @@ impl Log {
             for update in new_entries {
                 replica.apply_update(&update.payload)?;
             }
+            let entry_count = self.get_entry_count();
             self.snapshot = Some(Snapshot {
-                entry_count: self.get_entry_count(),
+                entry_count,
+                compacted_count: 0,
                 payload: replica.save_snapshot()?,
             });
+            self.compacted_snapshot =
+                (replica.save_compacted_snapshot()?).map(|payload| Snapshot {
+                    entry_count,
+                    compacted_count: entry_count,
+                    payload,
+                });
         }
-        Ok(self.snapshot.as_ref())
+        Ok(())
     }
 }

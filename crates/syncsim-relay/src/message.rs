@@ -21,6 +21,8 @@ pub struct UpdateId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Update {
     pub id: UpdateId,
+    /// Its author had applied every entry before this one.
+    pub base: Sequence,
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
 }
@@ -29,6 +31,8 @@ pub struct Update {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     pub entry_count: Sequence,
+    /// It lacks the history of this many entries, so it cannot merge an update with a lower `base`.
+    pub compacted_count: Sequence,
     #[serde(with = "serde_bytes")]
     pub payload: Vec<u8>,
 }
@@ -40,6 +44,8 @@ pub struct Fetch {
     pub cursor: Sequence,
     pub missing: Vec<Sequence>,
     pub accepts_snapshot: bool,
+    /// Whether the client has met an entry that its compacted replica cannot merge.
+    pub needs_history: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +66,8 @@ pub enum BackendMessage {
     Status {
         entry_count: Sequence,
     },
+    /// The whole log with its history, for a client that needs that.
+    History(Snapshot),
 }
 
 /// Every message is about one notebook.

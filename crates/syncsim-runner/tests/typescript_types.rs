@@ -179,6 +179,7 @@ fn contract_interfaces_have_exactly_the_fields_of_the_rust_types() {
         .into_iter()
         // The first is required, an engine does not declare the second, and it has the third itself.
         .filter(|name| !["name", "is_separate_build", "schema"].contains(name))
+        .chain(["optional_edit_kinds"])
         .map(convert_to_camel_case)
         .collect();
     actual.sort_unstable();

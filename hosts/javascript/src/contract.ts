@@ -57,6 +57,8 @@ export interface Contract<EditKind extends string = string> {
    * `repeat_increment` and `recreate_item`.
    */
   editKinds?: readonly EditKind[];
+  /** Edit kinds in addition to `editKinds` or its default, such as `recreate_item`. */
+  optionalEditKinds?: readonly EditKind[];
   /** The levels at which the engine acknowledges every edit. The default is both. */
   acknowledgementLevels?: readonly AcknowledgementLevel[];
   /** Whether the engine may call `rejectEdit`. The default is false. */

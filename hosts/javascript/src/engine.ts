@@ -1,6 +1,7 @@
 /** The definition of an engine: its contract and how its nodes start. */
 
 import type { Contract } from "./contract.js";
+import type { Invariant } from "./invariants.js";
 import type {
   CustomEdit,
   EditRecord,
@@ -15,6 +16,7 @@ import type {
   Violation,
 } from "./models.js";
 import type { AccessChange, BackendNode, ClientNode, EngineOptions } from "./node.js";
+import type { Schema, SchemaEdit, SchemaItem } from "./schema.js";
 
 type Awaitable<Value> = Value | Promise<Value>;
 
@@ -47,6 +49,7 @@ export interface Client<Edit, Item> extends ClientBase {
 
 export type NotebookClient = Client<NoteEdit, Note>;
 export type RowClient = Client<RowEdit, Row>;
+export type SchemaClient = Client<SchemaEdit, SchemaItem>;
 
 /** A running client of the `custom` model. */
 export interface CustomClient<
@@ -64,6 +67,8 @@ interface EngineBase<OptionName extends string, EditKind extends string, Running
   /** The names and default values of the engine options. Any other option is an error. */
   options?: EngineOptions<OptionName>;
   contract?: Contract<EditKind> | ((options: EngineOptions<OptionName>) => Contract<EditKind>);
+  /** The engine's own invariants over what nodes expose. Each key is a failure kind. */
+  invariants?: Record<string, Invariant>;
   /**
    * Starts a client from its storage: at first, and after every crash. Until the promise resolves,
    * the client's state is empty and its edits are queued.
@@ -89,6 +94,12 @@ export interface RowEngine<OptionName extends string = string> extends EngineBas
   model: "rows";
 }
 
+/** An engine with its own collections, which gets every check. */
+export interface SchemaEngine<OptionName extends string = string> extends EngineBase<OptionName, string, SchemaClient> {
+  model: "schema";
+  schema: Schema;
+}
+
 /** Judges the state that all clients of a notebook agreed on. `edits` are in the order made. */
 export type Check<State, Data> = (state: State, edits: EditRecord<Data>[]) => Violation | undefined;
 
@@ -106,7 +117,7 @@ export interface CustomEngine<
 }
 
 export type Engine<OptionName extends string = string, State = unknown, Data = unknown> =
-  NotebookEngine<OptionName> | RowEngine<OptionName> | CustomEngine<OptionName, State, Data>;
+  NotebookEngine<OptionName> | RowEngine<OptionName> | SchemaEngine<OptionName> | CustomEngine<OptionName, State, Data>;
 
 /** Type-checks the definition. The result must be the default export of the entry module. */
 export function defineEngine<OptionName extends string = never, State = unknown, Data = unknown>(

@@ -5,6 +5,7 @@
 
 export * from "./contract.js";
 export * from "./engine.js";
+export type * from "./invariants.js";
 export * from "./models.js";
 export type * from "./node.js";
 export type * from "./schema.js";

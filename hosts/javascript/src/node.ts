@@ -81,6 +81,8 @@ export interface SimulatedNode<OptionName extends string = string> {
   connect(peer: NodeId, service?: string): Connection;
   /** Receives each connection that another node opens with `connect`. */
   acceptConnections(accept: (connection: Connection) => void): void;
+  /** Shows the JSON value that `getState` returns to the engine's `invariants`. */
+  exposeState(getState: () => unknown): void;
   /** Fails the `engine_error` oracle if `condition` is false. */
   assertAlways(name: string, condition: boolean): void;
   /** Counts in the campaign's coverage how often `condition` held. */

@@ -11,7 +11,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
 
 use crate::custom_model::CustomModel;
-use crate::engine::{ChildEngine, ModelFactory, get_model_name, parse_contract};
+use crate::engine::{ChildEngine, ContractError, ModelFactory, get_model_name, parse_contract};
 use crate::process::ChildProcess;
 use crate::protocol::{
     Check, Configuration, INCOMPATIBLE_HOST_STATUS, ModelName, PROTOCOL_VERSION, Request,
@@ -24,6 +24,7 @@ pub struct ChildSession {
     pub contract: Contract,
     model: ModelName,
     checks: Vec<Check>,
+    invariant_names: Vec<String>,
     session: SharedSession,
 }
 
@@ -36,7 +37,7 @@ impl ChildSession {
         directory: &Path,
     ) -> Result<Self, RunnerError> {
         let directory = std::path::absolute(directory).unwrap_or_default();
-        let mut session = Session::new(spawn_process(task, metadata, &directory)?, directory);
+        let mut session = Session::new(spawn_process(task, metadata, &directory)?, directory.clone());
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
             options,
@@ -62,11 +63,22 @@ impl ChildSession {
         let Configuration {
             name,
             model,
-            contract,
+            mut contract,
             checks,
+            invariants,
+            locates_schema,
             ..
         } = configuration;
-        let contract = parse_contract(model, contract).map_err(|problem| {
+        let mut result = parse_contract(model, contract.clone(), &directory);
+    // Finding the lines is slow, so it waits for a mistake.
+    if let (Err(ContractError::Schema(_)), true) = (&result, locates_schema)
+        && let Some(schema) = contract.get_mut("schema").and_then(|schema| schema.as_object_mut())
+        && let Ok(locations) = session.send_query(&Request::LocateSchema)
+    {
+        schema.insert("locations".into(), locations);
+        result = parse_contract(model, contract, &directory);
+    }
+    let contract = result.map_err(|problem| {
             RunnerError::InvalidInput(format!("the contract of {name} is invalid: {problem}"))
         })?;
         session.transport_timeout = contract.transport_timeout.into();
@@ -75,6 +87,7 @@ impl ChildSession {
             contract,
             model,
             checks,
+            invariant_names: invariants,
             session: Rc::new(RefCell::new(session)),
         })
     }
@@ -100,6 +113,7 @@ impl ChildSession {
             session: self.session.clone(),
             contract: self.contract.clone(),
             checks_convergence_only,
+            invariant_names: self.invariant_names.clone(),
             model_factory,
         }
     }

@@ -7,7 +7,7 @@ use std::collections::btree_map::Entry;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use syncsim::runner::report_model_error;
-use syncsim_core::contract::{AcknowledgementLevel, Contract};
+use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineResult;
 use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::ledger::{EditRecord, Ledger, Requirement};
@@ -118,12 +118,6 @@ impl CustomModel {
     }
 
     fn summarize_edit(&self, record: &EditRecord, data: Option<&Value>) -> EditSummary<'_> {
-        let local = record
-            .acknowledged_local_at
-            .and(Some(AcknowledgementLevel::Local));
-        let backend = record
-            .acknowledged_backend_at
-            .and(Some(AcknowledgementLevel::Backend));
         EditSummary {
             id: record.id,
             kind: self.edit_kinds.get(&record.id).map_or("", String::as_str),
@@ -133,7 +127,7 @@ impl CustomModel {
                 Requirement::Optional => "optional",
                 Requirement::Rejected => "rejected",
             },
-            acknowledgement: backend.or(local),
+            acknowledgement: record.find_highest_acknowledgement(),
             data: data.cloned(),
         }
     }

@@ -1,18 +1,25 @@
 //! The `Engine` that forwards to the child.
 
+use std::path::Path;
+
 use serde_json::{Map, Value, json};
+use syncsim::runner::report_model_error;
+use syncsim_core::contract::schema::{Schema, SchemaError, SchemaProblem};
 use syncsim_core::contract::{Contract, EditKind};
+use syncsim_core::engine::invariant::{Invariant, SystemState};
 use syncsim_core::engine::{
     BackendConfig, ClientConfig, Context, Engine, EngineError, EngineOptions, EngineResult,
 };
 use syncsim_core::model::Model;
 use syncsim_core::model::notebook::NotebookModel;
 use syncsim_core::model::rows::RowModel;
+use syncsim_core::model::schema::SchemaModel;
 use syncsim_core::plan::Plan;
 
 use crate::custom_model::CustomModel;
 use crate::node::ChildNode;
 use crate::protocol::{ModelName, Request};
+use crate::schema::load_schema;
 use crate::session::SharedSession;
 
 /// Creates the model of an execution.
@@ -22,6 +29,7 @@ pub struct ChildEngine<M> {
     pub session: SharedSession,
     pub contract: Contract,
     pub checks_convergence_only: bool,
+    pub invariant_names: Vec<String>,
     pub model_factory: ModelFactory<M>,
 }
 
@@ -70,6 +78,19 @@ impl<M: Model> Engine for ChildEngine<M> {
         self.checks_convergence_only
     }
 
+    fn list_invariants(&self) -> Vec<Invariant<'_>> {
+        let invariants = self.invariant_names.iter().map(|name| {
+            Invariant::new(name, move |system: &SystemState| {
+                let system = json!(system);
+                let request = Request::CheckInvariant { name, system };
+                (self.session.borrow_mut().send_query(&request)).unwrap_or_else(|error| {
+                    report_model_error(&format!("the invariant `{name}` failed to run: {error}"))
+                })
+            })
+        });
+        invariants.collect()
+    }
+
     fn create_model(&self, plan: &Plan, contract: &Contract) -> M {
         (self.model_factory)(plan, contract)
     }
@@ -80,6 +101,8 @@ impl<M: Model> Engine for ChildEngine<M> {
 pub enum ContractError {
     #[error(transparent)]
     Malformed(serde_json::Error),
+    #[error(transparent)]
+    Schema(#[from] SchemaError),
     #[error("invalid edit_kinds: {0}")]
     MalformedEditKinds(serde_json::Error),
     #[error("edit_kinds must name at least one kind of edit")]
@@ -96,30 +119,45 @@ pub fn get_model_name(model: ModelName) -> &'static str {
     match model {
         ModelName::Notebook => NotebookModel::NAME,
         ModelName::Rows => RowModel::NAME,
+        ModelName::Schema => SchemaModel::NAME,
         ModelName::Custom => CustomModel::NAME,
     }
 }
 
 /// Parses the contract of a `configure` result, in which `edit_kinds` is a list of names whose
-/// default and meaning depend on `model`.
+/// default and meaning depend on `model`. The path of a schema file is relative to `directory`.
 pub fn parse_contract(
     model: ModelName,
     mut fields: Map<String, Value>,
+    directory: &Path,
 ) -> Result<Contract, ContractError> {
     let default_kinds: &[EditKind] = match model {
         ModelName::Notebook => &EditKind::NOTEBOOK_KINDS,
         ModelName::Rows => &EditKind::ROW_KINDS,
-        ModelName::Custom => &[],
+        ModelName::Schema | ModelName::Custom => &[],
     };
     let model_kinds = EditKind::list_model_kinds(get_model_name(model));
-    let declared_names = fields.remove("edit_kinds").unwrap_or(json!(default_kinds));
-    let names: Vec<String> =
-        serde_json::from_value(declared_names).map_err(ContractError::MalformedEditKinds)?;
+    let declaration = fields.remove("schema").filter(|schema| !schema.is_null());
+    let schema = (declaration.map(|schema| load_schema(schema, directory))).transpose()?;
+    if model == ModelName::Schema && schema.is_none() {
+        return Err(SchemaError::from(SchemaProblem::Missing).into());
+    }
+    let schema_kinds = schema.iter().flat_map(Schema::list_edit_kinds);
+    let default_names: Vec<_> = (default_kinds.iter().cloned().chain(schema_kinds))
+        .map(|kind| kind.to_string())
+        .collect();
+    let declared_names = fields.remove("edit_kinds").unwrap_or(json!(default_names));
+    let optional_names = fields.remove("optional_edit_kinds").unwrap_or(json!([]));
+    let parse_names = |names| {
+        serde_json::from_value::<Vec<String>>(names).map_err(ContractError::MalformedEditKinds)
+    };
+    let names = [parse_names(declared_names)?, parse_names(optional_names)?].concat();
     if names.is_empty() {
         return Err(ContractError::NoEditKind);
     }
     let parse_kind = |name: String| match model {
-        ModelName::Custom => Ok(EditKind::Custom(name)),
+        // The schema model checks its kinds itself.
+        ModelName::Custom | ModelName::Schema => Ok(EditKind::Custom(name)),
         _ => (model_kinds
             .iter()
             .find(|kind| kind.to_string() == name)
@@ -130,6 +168,7 @@ pub fn parse_contract(
         }),
     };
     Ok(Contract {
+        schema,
         edit_kinds: names
             .into_iter()
             .map(parse_kind)
@@ -143,8 +182,12 @@ mod tests {
     use super::*;
 
     fn parse(model: ModelName, fields: Value) -> Result<Contract, String> {
-        parse_contract(model, serde_json::from_value(fields).unwrap())
-            .map_err(|error| error.to_string())
+        parse_contract(
+            model,
+            serde_json::from_value(fields).unwrap(),
+            Path::new(""),
+        )
+        .map_err(|error| error.to_string())
     }
 
     #[test]

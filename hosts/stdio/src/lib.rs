@@ -11,6 +11,7 @@ mod node;
 mod process;
 mod protocol;
 mod read;
+mod schema;
 mod session;
 mod stack;
 mod streams;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
+use syncsim_core::engine::invariant::JsonValue;
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
     AccessChange, Client, ConnectionId, Context, DeviceEvent, EngineResult, ErrorResponse, Event,
@@ -286,6 +287,10 @@ impl ChildNode {
 }
 
 impl Node for ChildNode {
+    fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        Ok((self.run_handler(context, &Request::ReportState)?).unwrap_or_default())
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         if let Some(request) = self.convert_event(event) {
             self.run_handler::<IgnoredAny>(context, &request)?;

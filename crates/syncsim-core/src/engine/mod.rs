@@ -10,6 +10,7 @@ pub(crate) mod error;
 mod error_response;
 mod event;
 pub mod file_system;
+pub mod invariant;
 mod read;
 pub mod stream;
 
@@ -22,6 +23,7 @@ pub use self::device::DeviceEvent;
 pub use self::error::{EngineError, EngineResult};
 pub use self::error_response::{ErrorResponse, ErrorStatus};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};
+use self::invariant::{Invariant, JsonValue};
 pub(crate) use self::read::validate_item_list;
 pub use self::read::{InvalidRead, collect_items};
 use self::stream::StreamEvent;
@@ -66,6 +68,11 @@ pub trait Engine: Sized + 'static {
     /// Returns true if the model checks nothing beyond convergence. Every output then says so.
     fn checks_convergence_only(&self) -> bool {
         Self::Model::CHECKS_CONVERGENCE_ONLY
+    }
+
+    /// Returns the engine's own invariants over what [`Node::report_state`] returns.
+    fn list_invariants(&self) -> Vec<Invariant<'_>> {
+        Vec::new()
     }
 
     /// Creates the model of one execution. Override it for a model that needs the engine.
@@ -137,6 +144,11 @@ pub trait Node {
             | DeviceEvent::Notification { .. }
             | DeviceEvent::LockReleased => Ok(()),
         }
+    }
+
+    /// Returns what [`Engine::list_invariants`] need to know of this node. It must not wait.
+    fn report_state(&mut self, _context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        Ok(JsonValue::Null)
     }
 
     /// Only a node that calls [`Context::listen`] or [`Context::connect_stream`] gets these events.

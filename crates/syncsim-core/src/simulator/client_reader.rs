@@ -21,19 +21,26 @@ pub(super) struct ClientReader<'a, C> {
     pub(super) notebook: NotebookId,
 }
 
+impl World {
+    /// Enters a read handler of `process`. `argument` is hashed into the trace.
+    pub(super) fn enter_read(&mut self, process: ProcessIndex, argument: u64) {
+        let state = &self.processes[process];
+        let key = (self.seed_key.derive_named("read"))
+            .derive(state.get_number())
+            .derive(self.now.0)
+            .derive(state.handled_event_count);
+        let cause = Cause::from_read(key, self.get_read_tag(process));
+        self.enter_handler(process, Handler::Read, cause, argument);
+    }
+}
+
 impl<C> ClientReader<'_, C> {
     fn call_client<T>(
         &mut self,
         read: impl FnOnce(&mut C, &mut Context<'_>, NotebookId) -> EngineResult<T>,
     ) -> EngineResult<T> {
         let world = &mut *self.world;
-        let state = &world.processes[self.process];
-        let key = (world.seed_key.derive_named("read"))
-            .derive(state.get_number())
-            .derive(world.now.0)
-            .derive(state.handled_event_count);
-        let cause = Cause::from_read(key, world.get_read_tag(self.process));
-        world.enter_handler(self.process, Handler::Read, cause, self.notebook.0.into());
+        world.enter_read(self.process, self.notebook.0.into());
         let result = read(self.instance, &mut Context { world }, self.notebook);
         world.exit_handler();
         let has_failed = (result.as_ref()).is_err_and(|error| error.get_invalid_read().is_none());

@@ -25,6 +25,8 @@ impl<E: Engine> Simulation<'_, E> {
             Abort::from_reason(HarnessErrorReason::InvalidPlan, mismatch.to_string())
         })?;
         self.world.schedule_plan(self.plan);
+        let invariants = self.engine.list_invariants();
+        self.run_with_invariants(&invariants)?;
         // A fault of the last step must still apply to what that step causes at the same time.
         self.run_until(self.plan.barrier + VirtualDuration(1))?;
         let settled = self.settle()?;
@@ -43,6 +45,7 @@ impl<E: Engine> Simulation<'_, E> {
         for (notebook, state) in settled.list_agreed_states() {
             self.model.check_state(notebook, state, ledger)?;
         }
+        self.check_invariants(&invariants, true)?;
         acknowledgement::check_edits(self.get_evidence())?;
         self.check_read_consistency(&settled)?;
         self.check_recovery(&settled)?;

@@ -29,6 +29,7 @@ mod handler;
 mod idle;
 mod inspection;
 mod instance;
+mod invariants;
 mod lifecycle;
 mod network;
 mod operation;

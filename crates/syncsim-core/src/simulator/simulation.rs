@@ -51,7 +51,7 @@ impl From<Box<Violation>> for Abort {
 }
 
 pub(super) struct Simulation<'a, E: Engine> {
-    engine: &'a E,
+    pub(super) engine: &'a E,
     pub(super) plan: &'a Plan,
     pub(super) contract: Contract,
     pub(super) world: World,

@@ -11,6 +11,7 @@ use syncsim::{
 
 use super::ReferenceClient;
 use super::replica::Replica;
+use super::tombstone_cache::TombstoneCache;
 use crate::defects::{Bug, Defects};
 use crate::operation::{Change, Operation, OperationReader};
 use crate::protocol::{BackendMessage, Content, MAX_PAGE_LENGTH, Page, Snapshot, Update};
@@ -36,6 +37,7 @@ pub struct InjectingClient {
     version: Version,
     /// The notebooks that [`Bug::RetryLoop`] affects until the connection ends.
     looping_notebooks: BTreeSet<NotebookId>,
+    tombstones: TombstoneCache,
     /// The granted notebooks that [`Bug::GrantSkipsBackfill`] affects at their first update.
     granted_notebooks: BTreeSet<NotebookId>,
 }
@@ -52,6 +54,7 @@ impl InjectingClient {
             defects,
             version: Version::from_context(context),
             looping_notebooks: BTreeSet::new(),
+            tombstones: TombstoneCache::default(),
             granted_notebooks: BTreeSet::new(),
         })
     }
@@ -178,11 +181,18 @@ impl InjectingClient {
         for &note in &resurrected_notes {
             let id = (subscription.replica.read_document(context)?).get_next_id(self.client.author);
             let change = Change::SetDeleted(false);
+            let generation =
+                (subscription.replica.read_document(context)?).select_generation(note, &change);
             // A note has the number of the edit that created it.
             (subscription.replica).apply_local(
                 context,
                 EditId(note.0),
-                &Operation { id, note, change },
+                &Operation {
+                    id,
+                    note,
+                    generation,
+                    change,
+                },
             )?;
         }
         if !resurrected_notes.is_empty() || self.looping_notebooks.contains(&notebook) {
@@ -262,6 +272,12 @@ impl Client<NotebookModel> for InjectingClient {
         edit: &NoteEdit,
     ) -> EngineResult<()> {
         self.version.check_edit(context, edit);
+        if self.defects.has_bug(Bug::RecreatedItemStaysDeleted) {
+            let note = self
+                .client
+                .read_item(context, notebook, edit.get_note_id())?;
+            self.tombstones.record_edit(notebook, edit, note.is_some());
+        }
         match edit {
             NoteEdit::InsertText { note, offset, text }
                 if self.defects.has_bug(Bug::Utf16Index) =>
@@ -297,7 +313,11 @@ impl Client<NotebookModel> for InjectingClient {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        self.client.list_items(context, notebook)
+        let mut notes = self.client.list_items(context, notebook)?;
+        if !self.tombstones.is_empty() {
+            notes.retain(|&note| !self.tombstones.contains(notebook, note));
+        }
+        Ok(notes)
     }
 
     fn read_item(
@@ -316,7 +336,7 @@ impl Client<NotebookModel> for InjectingClient {
                 .get_stored_parent(item);
         }
         self.version.hide_unknown_fields(&mut note);
-        Ok(note)
+        Ok(note.filter(|_| !self.tombstones.contains(notebook, item)))
     }
 
     fn read_notebook(
@@ -325,6 +345,9 @@ impl Client<NotebookModel> for InjectingClient {
         notebook: NotebookId,
     ) -> EngineResult<BTreeMap<ItemId, Note>> {
         let mut notes = self.client.read_notebook(context, notebook)?;
+        if !self.tombstones.is_empty() {
+            notes.retain(|&note, _| !self.tombstones.contains(notebook, note));
+        }
         if self.defects.has_bug(Bug::MoveCycle) {
             let document = self.client.read_document(context, notebook)?;
             for (&id, note) in &mut notes {

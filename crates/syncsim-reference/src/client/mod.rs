@@ -5,6 +5,7 @@ mod device;
 mod injection;
 mod replica;
 mod subscription;
+mod tombstone_cache;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -34,6 +34,8 @@ pub enum Bug {
     MoveCycle,
     /// When a gap closes, a client applies only the first of the pages that waited for it.
     PendingUpdateStuck,
+    /// A client caches the notes that it has deleted, and hides a later creation of the same ID.
+    RecreatedItemStaysDeleted,
     /// After a restore of the backend, clients keep their cursors and upload nothing again.
     RestoreNotReuploaded,
     /// A client takes a failed load for an empty notebook, which it then saves.

@@ -41,6 +41,8 @@ struct NoteState {
     /// An observed-remove set: each addition that no removal has canceled.
     tags: Vec<(OperationId, SmolStr)>,
     counter: u64,
+    /// How often the note was created again. That empties it, and older operations no longer apply.
+    generation: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,7 +97,21 @@ impl Document {
             }
         };
         let id = self.get_next_id(author);
-        Ok(Operation { id, note, change })
+        let generation = self.select_generation(note, &change);
+        Ok(Operation {
+            id,
+            note,
+            generation,
+            change,
+        })
+    }
+
+    /// Returns the generation of a new operation on `note`. Concurrent creations share one.
+    pub fn select_generation(&self, note: ItemId, change: &Change<'_>) -> u32 {
+        let is_creation = matches!(change, Change::Create { .. });
+        (self.note_ids.search(note)).map_or(0, |index| {
+            self.notes[index].generation + u32::from(is_creation)
+        })
     }
 
     pub fn get_timestamp(&self) -> u32 {
@@ -137,6 +153,18 @@ impl Document {
             }
         };
         let note = &mut self.notes[index];
+        if operation.generation != note.generation {
+            if operation.generation < note.generation {
+                return None;
+            } else if !matches!(operation.change, Change::Create { .. }) {
+                (self.waiting).insert(Dependency::Note(operation.note), operation);
+                return None;
+            }
+            *note = NoteState {
+                generation: operation.generation,
+                ..NoteState::default()
+            };
+        }
         match &operation.change {
             Change::Create { title } => {
                 note.title.write_value(id, *title);

@@ -21,12 +21,19 @@ mod tag {
     pub const INSERT_AT_START: u8 = 9;
     pub const INSERT_AT_ANCHOR: u8 = 10;
     pub const DELETE_TEXT: u8 = 11;
+    /// It precedes a generation other than 0, which precedes the change.
+    pub const GENERATION: u8 = 12;
 }
 
 impl<'a> Operation<'a> {
     pub fn encode(&self) -> Vec<u8> {
         let mut writer = Writer(Vec::new());
         writer.write_id(self.id).write_integer(self.note.0);
+        if self.generation > 0 {
+            writer
+                .write_integer(tag::GENERATION)
+                .write_integer(self.generation);
+        }
         match &self.change {
             Change::Create { title } => writer.write_integer(tag::CREATE).write_text(title),
             Change::SetDeleted(true) => writer.write_integer(tag::DELETE),
@@ -156,7 +163,13 @@ impl<'a> OperationReader<'a> {
     fn read_fields(&mut self) -> Option<Operation<'a>> {
         let id = self.read_id()?;
         let note = ItemId(self.read_integer()?);
-        let change = match *self.remainder.split_off_first()? {
+        let mut generation = 0;
+        let mut change_tag = *self.remainder.split_off_first()?;
+        if change_tag == tag::GENERATION {
+            generation = self.read_integer()?;
+            change_tag = *self.remainder.split_off_first()?;
+        }
+        let change = match change_tag {
             tag::CREATE => Change::Create {
                 title: self.read_text()?,
             },
@@ -182,7 +195,12 @@ impl<'a> OperationReader<'a> {
             tag::DELETE_TEXT => Change::DeleteText(self.read_ranges()?),
             _ => return None,
         };
-        Some(Operation { id, note, change })
+        Some(Operation {
+            id,
+            note,
+            generation,
+            change,
+        })
     }
 
     #[inline(always)]
@@ -315,6 +333,7 @@ mod tests {
         ];
         for change in changes {
             let operation = Operation {
+                generation: 0,
                 id,
                 note: ItemId(7),
                 change,

@@ -39,6 +39,8 @@ pub struct TextAnchor {
 pub struct Operation<'a> {
     pub id: OperationId,
     pub note: ItemId,
+    /// How often the note had been created again, as far as the author knew.
+    pub generation: u32,
     pub change: Change<'a>,
 }
 

@@ -15,7 +15,10 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_relay::{RelayEngine, Replica};
 
 use crate::numbers::Numbers;
-use crate::table::{DROPS_EARLY_UPDATES, NO_BUG, SNAPSHOT_OMITS_DELETIONS, Table};
+use crate::table::{
+    COMPACTION_OMITS_DELETIONS, COMPACTS_HISTORY, DROPS_EARLY_UPDATES, NO_BUG,
+    SNAPSHOT_OMITS_DELETIONS, Table,
+};
 
 fn execute_seeds<R: Replica>(scenario: &Scenario, seed_count: u64) -> Vec<ExecutionResult> {
     let engine = RelayEngine::<R>::configure(&EngineOptions::new()).unwrap();
@@ -67,6 +70,20 @@ fn updates_reach_the_library_out_of_order_and_are_not_repaired() {
 fn snapshots_are_loaded_by_restarted_and_by_new_clients() {
     let oracles = list_failed_oracles::<SNAPSHOT_OMITS_DELETIONS>();
     assert!(oracles.contains(&Oracle::Convergence) && oracles.contains(&Oracle::Recovery));
+}
+
+#[test]
+fn a_compacted_replica_gets_no_update_that_needs_its_history() {
+    let results =
+        execute_seeds::<Table<COMPACTS_HISTORY>>(&Scenario::get_preset("quick").unwrap(), 300);
+    for (seed, result) in results.iter().enumerate() {
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+    }
+}
+
+#[test]
+fn new_clients_load_compacted_snapshots() {
+    assert!(list_failed_oracles::<COMPACTION_OMITS_DELETIONS>().contains(&Oracle::Recovery));
 }
 
 #[test]

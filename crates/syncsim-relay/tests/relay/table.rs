@@ -13,6 +13,11 @@ pub const DROPS_EARLY_UPDATES: u8 = 1;
 /// A snapshot lacks the deletions.
 pub const SNAPSHOT_OMITS_DELETIONS: u8 = 2;
 
+/// No bug: the library has compacted snapshots, and refuses an update that does not follow one.
+pub const COMPACTS_HISTORY: u8 = 3;
+/// A compacted snapshot lacks the deletions.
+pub const COMPACTION_OMITS_DELETIONS: u8 = 4;
+
 /// A Lamport timestamp.
 type OperationId = (u64, ReplicaId);
 
@@ -30,6 +35,8 @@ pub struct Table<const BUG: u8> {
     id: ReplicaId,
     operations: Operations,
     row_operations: BTreeMap<ItemId, BTreeSet<OperationId>>,
+    /// The latest operation of the compacted snapshot that it has loaded.
+    history_start: Option<OperationId>,
 }
 
 impl<const BUG: u8> Table<BUG> {
@@ -60,6 +67,7 @@ impl<const BUG: u8> Replica for Table<BUG> {
             id,
             operations: Operations::new(),
             row_operations: BTreeMap::new(),
+            history_start: None,
         })
     }
 
@@ -78,6 +86,9 @@ impl<const BUG: u8> Replica for Table<BUG> {
         for (id, operation) in operations {
             if BUG == DROPS_EARLY_UPDATES && !self.has_dependency(&operation) {
                 continue;
+            }
+            if operation.dependency < self.history_start && !self.operations.contains_key(&id) {
+                return Err(EngineError::new(format!("{id:?} needs compacted history")));
             }
             let row = operation.edit.get_row_id();
             self.row_operations.entry(row).or_default().insert(id);
@@ -108,8 +119,30 @@ impl<const BUG: u8> Replica for Table<BUG> {
         }
         let mut operations = self.operations.clone();
         if BUG == SNAPSHOT_OMITS_DELETIONS {
-            operations.retain(|_, operation| !matches!(operation.edit, RowEdit::DeleteRow { .. }));
+            remove_deletions(&mut operations);
         }
-        Ok(postcard::to_allocvec(&operations)?)
+        Ok(postcard::to_allocvec(&(self.history_start, operations))?)
     }
+
+    fn save_compacted_snapshot(&mut self) -> EngineResult<Option<Vec<u8>>> {
+        let mut operations = self.operations.clone();
+        let history_start = operations.keys().next_back().copied();
+        match BUG {
+            COMPACTS_HISTORY => {}
+            COMPACTION_OMITS_DELETIONS => remove_deletions(&mut operations),
+            _ => return Ok(None),
+        }
+        Ok(Some(postcard::to_allocvec(&(history_start, operations))?))
+    }
+
+    fn load_snapshot(&mut self, snapshot: &[u8]) -> EngineResult<()> {
+        let (history_start, operations) = postcard::take_from_bytes(snapshot)?;
+        self.apply_update(operations)?;
+        self.history_start = history_start;
+        Ok(())
+    }
+}
+
+fn remove_deletions(operations: &mut Operations) {
+    operations.retain(|_, operation| !matches!(operation.edit, RowEdit::DeleteRow { .. }));
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use super::executor::AsyncNode;
 use super::operation::{Call, OperationRunner};
 use super::spawn_checked;
+use crate::invariant::{Invariant, JsonValue};
 use crate::model::{Model, NotebookState};
 use crate::{
     AccessChange, BackendConfig, Client, ClientConfig, Context, Contract, DeviceEvent, EditId,
@@ -25,6 +26,11 @@ pub trait AsyncEngine: Sized + 'static {
 
     /// Returns what the engine needs and promises.
     fn get_contract(&self) -> Contract;
+
+    /// Returns the engine's own invariants over what nodes pass to [`expose_state`](super::expose_state).
+    fn list_invariants(&self) -> Vec<Invariant<'_>> {
+        Vec::new()
+    }
 
     /// Starts a client from whatever its storage holds, and spawns its background tasks. Until the
     /// future completes, the client shows no items and its edits wait. It must not wait for the
@@ -112,6 +118,10 @@ impl<E: AsyncEngine> Engine for AsyncAdapter<E> {
 
     fn get_contract(&self) -> Contract {
         self.0.get_contract()
+    }
+
+    fn list_invariants(&self) -> Vec<Invariant<'_>> {
+        self.0.list_invariants()
     }
 
     fn start_client(
@@ -225,6 +235,10 @@ impl<E: AsyncEngine> AsyncClientNode<E> {
 }
 
 impl<E: AsyncEngine> Node for AsyncClientNode<E> {
+    fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        self.node.report_state(context)
+    }
+
     fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,

@@ -10,6 +10,7 @@ use std::task::{self, Poll, Wake, Waker};
 
 use super::reactor::Reactor;
 use crate::ambient::NodeScope;
+use crate::invariant::JsonValue;
 use crate::{
     AccessChange, Context, DeviceEvent, EngineError, EngineResult, ErrorResponse, Event, Node,
 };
@@ -128,6 +129,10 @@ impl AsyncNode {
 }
 
 impl Node for AsyncNode {
+    fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        self.scope.enter(context, super::state::read_exposed_state)
+    }
+
     fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,

@@ -37,6 +37,7 @@ mod executor;
 mod operation;
 mod reactor;
 mod request;
+mod state;
 pub mod storage;
 mod task;
 mod time;
@@ -47,6 +48,7 @@ pub use self::adapter::{AsyncAdapter, AsyncClient, AsyncClientNode, AsyncEngine}
 pub use self::connection::{Connection, accept, connect, wait_until_online};
 pub use self::executor::AsyncNode;
 pub use self::request::{RequestError, send_proxied_request, send_request, serve_requests};
+pub use self::state::expose_state;
 pub use self::task::{JoinHandle, spawn, spawn_checked, yield_now};
 pub use self::time::{Sleep, TimedOut, sleep, sleep_named, timeout};
 pub use crate::ambient::with_context;

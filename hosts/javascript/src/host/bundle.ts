@@ -37,9 +37,13 @@ export class Bundle {
     return (this.#script ??= new Script(this.#getCode(), { filename: this.fileName }));
   }
 
+  readLines(): readonly string[] {
+    return (this.#lines ??= this.#getCode().split("\n"));
+  }
+
   /** `line` counts from 1, as all lines and columns here do. */
   readLine(line: number): string {
-    return (this.#lines ??= this.#getCode().split("\n"))[line - 1] ?? "";
+    return this.readLines()[line - 1] ?? "";
   }
 
   /** Returns where `text` first occurs. */

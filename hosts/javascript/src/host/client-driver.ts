@@ -18,7 +18,8 @@ function convertEdit(request: EditRequest): object {
   const edit: Record<string, unknown> = { id: request.edit, kind: request.kind };
   for (const [name, value] of Object.entries(request.arguments as object)) {
     const camelCaseName = name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
-    edit[camelCaseName] = (value as { utf16?: number } | null)?.utf16 ?? value;
+    const offset = (value as { utf16?: unknown } | null)?.utf16;
+    edit[camelCaseName] = typeof offset === "number" ? offset : value;
   }
   return edit;
 }

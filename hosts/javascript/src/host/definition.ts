@@ -2,6 +2,7 @@
 
 import type { Contract } from "../contract.js";
 import type { Engine } from "../engine.js";
+import type { EditStatus, SystemState } from "../invariants.js";
 import type { EditRecord } from "../models.js";
 import type { EngineOptions } from "../node.js";
 import { getEngineBundle } from "./bundle.js";
@@ -14,6 +15,7 @@ import {
 import { Realm } from "./realm.js";
 import type { Configuration } from "./running-node.js";
 import { Runtime } from "./runtime.js";
+import { locateSchema } from "./schema-location.js";
 
 function resolveOptions(engine: Engine, given: EngineOptions): EngineOptions {
   const defaults = engine.options ?? {};
@@ -42,6 +44,16 @@ function convertContract(contract: Contract): object {
     services: contract.services?.map(convertKeys),
     previousVersions: contract.previousVersions?.map(convertKeys),
   });
+}
+
+type RawSystemState = Omit<SystemState, "isSettled" | "edits"> & {
+  is_settled: boolean;
+  edits: (Omit<EditStatus, "isRejected"> & { is_rejected: boolean })[];
+};
+
+function convertSystemState({ is_settled: isSettled, edits, ...states }: RawSystemState): SystemState {
+  const statuses = edits.map(({ is_rejected: isRejected, ...edit }) => ({ ...edit, isRejected }));
+  return { ...states, isSettled, edits: statuses };
 }
 
 export class Definition {
@@ -77,7 +89,9 @@ export class Definition {
       reads_storage_by_calls: true,
       name: engine.name,
       model: engine.model,
-      contract: convertContract(contract),
+      contract: { ...convertContract(contract), schema: engine.model === "schema" ? engine.schema : undefined },
+      locates_schema: true,
+      invariants: Object.keys(engine.invariants ?? {}),
       checks: [custom?.checkDurability && "durability", custom?.checkState && "model"].filter(
         Boolean,
       ),
@@ -85,6 +99,13 @@ export class Definition {
   }
 
   #check(request: CheckRequest): unknown {
+    if (request.type === "locate_schema") {
+      return this.#engine?.model === "schema" ? locateSchema(this.#engine.schema) : {};
+    }
+    if (request.type === "check_invariant") {
+      const system = this.#realm.importJson(convertSystemState(request.system as RawSystemState));
+      return this.#engine?.invariants?.[request.name]?.(system) ?? null;
+    }
     if (this.#engine?.model !== "custom") throw new Error("only a custom model has checks");
     const { checkDurability, checkState } = this.#engine;
     const { state, edits } = this.#realm.importJson(request);

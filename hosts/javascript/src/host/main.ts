@@ -18,7 +18,7 @@ async function serveRequests(): Promise<never> {
   const processes = new Map<NodeId, Map<string, RunningNode>>();
   const lastProcesses = new Map<NodeId, RunningNode>();
   function handleRequest(request: Envelope): Promise<Response> {
-    if (request.type === "configure" || request.type === "check") {
+    if (!("node" in request)) {
       return definition.handleRequest(request.id, request);
     }
     const { node, process: name = "" } = request;

@@ -41,7 +41,10 @@ export type Request =
   | { type: "list_items"; notebook: number }
   | { type: "read_item"; notebook: number; item: number }
   | { type: "read_notebook"; notebook: number }
-  | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] };
+  | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] }
+  | { type: "report_state" }
+  | { type: "check_invariant"; name: string; system: unknown }
+  | { type: "locate_schema" };
 
 export type Check =
   | "durability"
@@ -97,11 +100,12 @@ export type Effect =
   | { type: "assert_sometimes"; name: string; condition: boolean }
   | { type: "log"; message: string };
 
-export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
+export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
 
 export type ModelName =
   | "notebook"
   | "rows"
+  | "schema"
   | "custom";
 
 export type Finding = { kind: string; message: string; edit?: number | null };

@@ -15,7 +15,7 @@ export type AccessRequest = RequestOf<"access_changed">;
 export type EditRequest = RequestOf<"apply_edit">;
 export type ReadRequest = RequestOf<"list_items" | "read_item" | "read_notebook">;
 export type ConfigureRequest = RequestOf<"configure">;
-export type CheckRequest = RequestOf<"check">;
+export type CheckRequest = RequestOf<"check" | "check_invariant" | "locate_schema">;
 export type NodeRequest = Messages.Frame &
   Exclude<Messages.Request, ConfigureRequest | CheckRequest>;
 

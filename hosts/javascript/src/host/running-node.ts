@@ -36,6 +36,7 @@ export class RunningNode {
   readonly #operations: OperationRunner;
   readonly #options: EngineOptions;
   readonly #versionAge: number;
+  #getState: (() => unknown) | undefined;
   #backend: MutableBackendNode | undefined;
 
   constructor(request: Frame & StartRequest, { options, contract }: Configuration) {
@@ -96,6 +97,11 @@ export class RunningNode {
         });
       case "access_changed":
         return runtime.runHandler(id, () => this.#changeAccess(request));
+      case "report_state":
+        return runtime.runQuery(id, {
+          subject: "the function of `exposeState`",
+          run: () => copyAsJson("the exposed state", this.#getState?.()),
+        });
       case "apply_edit":
         return this.#applyEdit(id, request);
       case "list_items":
@@ -180,6 +186,7 @@ export class RunningNode {
       files: disk.files,
       connect: (peer, service) => this.#connections.connect(peer, service),
       acceptConnections: (accept) => (this.#connections.acceptConnection = accept),
+      exposeState: (getState) => (this.#getState = getState),
       assertAlways: createAssertion("assert_always"),
       assertSometimes: createAssertion("assert_sometimes"),
       shouldInjectFault: (name) => runtime.shouldInjectFault(name),

@@ -182,6 +182,12 @@ pub enum Request<'a> {
         state: Value,
         edits: Vec<EditSummary<'a>>,
     },
+    ReportState,
+    CheckInvariant {
+        name: &'a str,
+        system: Value,
+    },
+    LocateSchema,
 }
 
 /// An oracle that the child implements for its custom model.
@@ -379,6 +385,12 @@ pub struct Configuration {
     pub contract: Map<String, Value>,
     #[serde(default)]
     pub checks: Vec<Check>,
+    /// The names of the invariants that the child evaluates.
+    #[serde(default)]
+    pub invariants: Vec<String>,
+    /// Whether the child can tell where its source declares the parts of its schema.
+    #[serde(default)]
+    pub locates_schema: bool,
     /// Whether the child watches the pipe of `SYNCSIM_STACK_DESCRIPTOR`.
     #[serde(default)]
     pub answers_stack_requests: bool,
@@ -392,6 +404,7 @@ pub struct Configuration {
 pub enum ModelName {
     Notebook,
     Rows,
+    Schema,
     Custom,
 }
 

@@ -61,6 +61,9 @@ impl<F: FieldHistory> ItemHistory<F> {
         let is_causal = !policy.uses_wall_clock() && policy.scope != ConflictScope::ServerWins;
         let is_deletion_final = is_causal && policy.deletion == DeletionPolicy::DeleteWins;
         let order = WriteOrder::new(existence);
+        // A deletion of a creation that is lost may have no effect on an earlier one.
+        let has_all_creations = (existence.get_writes().iter())
+            .all(|write| !write.value || report.is_required(write.edit));
         match order.resolve_value(&exists, report) {
             Resolution::Stale { writer, .. } if !exists && is_causal => {
                 // A creation may lose to any deletion that its author did not know.
@@ -75,7 +78,9 @@ impl<F: FieldHistory> ItemHistory<F> {
                     });
                 }
             }
-            Resolution::Stale { superseding, .. } if exists && is_deletion_final => {
+            Resolution::Stale { superseding, .. }
+                if exists && is_deletion_final && has_all_creations =>
+            {
                 self.report_resurrection(superseding.edit, report);
             }
             Resolution::Rejected(edit) if exists => {

@@ -1,0 +1,122 @@
+//! A declared schema gets edits and every check: correct libraries pass, and each defect is found.
+
+mod replica;
+mod sequence;
+
+use syncsim::{Engine, EngineOptions, Seed};
+use syncsim_core::plan::Action;
+use syncsim_core::result::{Coverage, ExecutionResult, Outcome};
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
+use syncsim_relay::RelayEngine;
+
+use crate::replica::*;
+
+const CORRECT_SEED_COUNT: u64 = 300;
+const MAX_SEED_COUNT: u64 = 1_500;
+/// The replica's cost is quadratic in the length of a text.
+const MAX_EDIT_BYTES: u32 = 12;
+
+/// Returns the result of each `quick` seed, from 0 on.
+fn execute_seeds<const VARIANT: u8>(seed_count: u64) -> impl Iterator<Item = ExecutionResult> {
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let engine = RelayEngine::<Document<VARIANT>>::configure(&EngineOptions::new()).unwrap();
+    let contract = engine.get_contract();
+    (0..seed_count).map(move |seed| {
+        let mut plan = generate_plan(&scenario, &contract, Seed(seed)).unwrap();
+        for step in &mut plan.steps {
+            if let Action::Edit(intent) = &mut step.action {
+                intent.size_bytes = intent.size_bytes.min(MAX_EDIT_BYTES);
+            }
+        }
+        execute_plan(&engine, &plan, Box::new(NullObserver))
+    })
+}
+
+fn assert_passes<const VARIANT: u8>() -> Coverage {
+    let mut coverage = Coverage::default();
+    for (seed, result) in execute_seeds::<VARIANT>(CORRECT_SEED_COUNT).enumerate() {
+        assert_eq!(result.outcome, Outcome::Pass, "seed {seed}");
+        coverage.merge(&result.coverage);
+    }
+    coverage
+}
+
+/// `expected` is an oracle and a failure kind.
+fn assert_fails<const VARIANT: u8>(expected: &str) {
+    let is_expected = |result: ExecutionResult| match result.outcome {
+        Outcome::Fail(violation) => format!("{} {}", violation.oracle, violation.kind) == expected,
+        _ => false,
+    };
+    let seed = execute_seeds::<VARIANT>(MAX_SEED_COUNT).position(is_expected);
+    println!("{expected}: seed {seed:?}");
+    assert!(seed.is_some(), "no seed fails with {expected}");
+}
+
+#[test]
+fn a_correct_library_passes_every_edit_kind_and_check() {
+    let coverage = assert_passes::<NO_DEFECT>();
+    let engine = RelayEngine::<Document<NO_DEFECT>>::configure(&EngineOptions::new()).unwrap();
+    for kind in engine.get_contract().edit_kinds {
+        assert!(
+            coverage.edit_counts.contains_key(&kind.to_string()),
+            "{kind} was never made"
+        );
+    }
+    for check in ["own_edit_missing", "read_regressed", "interleaved_text"] {
+        assert!(coverage.check_counts[check] > 0, "{check} judged nothing");
+    }
+}
+
+#[test]
+fn an_element_may_follow_its_moved_neighbor() {
+    assert_passes::<FOLLOWS_NEIGHBORS>();
+}
+
+#[test]
+fn interleaved_runs_of_text_fail() {
+    assert_fails::<INTERLEAVES_TEXT>("model interleaved_text");
+}
+
+#[test]
+fn a_move_that_copies_its_element_fails() {
+    assert_fails::<MOVE_DUPLICATES>("model duplicated_value");
+}
+
+#[test]
+fn a_lost_move_fails() {
+    assert_fails::<IGNORES_MOVES>("durability missing_edit");
+}
+
+#[test]
+fn an_index_that_ignores_concurrent_edits_fails() {
+    assert_fails::<KEEPS_INDEXES>("model misordered_list");
+    assert_fails::<KEEPS_INDEXES>("view misordered_list");
+}
+
+#[test]
+fn a_lost_increment_of_an_element_fails() {
+    assert_fails::<INCREMENT_OVERWRITES>("durability missing_edit");
+}
+
+#[test]
+fn a_write_that_is_lost_in_a_concurrent_move_fails() {
+    assert_fails::<MOVE_OVERWRITES>("durability missing_edit");
+}
+
+#[test]
+fn an_element_that_outlives_its_deletion_fails_under_delete_wins() {
+    assert_fails::<WRITE_RESURRECTS>("model resurrected_value");
+}
+
+#[test]
+fn a_recreated_item_that_stays_deleted_fails() {
+    assert_fails::<KEEPS_TOMBSTONES>("durability missing_edit");
+}
+
+#[test]
+fn an_own_write_that_is_shown_late_fails_the_view_oracle() {
+    assert_fails::<SHOWS_WRITES_LATE>("view own_edit_missing");
+}
