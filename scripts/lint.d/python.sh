@@ -17,3 +17,4 @@ run_mypy tests/conformance/python tests/conformance/misbehaving
 run_mypy tests/conformance/access
 run_mypy tests/conformance/streams
 run_mypy tests/conformance/storage-faults
+run_mypy examples/schema/python

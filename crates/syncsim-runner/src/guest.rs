@@ -35,6 +35,8 @@ pub struct GuestDescription {
     pub engine_name: String,
     pub model_name: String,
     pub contract: syncsim_core::contract::Contract,
+    #[serde(default)]
+    pub invariant_names: Vec<String>,
 }
 
 /// Asks a guest to run one handler.
@@ -71,6 +73,9 @@ pub enum GuestHandler<'a> {
     ReadItem(NotebookId, ItemId),
     ReadNotebook(NotebookId),
     DeviceEvent(#[serde(borrow)] DeviceEvent<'a>),
+    ReportState,
+    /// The index of an invariant, and the JSON of a `SystemState`.
+    CheckInvariant(u32, &'a str),
 }
 
 /// What a guest sends.

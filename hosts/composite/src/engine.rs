@@ -1,6 +1,7 @@
 //! The `Engine` that starts each process on its part.
 
 use syncsim_core::contract::Contract;
+use syncsim_core::engine::invariant::Invariant;
 use syncsim_core::engine::{
     BackendConfig, Client, ClientConfig, Context, Engine, EngineError, EngineOptions, EngineResult,
     Node,
@@ -70,6 +71,11 @@ impl<M: Model> Engine for CompositeEngine<M> {
 
     fn checks_convergence_only(&self) -> bool {
         self.checks_convergence_only
+    }
+
+    /// Those of the newest client, which also gives the contract.
+    fn list_invariants(&self) -> Vec<Invariant<'_>> {
+        self.hosts[self.versions[0].client].list_part_invariants()
     }
 
     fn create_model(&self, plan: &Plan, contract: &Contract) -> M {

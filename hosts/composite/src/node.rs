@@ -1,5 +1,6 @@
 //! Clients and backends whose type is known only at run time.
 
+use syncsim_core::engine::invariant::{Invariant, JsonValue};
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
     AccessChange, BackendConfig, Client, ClientConfig, Context, DeviceEvent, Engine, EngineResult,
@@ -10,6 +11,8 @@ use syncsim_core::model::{Model, NotebookState};
 
 /// Starts the processes of one part.
 pub trait Host<M: Model> {
+    fn list_part_invariants(&self) -> Vec<Invariant<'_>>;
+
     fn start_boxed_client(
         &self,
         context: &mut Context<'_>,
@@ -24,6 +27,10 @@ pub trait Host<M: Model> {
 }
 
 impl<E: Engine> Host<E::Model> for E {
+    fn list_part_invariants(&self) -> Vec<Invariant<'_>> {
+        self.list_invariants()
+    }
+
     fn start_boxed_client(
         &self,
         context: &mut Context<'_>,
@@ -45,6 +52,10 @@ pub struct BoxedNode<N: ?Sized>(pub Box<N>);
 
 #[deny(clippy::missing_trait_methods)]
 impl<N: Node + ?Sized> Node for BoxedNode<N> {
+    fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        self.0.report_state(context)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         self.0.handle_event(context, event)
     }

@@ -37,7 +37,10 @@ impl ChildSession {
         directory: &Path,
     ) -> Result<Self, RunnerError> {
         let directory = std::path::absolute(directory).unwrap_or_default();
-        let mut session = Session::new(spawn_process(task, metadata, &directory)?, directory.clone());
+        let mut session = Session::new(
+            spawn_process(task, metadata, &directory)?,
+            directory.clone(),
+        );
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
             options,
@@ -60,6 +63,7 @@ impl ChildSession {
         }
         session.end_configuration(configuration.answers_stack_requests);
         session.reads_storage_by_calls = configuration.reads_storage_by_calls;
+        session.reports_state = configuration.reports_state || !configuration.invariants.is_empty();
         let Configuration {
             name,
             model,
@@ -70,15 +74,17 @@ impl ChildSession {
             ..
         } = configuration;
         let mut result = parse_contract(model, contract.clone(), &directory);
-    // Finding the lines is slow, so it waits for a mistake.
-    if let (Err(ContractError::Schema(_)), true) = (&result, locates_schema)
-        && let Some(schema) = contract.get_mut("schema").and_then(|schema| schema.as_object_mut())
-        && let Ok(locations) = session.send_query(&Request::LocateSchema)
-    {
-        schema.insert("locations".into(), locations);
-        result = parse_contract(model, contract, &directory);
-    }
-    let contract = result.map_err(|problem| {
+        // Finding the lines is slow, so it waits for a mistake.
+        if let (Err(ContractError::Schema(_)), true) = (&result, locates_schema)
+            && let Some(schema) = contract
+                .get_mut("schema")
+                .and_then(|schema| schema.as_object_mut())
+            && let Ok(locations) = session.send_query(&Request::LocateSchema)
+        {
+            schema.insert("locations".into(), locations);
+            result = parse_contract(model, contract, &directory);
+        }
+        let contract = result.map_err(|problem| {
             RunnerError::InvalidInput(format!("the contract of {name} is invalid: {problem}"))
         })?;
         session.transport_timeout = contract.transport_timeout.into();

@@ -288,6 +288,9 @@ impl ChildNode {
 
 impl Node for ChildNode {
     fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        if !self.session.borrow().reports_state {
+            return Ok(JsonValue::Null);
+        }
         Ok((self.run_handler(context, &Request::ReportState)?).unwrap_or_default())
     }
 

@@ -40,6 +40,8 @@ pub struct Session {
     pub exit_status: Option<i32>,
     /// From the result of `configure`.
     pub reads_storage_by_calls: bool,
+    /// Whether the child answers `report_state`.
+    pub reports_state: bool,
     /// From the contract.
     pub transport_timeout: Duration,
 }
@@ -55,6 +57,7 @@ impl Session {
             directory,
             exit_status: None,
             reads_storage_by_calls: false,
+            reports_state: false,
             transport_timeout: Duration::MAX,
         }
     }

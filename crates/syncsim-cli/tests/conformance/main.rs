@@ -15,6 +15,7 @@ mod misbehavior;
 mod missing_landlock;
 mod mixed_hosts;
 mod project;
+mod schemas;
 mod stdio_calls;
 mod storage_faults;
 mod typescript;

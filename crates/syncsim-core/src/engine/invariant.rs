@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 pub use serde_json::{Value as JsonValue, json};
 
 use crate::contract::AcknowledgementLevel;
@@ -12,8 +12,8 @@ type InvariantCheck<'a> = dyn Fn(&SystemState) -> Option<String> + 'a;
 
 /// A condition that must hold throughout an execution. A violation fails the `model` oracle.
 pub struct Invariant<'a> {
-    pub(crate) name: String,
-    pub(crate) check: Box<InvariantCheck<'a>>,
+    name: String,
+    check: Box<InvariantCheck<'a>>,
 }
 
 impl<'a> Invariant<'a> {
@@ -27,11 +27,21 @@ impl<'a> Invariant<'a> {
             check: Box::new(check),
         }
     }
+
+    /// Returns the failure kind.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Returns a message if `system` violates the invariant.
+    pub fn find_violation(&self, system: &SystemState) -> Option<String> {
+        (self.check)(system)
+    }
 }
 
 /// What [`Node::report_state`](super::Node::report_state) returned on each process at one instant. A
 /// process that is stopped, suspended or waiting for a read or a blocking sync is left out.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct SystemState {
     /// Whether all faults have ended and the clients have had the time to converge.
@@ -47,7 +57,7 @@ pub struct SystemState {
 }
 
 /// The state of one process of a client.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct ClientState {
     /// The client of the process.
@@ -57,7 +67,7 @@ pub struct ClientState {
 }
 
 /// How far an edit has come.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct EditStatus {
     /// The ID that `apply_edit` received.

@@ -52,8 +52,9 @@ impl<E: Engine> Simulation<'_, E> {
         }
         let state = self.collect_system_state(is_settled)?;
         self.world.tracer.observer.enter_model();
-        for Invariant { name, check } in invariants {
-            if let Some(message) = check(&state) {
+        for invariant in invariants {
+            let name = invariant.get_name();
+            if let Some(message) = invariant.find_violation(&state) {
                 let message = format!(
                     "At {}, the invariant `{name}` fails: {message}",
                     self.world.now

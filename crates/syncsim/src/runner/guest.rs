@@ -102,6 +102,9 @@ pub(super) fn serve_requests<E: Engine>(
         engine_name: engine_name.into(),
         model_name: E::Model::NAME.into(),
         contract: engine.get_contract(),
+        invariant_names: (engine.list_invariants().iter())
+            .map(|invariant| invariant.get_name().into())
+            .collect(),
     };
     let description = serde_json::json!(description).to_string();
     channel.send_message(&GuestMessage::Configured(Ok(description)));
@@ -174,6 +177,13 @@ impl<E: Engine> Guest<'_, E> {
             GuestHandler::ApplyEdit(notebook, id, edit) => {
                 let edit = serde_json::from_str(edit)?;
                 (self.get_client(instance)?).apply_edit(context, notebook, id, &edit)?;
+            }
+            GuestHandler::ReportState => {
+                return encode_json(self.get_node(instance)?.report_state(context)?);
+            }
+            GuestHandler::CheckInvariant(index, system) => {
+                let invariant = &self.engine.list_invariants()[index as usize];
+                return encode_json(invariant.find_violation(&serde_json::from_str(system)?));
             }
             GuestHandler::ListItems(notebook) => {
                 return encode_json(self.get_client(instance)?.list_items(context, notebook)?);

@@ -7,7 +7,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use serde::de::DeserializeOwned;
-use syncsim::runner::{RunnerError, Task};
+use syncsim::runner::{RunnerError, Task, report_model_error};
+use syncsim_core::engine::invariant::{Invariant, JsonValue, SystemState};
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
     AccessChange, BackendConfig, Client, ClientConfig, Context, DeviceEvent, EngineOptions,
@@ -47,27 +48,50 @@ impl GuestEngine {
     }
 
     pub fn create_host(&self) -> GuestHost {
-        GuestHost(self.session.clone())
+        GuestHost {
+            session: self.session.clone(),
+            invariant_names: self.description.invariant_names.clone(),
+        }
     }
 }
 
-pub struct GuestHost(Rc<RefCell<GuestSession>>);
+pub struct GuestHost {
+    session: Rc<RefCell<GuestSession>>,
+    invariant_names: Vec<String>,
+}
 
 impl GuestHost {
+    fn check_invariant(&self, index: u32, system: &SystemState) -> EngineResult<Option<String>> {
+        let handler = GuestHandler::CheckInvariant(index, &serde_json::to_string(system)?);
+        let result = self.session.borrow_mut().run_handler(None, 0, handler)?;
+        Ok(serde_json::from_str(&result)?)
+    }
+
     fn start_node(
         &self,
         context: &mut Context<'_>,
         handler: GuestHandler<'_>,
     ) -> EngineResult<GuestNode> {
         let node = GuestNode {
-            session: self.0.clone(),
-            instance: self.0.borrow_mut().allocate_instance(),
+            session: self.session.clone(),
+            instance: self.session.borrow_mut().allocate_instance(),
         };
         node.run_handler(context, handler).map(|()| node)
     }
 }
 
 impl<M: Model> Host<M> for GuestHost {
+    fn list_part_invariants(&self) -> Vec<Invariant<'_>> {
+        let invariants = (0..).zip(&self.invariant_names).map(|(index, name)| {
+            Invariant::new(name, move |system: &SystemState| {
+                self.check_invariant(index, system).unwrap_or_else(|error| {
+                    report_model_error(&format!("the invariant `{name}` failed to run: {error}"))
+                })
+            })
+        });
+        invariants.collect()
+    }
+
     fn start_boxed_client(
         &self,
         context: &mut Context<'_>,
@@ -121,6 +145,10 @@ impl Drop for GuestNode {
 
 #[deny(clippy::missing_trait_methods)]
 impl Node for GuestNode {
+    fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
+        self.run_read(context, GuestHandler::ReportState)
+    }
+
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
         let timer_name = match event {
             Event::Timer { name, .. } => name,

@@ -91,6 +91,7 @@ export class Definition {
       model: engine.model,
       contract: { ...convertContract(contract), schema: engine.model === "schema" ? engine.schema : undefined },
       locates_schema: true,
+      reports_state: true,
       invariants: Object.keys(engine.invariants ?? {}),
       checks: [custom?.checkDurability && "durability", custom?.checkState && "model"].filter(
         Boolean,

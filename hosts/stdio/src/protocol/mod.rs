@@ -388,6 +388,9 @@ pub struct Configuration {
     /// The names of the invariants that the child evaluates.
     #[serde(default)]
     pub invariants: Vec<String>,
+    /// Whether the child answers `report_state` even without invariants, for those of another project.
+    #[serde(default)]
+    pub reports_state: bool,
     /// Whether the child can tell where its source declares the parts of its schema.
     #[serde(default)]
     pub locates_schema: bool,

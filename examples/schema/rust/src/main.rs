@@ -1,0 +1,1 @@
+syncsim::define_main!(syncsim_schema_example::TaskEngine);
