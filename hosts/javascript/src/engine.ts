@@ -95,7 +95,11 @@ export interface RowEngine<OptionName extends string = string> extends EngineBas
 }
 
 /** An engine with its own collections, which gets every check. */
-export interface SchemaEngine<OptionName extends string = string> extends EngineBase<OptionName, string, SchemaClient> {
+export interface SchemaEngine<OptionName extends string = string> extends EngineBase<
+  OptionName,
+  string,
+  SchemaClient
+> {
   model: "schema";
   schema: Schema;
 }
@@ -117,7 +121,10 @@ export interface CustomEngine<
 }
 
 export type Engine<OptionName extends string = string, State = unknown, Data = unknown> =
-  NotebookEngine<OptionName> | RowEngine<OptionName> | SchemaEngine<OptionName> | CustomEngine<OptionName, State, Data>;
+  | NotebookEngine<OptionName>
+  | RowEngine<OptionName>
+  | SchemaEngine<OptionName>
+  | CustomEngine<OptionName, State, Data>;
 
 /** Type-checks the definition. The result must be the default export of the entry module. */
 export function defineEngine<OptionName extends string = never, State = unknown, Data = unknown>(

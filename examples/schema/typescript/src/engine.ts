@@ -1,8 +1,20 @@
 /** A task list with its own schema. docs/schemas.md describes it. */
 
-import { type BackendNode, type ClientNode, type Connection, defineEngine, type SchemaClient, type SimulatedNode } from "syncsim";
+import {
+  type BackendNode,
+  type ClientNode,
+  type Connection,
+  defineEngine,
+  type SchemaClient,
+  type SimulatedNode,
+} from "syncsim";
 
-import { createOperation, type Operation, type Operations, replayOperations } from "./operations.js";
+import {
+  createOperation,
+  type Operation,
+  type Operations,
+  replayOperations,
+} from "./operations.js";
 
 const POLL_INTERVAL_MILLIS = 20_000;
 
@@ -10,7 +22,9 @@ const parseJson = (bytes: Uint8Array): unknown => JSON.parse(new TextDecoder().d
 
 /** A set of operations in a node's key-value store. */
 function openStore({ storage }: SimulatedNode) {
-  const entries = storage.scanPrefix("").map(([key, bytes]) => [key, parseJson(bytes) as Operation]);
+  const entries = storage
+    .scanPrefix("")
+    .map(([key, bytes]) => [key, parseJson(bytes) as Operation]);
   const operations = Object.fromEntries(entries) as Operations;
   storage.syncBlocking();
   function storeOperations(received: Operations): void {
@@ -29,8 +43,11 @@ function startBackend(node: BackendNode): void {
   node.acceptConnections((connection) => {
     connection.onMessage = (payload) => {
       storeOperations(parseJson(payload) as Operations);
-      const isVisible = ([key]: [string, Operation]) => node.members.get(parseInt(key))?.includes(Number(connection.peer));
-      connection.send(JSON.stringify(Object.fromEntries(Object.entries(operations).filter(isVisible))));
+      const isVisible = ([key]: [string, Operation]) =>
+        node.members.get(parseInt(key))?.includes(Number(connection.peer));
+      connection.send(
+        JSON.stringify(Object.fromEntries(Object.entries(operations).filter(isVisible))),
+      );
     };
   });
 }
@@ -68,7 +85,10 @@ function startClient(node: ClientNode<"bug">): SchemaClient {
       const item = replayOperations(operations, notebook).get(edit.item);
       storeOperations({ [key]: createOperation(edit, item) });
       pendingEdits.set(key, edit.id);
-      node.acknowledgeEdit(edit.id, node.options.bug === "early_acknowledgement" ? "backend" : "local");
+      node.acknowledgeEdit(
+        edit.id,
+        node.options.bug === "early_acknowledgement" ? "backend" : "local",
+      );
       exchangeOperations();
     },
     listItems: (notebook) => replayOperations(operations, notebook).keys(),
@@ -98,7 +118,9 @@ export default defineEngine({
   invariants: {
     acknowledged_edits_are_stored({ backend, edits }) {
       const isLost = (id: number) => Array.isArray(backend) && !backend.includes(id);
-      const edit = edits.find(({ id, acknowledgement }) => acknowledgement === "backend" && isLost(id));
+      const edit = edits.find(
+        ({ id, acknowledgement }) => acknowledgement === "backend" && isLost(id),
+      );
       return edit && `the backend lacks edit ${edit.id}`;
     },
   },

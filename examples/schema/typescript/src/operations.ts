@@ -7,13 +7,18 @@ export type Operation = SchemaEdit & { left?: number };
 /** Each key is `NOTEBOOK/TIMESTAMP/EDIT`, so keys sort in an order that respects causality. */
 export type Operations = Record<string, Operation>;
 
-function changeList(list: ListElement[], operation: Operation & { element: number }): ListElement[] {
+function changeList(
+  list: ListElement[],
+  operation: Operation & { element: number },
+): ListElement[] {
   const id = operation.element;
   if (operation.kind === "set_element") {
     return list.map((other) => (other.id === id ? { id, value: operation.value } : other));
   }
   const isInsertion = operation.kind === "insert_element";
-  const element = isInsertion ? { id, value: operation.value } : list.find((other) => other.id === id);
+  const element = isInsertion
+    ? { id, value: operation.value }
+    : list.find((other) => other.id === id);
   const others = list.filter((other) => other.id !== id);
   if (!element || operation.kind === "delete_element") return others;
   const index = [undefined, ...others.map((other) => other.id)].indexOf(operation.left);
@@ -38,13 +43,17 @@ function changeField(value: FieldValue | undefined, operation: Operation): Field
   }
 }
 
-export function replayOperations(operations: Operations, notebook: number): Map<ItemId, SchemaItem> {
+export function replayOperations(
+  operations: Operations,
+  notebook: number,
+): Map<ItemId, SchemaItem> {
   const items = new Map<ItemId, SchemaItem>();
   const entries = Object.entries(operations).filter(([key]) => parseInt(key) === notebook);
   for (const [, operation] of entries.sort(([first], [second]) => (first < second ? -1 : 1))) {
     const { item, collection, field } = operation;
     const fields = items.get(item)?.fields;
-    if (operation.kind === "create") items.set(item, { collection, fields: { ...operation.values } });
+    if (operation.kind === "create")
+      items.set(item, { collection, fields: { ...operation.values } });
     else if (operation.kind === "delete") items.delete(item);
     else if (fields) fields[field] = changeField(fields[field], operation);
   }

@@ -51,7 +51,11 @@ type RawSystemState = Omit<SystemState, "isSettled" | "edits"> & {
   edits: (Omit<EditStatus, "isRejected"> & { is_rejected: boolean })[];
 };
 
-function convertSystemState({ is_settled: isSettled, edits, ...states }: RawSystemState): SystemState {
+function convertSystemState({
+  is_settled: isSettled,
+  edits,
+  ...states
+}: RawSystemState): SystemState {
   const statuses = edits.map(({ is_rejected: isRejected, ...edit }) => ({ ...edit, isRejected }));
   return { ...states, isSettled, edits: statuses };
 }
@@ -89,7 +93,10 @@ export class Definition {
       reads_storage_by_calls: true,
       name: engine.name,
       model: engine.model,
-      contract: { ...convertContract(contract), schema: engine.model === "schema" ? engine.schema : undefined },
+      contract: {
+        ...convertContract(contract),
+        schema: engine.model === "schema" ? engine.schema : undefined,
+      },
       locates_schema: true,
       reports_state: true,
       invariants: Object.keys(engine.invariants ?? {}),

@@ -100,7 +100,7 @@ export type Effect =
   | { type: "assert_sometimes"; name: string; condition: boolean }
   | { type: "log"; message: string };
 
-export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
+export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; reports_state?: boolean; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
 
 export type ModelName =
   | "notebook"

@@ -4,7 +4,11 @@ import type { Schema } from "../schema.js";
 import { getEngineBundle } from "./bundle.js";
 
 /** Returns the first line from `start` on that has the key `name`, with its column. Both count from 0. */
-function findKey(lines: readonly string[], name: string, start: number): [number, number] | undefined {
+function findKey(
+  lines: readonly string[],
+  name: string,
+  start: number,
+): [number, number] | undefined {
   const pattern = new RegExp(`(?<![\\w$.])"?${name.replace(/\W/g, "\\$&")}"?(:|,|$)`);
   const line = lines.findIndex((text, index) => index >= start && pattern.test(text));
   return line < 0 ? undefined : [line, (lines[line] ?? "").search(pattern)];
