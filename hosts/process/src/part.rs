@@ -40,8 +40,8 @@ impl ProcessPart {
             )));
         }
         manifest.options.extend(options.clone());
-        let contract =
-            parse_contract(manifest.model, manifest.contract.clone()).map_err(|problem| {
+        let contract = parse_contract(manifest.model, manifest.contract.clone(), directory)
+            .map_err(|problem| {
                 RunnerError::InvalidInput(format!(
                     "the contract of {} is invalid: {problem}",
                     manifest.name
