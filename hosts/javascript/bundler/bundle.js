@@ -12,6 +12,7 @@ import path from "node:path";
 
 import * as esbuild from "esbuild";
 
+import { bundleIndexedDb } from "./indexed-db.js";
 import { Assets, LOCATION_MARKERS } from "./locations.js";
 import { createPlugin, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
 import { readSettings } from "./settings.js";
@@ -124,6 +125,7 @@ try {
   const [projectDirectory = ".", outputDirectory = "."] = process.argv.slice(2);
   await bundleProject(path.resolve(projectDirectory), path.resolve(outputDirectory));
   await bundleHost(path.resolve(outputDirectory));
+  await bundleIndexedDb(path.resolve(outputDirectory), NODE_TARGET);
 } catch (error) {
   // esbuild has printed its own errors, with their source lines.
   if (error instanceof Error && !("errors" in error)) console.error(error.message);

@@ -62,6 +62,7 @@ impl CallTarget<'_> {
             Call::WriteBatch { entries } => {
                 context.try_write_batch(&borrow_batch(&entries))?.into()
             }
+            Call::GetDeviceSession {} => json!(context.get_device_session()),
             Call::ListFiles {} => json!(context.list_files()),
             Call::ReadFile { name } => {
                 let file = context.find_file(&name);

@@ -28,3 +28,18 @@ pub enum DeviceEvent<'a> {
     /// A lock may have become free since the process called `Context::watch_locks`.
     LockReleased,
 }
+
+/// What [`Context::get_device_session`](super::Context::get_device_session) returns. A host uses it to
+/// simulate memory that the processes of a device share, such as that of a browser with several tabs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceSession {
+    /// It changes when a crash leaves no process running, and when the disk is replaced. It does not
+    /// change when a tab closes, reloads or exits.
+    pub number: u32,
+    /// The evictions of the device so far.
+    pub eviction_count: u32,
+    /// Identifies this start of the calling process among all starts on the device. It is not 0.
+    pub own_start: u32,
+    /// The `own_start` of each running process of the device.
+    pub running_starts: Vec<u32>,
+}

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::access::AccessChange;
-pub use self::device::DeviceEvent;
+pub use self::device::{DeviceEvent, DeviceSession};
 pub use self::error::{EngineError, EngineResult};
 pub use self::error_response::{ErrorResponse, ErrorStatus};
 pub use self::event::{CloseReason, ConnectionId, Event, SyncId, TimerId};

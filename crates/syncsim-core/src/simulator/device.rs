@@ -33,6 +33,9 @@ pub(super) struct Device {
     pub(super) storage_errors: StorageErrors,
     /// An eviction that waits for a blocking sync.
     pub(super) pending_eviction: Option<Cause>,
+    pub(super) eviction_count: u32,
+    /// See `DeviceSession::number`.
+    pub(super) session_number: u32,
 }
 
 impl Device {
@@ -50,6 +53,8 @@ impl Device {
             backups: BTreeMap::new(),
             storage_errors: StorageErrors::default(),
             pending_eviction: None,
+            eviction_count: 0,
+            session_number: 0,
         }
     }
 

@@ -9,7 +9,7 @@ use super::pending::{Cause, DeviceInput, Effect};
 use super::remote::link::forward_call;
 use super::simulation::{Abort, Simulation};
 use super::world::{World, create_record};
-use crate::engine::{DeviceEvent, Engine, SyncId};
+use crate::engine::{DeviceEvent, DeviceSession, Engine, SyncId};
 use crate::index::ProcessIndex;
 use crate::time::VirtualDuration;
 use crate::trace::{Handler, TraceEvent};
@@ -39,9 +39,30 @@ impl Context<'_> {
         forward_call!(mut self.watch_locks());
         self.world.processes[self.world.handler.process].is_watching_locks = true;
     }
+
+    /// Returns which processes of the device are running, and since which crash of all of them.
+    pub fn get_device_session(&self) -> DeviceSession {
+        forward_call!(self.get_device_session());
+        let process = self.world.handler.process;
+        let device = self.world.get_device(process);
+        DeviceSession {
+            number: device.session_number,
+            eviction_count: device.eviction_count,
+            own_start: self.world.processes[process].get_start_count(),
+            running_starts: self.world.list_running_starts(process).collect(),
+        }
+    }
 }
 
 impl World {
+    /// Returns the start number of each running process on the device of `process`.
+    pub(super) fn list_running_starts(&self, process: ProcessIndex) -> impl Iterator<Item = u32> {
+        (self.table.list_device_processes(process).iter())
+            .map(|&other| &self.processes[other])
+            .filter(|state| state.is_running())
+            .map(|state| state.get_start_count())
+    }
+
     /// Applies an `Effect::Notify`.
     pub(super) fn send_notification(
         &mut self,

@@ -27,6 +27,7 @@ impl World {
         self.tracer.hasher.update(Tag::Device, u64::MAX, self.now.0);
         self.record_trace(process, || TraceEvent::Evicted);
         self.get_device_mut(process).evict_disk();
+        self.get_device_mut(process).eviction_count += 1;
         self.activity.record_disk_replacement(process, true);
         self.visit_device_processes(process, |world, process| {
             if world.processes[process].is_running() {

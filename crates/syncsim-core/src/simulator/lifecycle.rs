@@ -77,7 +77,11 @@ impl World {
     pub(super) fn restart_process(&mut self, process: ProcessIndex, crash: Crash) -> bool {
         self.record_trace(process, || TraceEvent::Crashed);
         self.stop_process(process, crash.downtime, crash.cause);
-        self.crash_device(process, crash)
+        let had_unsynced_writes = self.crash_device(process, crash);
+        if self.list_running_starts(process).next().is_none() {
+            self.get_device_mut(process).session_number += 1;
+        }
+        had_unsynced_writes
     }
 
     /// Applies a crash of the stopped `process` to its device. A power loss stops the other processes
@@ -133,6 +137,7 @@ impl World {
         self.activity
             .record_disk_replacement(process, disk.change_count == 0);
         self.get_device_mut(process).pending_eviction = None;
+        self.get_device_mut(process).session_number += 1;
         self.get_device_mut(process).replace_disk(disk);
     }
 

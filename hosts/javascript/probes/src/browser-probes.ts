@@ -2,6 +2,7 @@
 
 import { EVENT_SOURCE_PROBES } from "./event-source.js";
 import { FETCH_PROBES } from "./fetch.js";
+import { INDEXED_DB_PROBES } from "./indexed-db.js";
 import { WEBSOCKET_FAILURE_PROBES, WEBSOCKET_PROBES } from "./websocket.js";
 import { XML_HTTP_REQUEST_PROBES } from "./xml-http-request.js";
 
@@ -11,4 +12,5 @@ export const BROWSER_PROBES = {
   ...WEBSOCKET_FAILURE_PROBES,
   ...EVENT_SOURCE_PROBES,
   ...XML_HTTP_REQUEST_PROBES,
+  ...INDEXED_DB_PROBES,
 };

@@ -1,7 +1,8 @@
 /** Finds the realm of the running handler, for the built-ins that all realms share. */
 
 import type { CookieJar } from "./browser/cookie-jar.js";
-import type { Network } from "./network/network.js";
+import type { Lifetime } from "./browser/lifetime.js";
+import type { Network, ProcessIdentity } from "./network/network.js";
 import { getActiveRuntime, type Runtime } from "./runtime.js";
 import type { Disk } from "./storage.js";
 import type { Timers } from "./timers.js";
@@ -11,6 +12,8 @@ import type { WebCrypto } from "./web/crypto.js";
 export interface RealmServices {
   readonly runtime: Runtime;
   readonly global: typeof globalThis;
+  readonly identity: ProcessIdentity;
+  readonly lifetime: Lifetime;
   readonly timers: Timers;
   readonly disk: Disk;
   readonly network: Network;

@@ -36,3 +36,5 @@ export const loadXmlHttpRequest = prepareFetchClasses(
 );
 export const loadCompressionStreams = () =>
   require("./web/compression-streams.js") as typeof import("./web/compression-streams.js");
+export const loadIndexedDb = () =>
+  require("./browser/indexed-db/host.js") as typeof import("./browser/indexed-db/host.js");

@@ -115,6 +115,7 @@ export type Call =
   | { type: "scan_values"; prefix: string }
   | { type: "write_batch"; entries: [string, Base64 | null][] }
   | { type: "list_files" }
+  | { type: "get_device_session" }
   | { type: "read_file"; name: string }
   | { type: "create_directory"; path: string }
   | { type: "remove_directory"; path: string }

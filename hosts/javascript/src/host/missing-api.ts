@@ -11,7 +11,7 @@ export interface MissingApi {
 const DEFAULT_ADVICE = "replace it in the adapter";
 const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
   [
-    /^(indexedDB|IDB[A-Z]\w+|caches|sessionStorage|cookieStore|FileSystem\w+Handle)$/,
+    /^(caches|sessionStorage|cookieStore|FileSystem\w+Handle)$/,
     "give the engine a storage adapter on `node.storage`",
   ],
   [/^(WebTransport|WebSocketStream)$/, "use `fetch` with a streamed body, or `WebSocket`"],

@@ -10,6 +10,7 @@ import type { Engine } from "../engine.js";
 import { type RealmServices, registerRealm } from "./active-realm.js";
 import { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
+import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
 import { loadCompressionStreams, loadFetch, loadWebSocket } from "./lazy-modules.js";
 import { CloseEvent, MessageEvent } from "./network/events.js";
@@ -39,6 +40,7 @@ type BundleFunction = (imports: BundleImports, require: unknown) => Promise<void
 export class Realm implements RealmServices {
   /** An ordinary global object is several times faster to access than a contextified one. */
   readonly global = vm.createContext(vm.constants.DONT_CONTEXTIFY) as typeof globalThis;
+  readonly lifetime = new Lifetime();
   readonly timers: Timers;
   readonly disk: Disk;
   readonly network: Network;

@@ -9,7 +9,7 @@ import { createFileError } from "./node/system-error.js";
 import type { Base64, Call, Scope } from "./protocol.js";
 import type { Runtime } from "./runtime.js";
 
-/** The host's own files and directories in the root start with this, and are not listed. */
+/** The host's own keys, and its files and directories in the root, start with this, and are not listed. */
 export const RESERVED_PREFIX = ".syncsim.";
 
 export function isReservedName(name: string): boolean {
@@ -82,7 +82,11 @@ function readFromDisk(runtime: Runtime, call: Call): unknown {
 
 function loadValues(runtime: Runtime): ValueCopy {
   const entries = readFromDisk(runtime, { type: "scan_values", prefix: "" }) as [string, Base64][];
-  const values = new Map(entries.map(([key, data]) => [key, Buffer.from(data, "base64")]));
+  const values = new Map(
+    entries
+      .filter(([key]) => !isReservedName(key))
+      .map(([key, data]) => [key, Buffer.from(data, "base64")]),
+  );
   return { values, sortedKeys: [...values.keys()].sort() };
 }
 

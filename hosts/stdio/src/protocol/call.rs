@@ -21,6 +21,7 @@ pub enum Call {
         entries: Vec<(String, Option<Bytes<'static>>)>,
     },
     ListFiles {},
+    GetDeviceSession {},
     ReadFile {
         name: String,
     },

@@ -83,6 +83,7 @@ define_plain_calls! {
     get_node_id(),
     get_path_metadata(path),
     get_restore_count(),
+    get_device_session(),
     get_value(key),
     get_version_age(),
     get_wall_clock(),

@@ -1,0 +1,150 @@
+/**
+ * Connects the IndexedDB of one realm to its device. The other modules of this directory are
+ * bundled with `fake-indexeddb` and evaluated in the realm, so their classes and values are its own.
+ */
+
+import { readFileSync } from "node:fs";
+import { constants } from "node:os";
+import { Script } from "node:vm";
+
+import type { RealmServices } from "../../active-realm.js";
+import { encodeBase64 } from "../../bytes.js";
+import type { Call } from "../../protocol.js";
+import { RESERVED_PREFIX } from "../../storage.js";
+import { LockClient } from "../lock-table.js";
+
+const BUNDLE = "indexed-db.js";
+const KEY_PREFIX = `${RESERVED_PREFIX}idb/`;
+/** Linux writes a dirty page back after this time. */
+const WRITEBACK_DELAY_MILLIS = 30_000;
+
+/** What the IndexedDB of another tab or worker may ask of this one. */
+export interface Peer {
+  readonly host: IndexedDbHost;
+  /** Records that `key` has changed on the disk. */
+  invalidateKey(key: string): void;
+  /** Returns true if a connection to `name` is open and not closing. */
+  hasOpenConnection(name: string): boolean;
+  fireVersionChange(name: string, newVersion: number | null): void;
+  /** Writes may have been undone. */
+  reloadDatabases(): void;
+  closeAllDatabases(): void;
+}
+
+const createPeers = () => new Set<Peer>();
+const decodeText = (data: unknown) => Buffer.from(data as string, "base64").toString();
+
+function createStorageException(errno: number | undefined): DOMException {
+  return errno === constants.errno.ENOSPC
+    ? new DOMException("The disk is full.", "QuotaExceededError")
+    : new DOMException("The backing store has met an I/O error.", "UnknownError");
+}
+
+export class IndexedDbHost {
+  readonly locks: LockClient;
+  readonly #peers: Set<Peer>;
+  #ownPeer: Peer | undefined;
+  #isWritebackScheduled = false;
+
+  constructor(readonly realm: RealmServices) {
+    this.locks = new LockClient(realm);
+    this.#peers = this.locks.tab.profile.getShared(createPeers);
+  }
+
+  addPeer(peer: Peer): void {
+    const { lifetime, runtime } = this.realm;
+    this.#ownPeer = peer;
+    this.#peers.add(peer);
+    lifetime.addCleanup(() => this.#peers.delete(peer));
+    runtime.deviceEvents.on(
+      "storage_evicted",
+      lifetime.guardCallback(() => peer.closeAllDatabases()),
+    );
+  }
+
+  /** Returns the peers of the tabs that are not known to have stopped, with this realm's own. */
+  listPeers(): Peer[] {
+    const { tabs } = this.locks.tab.profile;
+    for (const peer of this.#peers) if (!tabs.has(peer.host.locks.tab)) this.#peers.delete(peer);
+    return [...this.#peers];
+  }
+
+  readonly queueTask = (task: () => void): void =>
+    this.locks.tab.queueTask(this.realm.lifetime.guardCallback(task));
+
+  readValue(key: string): string | undefined {
+    const data = this.#makeCall({ type: "get_value", key: KEY_PREFIX + key });
+    return data === null ? undefined : decodeText(data);
+  }
+
+  scanValues(prefix: string): [key: string, value: string][] {
+    // A process that has crashed may have left unsynced writes.
+    this.#scheduleWriteback();
+    const entries = this.#makeCall({ type: "scan_values", prefix: KEY_PREFIX + prefix });
+    return (entries as [string, string][]).map(([key, data]) => [
+      key.slice(KEY_PREFIX.length),
+      decodeText(data),
+    ]);
+  }
+
+  /** Writes `batch` atomically, without a sync. An undefined value deletes its key. */
+  writeBatch(batch: Map<string, string | undefined>): void {
+    const entries = Array.from(batch, ([key, value]): [string, string | null] => [
+      KEY_PREFIX + key,
+      value === undefined ? null : encodeBase64(value),
+    ]);
+    this.#makeCall({ type: "write_batch", entries });
+    for (const peer of this.listPeers()) {
+      if (peer !== this.#ownPeer) for (const key of batch.keys()) peer.invalidateKey(key);
+    }
+    this.#scheduleWriteback();
+  }
+
+  /** Calls `onEnd` as a task, with an error if the sync has failed. */
+  syncWrites(onEnd?: (error?: DOMException) => void): void {
+    const handleFailure = (error: NodeJS.ErrnoException): void => {
+      onEnd?.(createStorageException(-(error.errno ?? 0)));
+      for (const peer of this.listPeers()) {
+        if (peer.host.locks.tab === this.locks.tab) peer.reloadDatabases();
+      }
+    };
+    this.realm.disk.startSync("values").then(
+      () => this.queueTask(() => onEnd?.()),
+      (error: unknown) => this.queueTask(() => handleFailure(error as NodeJS.ErrnoException)),
+    );
+  }
+
+  #scheduleWriteback(): void {
+    if (this.#isWritebackScheduled) return;
+    this.#isWritebackScheduled = true;
+    const writeBack = (): void => {
+      this.#isWritebackScheduled = false;
+      this.syncWrites();
+    };
+    this.realm.timers.startNamedTimer("IndexedDB writeback", writeBack, WRITEBACK_DELAY_MILLIS);
+  }
+
+  #makeCall(call: Call): unknown {
+    const { result, errno } = this.realm.runtime.makeCall(call);
+    if (errno) throw createStorageException(errno);
+    return result;
+  }
+}
+
+type BundleFunction = (host: IndexedDbHost, promiseClass: unknown) => Record<string, unknown>;
+
+let script: Script | undefined;
+const realmGlobals = new WeakMap<RealmServices, Record<string, unknown>>();
+
+/** Returns `indexedDB` and the classes of its API, by name. */
+export function getIndexedDbGlobals(realm: RealmServices): Record<string, unknown> {
+  let globals = realmGlobals.get(realm);
+  if (!globals) {
+    script ??= new Script(readFileSync(BUNDLE, "utf8"), { filename: BUNDLE });
+    const evaluate = script.runInContext(realm.global) as BundleFunction;
+    // Dexie replaces the global `Promise` while a transaction's callback runs.
+    globals = evaluate(new IndexedDbHost(realm), realm.global.Promise);
+    realmGlobals.set(realm, globals);
+  }
+  return globals;
+}

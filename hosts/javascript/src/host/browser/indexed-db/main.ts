@@ -1,0 +1,10 @@
+/** The entry point of the bundle that each realm evaluates on its first use of IndexedDB. */
+
+import * as library from "fake-indexeddb";
+
+import { patchEventTargets } from "./events.js";
+import { FactoryDriver } from "./factory.js";
+
+patchEventTargets();
+
+export const globals = { ...library, indexedDB: new FactoryDriver().factory };
