@@ -71,6 +71,7 @@ assert_equal "yrs 0.28.1" "$(list_yrs_failures)" "two_authors: an update is neve
 build_project loro syncsim-loro
 assert_seeds_pass 10
 assert_plans pass loro/regressions/relay
+assert_plans pass loro/regressions/1.16.0
 assert_plans pass loro/regressions/1.13.7
 
 build_project loro/1.13.7 syncsim-loro-1-13-7
@@ -83,5 +84,15 @@ build_project loro/1.13.9 syncsim-loro-1-13-9
 assert_plans pass loro/regressions/1.13.7
 assert_equal "Loro 1.13.9" "$(list_loro_failures)" ""
 
+build_project loro/1.16.0 syncsim-loro-1-16-0
+assert_plans fail loro/regressions/1.16.0
+
+build_project loro/1.16.2 syncsim-loro-1-16-2
+assert_plans pass loro/regressions/1.16.0
+
+build_project automerge/0.11.0 syncsim-automerge-0-11-0
+assert_plans fail automerge/regressions/0.11.0
+
 build_project automerge syncsim-automerge
+assert_plans pass automerge/regressions/0.11.0
 assert_seeds_pass 6

@@ -8,7 +8,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
 use syncsim_stdio::{get_model_name, parse_contract};
 
-use crate::manifest::{Manifest, ROOT_DIRECTORY};
+use crate::manifest::{Manifest, PROJECT_DIRECTORY, ROOT_DIRECTORY};
 
 /// A build of this host, or one such part of a composed build.
 #[derive(Clone, Debug)]
@@ -40,13 +40,18 @@ impl ProcessPart {
             )));
         }
         manifest.options.extend(options.clone());
-        let contract = parse_contract(manifest.model, manifest.contract.clone(), directory)
-            .map_err(|problem| {
-                RunnerError::InvalidInput(format!(
-                    "the contract of {} is invalid: {problem}",
-                    manifest.name
-                ))
-            })?;
+        let project_directory = directory.join(format!("{ROOT_DIRECTORY}{PROJECT_DIRECTORY}"));
+        let contract = parse_contract(
+            manifest.model,
+            manifest.contract.clone(),
+            &project_directory,
+        )
+        .map_err(|problem| {
+            RunnerError::InvalidInput(format!(
+                "the contract of {} is invalid: {problem}",
+                manifest.name
+            ))
+        })?;
         Ok(Self {
             manifest,
             contract,

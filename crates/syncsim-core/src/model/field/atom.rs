@@ -68,6 +68,31 @@ impl Atom {
 
     pub fn append_to(self, text: &mut String) {
         append_digits(text, self.edit.0);
+        self.append_remainder_to(text);
+    }
+
+    /// Returns the text of a run of at least `size_bytes`, with at least one atom, and their number.
+    pub fn format_run(edit: EditId, size_bytes: usize, alphabet: Alphabet) -> (String, u32) {
+        let mut text = String::with_capacity(size_bytes + 16);
+        append_digits(&mut text, edit.0);
+        let digit_count = text.len();
+        let mut atom = Self {
+            edit,
+            offset: 0,
+            alphabet,
+        };
+        loop {
+            atom.append_remainder_to(&mut text);
+            atom.offset += 1;
+            if text.len() >= size_bytes {
+                return (text, atom.offset);
+            }
+            text.extend_from_within(..digit_count);
+        }
+    }
+
+    /// Appends what follows the number of the edit.
+    fn append_remainder_to(self, text: &mut String) {
         append_letters(text, self.offset);
         text.push_str(self.get_suffix());
         text.push(TERMINATOR.into());

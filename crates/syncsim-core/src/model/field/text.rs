@@ -46,17 +46,7 @@ impl TextHistory {
         size_bytes: usize,
         alphabet: Alphabet,
     ) -> String {
-        let mut text = String::with_capacity(size_bytes + 16);
-        let mut atom_count = 0;
-        while text.len() < size_bytes.max(1) {
-            let atom = Atom {
-                edit,
-                offset: atom_count,
-                alphabet,
-            };
-            atom.append_to(&mut text);
-            atom_count += 1;
-        }
+        let (text, atom_count) = Atom::format_run(edit, size_bytes, alphabet);
         let first_element = self.atoms.get_element_count() as ElementIndex;
         let elements = first_element..first_element + atom_count;
         let neighbors = self.record_window(edit, body, offset..offset, elements);

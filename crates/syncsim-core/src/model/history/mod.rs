@@ -9,6 +9,7 @@ mod edge_case;
 mod element_set;
 mod happens_before;
 mod item;
+mod item_table;
 mod recreation;
 mod register;
 mod report;
@@ -25,6 +26,7 @@ pub(super) use self::edge_case::{
 };
 pub(super) use self::element_set::{ElementIndex, ElementSet};
 pub(super) use self::item::{Applicability, FieldHistory, ItemHistory};
+use self::item_table::ItemTable;
 pub(super) use self::register::{ReadSemantics, Register, Write};
 pub(super) use self::report::{FailureKind, Report};
 pub(crate) use self::value::quote_text;
@@ -47,7 +49,7 @@ pub(super) struct History<F: FieldHistory> {
     recreates_items: bool,
     /// Whether a client may list an item that it has not loaded.
     pub has_partial_cache: bool,
-    items: BTreeMap<ItemId, Box<ItemHistory<F>>>,
+    items: ItemTable<ItemHistory<F>>,
     notebook_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// The items of each notebook that an edit has deleted, in that order.
     deleted_items: BTreeMap<NotebookId, Vec<ItemId>>,
@@ -73,7 +75,7 @@ impl<F: FieldHistory> History<F> {
                 .edit_kinds
                 .contains(&OptionalEditKind::RecreateItem.into()),
             has_partial_cache: contract.partial_cache,
-            items: BTreeMap::new(),
+            items: ItemTable::new(),
             notebook_items: BTreeMap::new(),
             deleted_items: BTreeMap::new(),
             deletion_targets: target::find_deletion_targets(plan),
@@ -90,7 +92,7 @@ impl<F: FieldHistory> History<F> {
     ) {
         let id = ItemId(edit.0);
         let history = ItemHistory::new(notebook, edit, item, collection);
-        self.items.insert(id, Box::new(history));
+        self.items.insert(id, history);
         self.notebook_items.entry(notebook).or_default().push(id);
     }
 
@@ -109,13 +111,13 @@ impl<F: FieldHistory> History<F> {
     }
 
     pub fn get_item(&self, id: ItemId) -> Option<&ItemHistory<F>> {
-        self.items.get(&id).map(Box::as_ref)
+        self.items.get(id)
     }
 
     /// # Panics
     /// If `id` was not created. Every selected target was.
     pub fn get_item_mut(&mut self, id: ItemId) -> &mut ItemHistory<F> {
-        self.items.get_mut(&id).expect("the target was created")
+        self.items.get_mut(id).expect("the target was created")
     }
 
     /// Returns every item that was created in `notebook`, in the order of creation.
@@ -124,7 +126,7 @@ impl<F: FieldHistory> History<F> {
         notebook: NotebookId,
     ) -> impl Iterator<Item = (ItemId, &ItemHistory<F>)> {
         let ids = self.notebook_items.get(&notebook).into_iter().flatten();
-        ids.map(|id| (*id, self.items[id].as_ref()))
+        ids.map(|&id| (id, &self.items[id]))
     }
 
     pub fn is_item_of(&self, notebook: NotebookId, id: ItemId) -> bool {
@@ -225,9 +227,9 @@ impl<F: FieldHistory> History<F> {
             F::list_unseen_relation_edits(self, state, reader, item, report)
         };
         let deleted_items = self.deleted_items.get(&notebook).into_iter().flatten();
-        for &id in deleted_items.filter(|id| self.items[id].is_recreated) {
+        for &id in deleted_items.filter(|&&id| self.items[id].is_recreated) {
             self.select_item(id, &mut report);
-            self.items[&id].check_existence(state.contains_key(&id), &mut report);
+            self.items[id].check_existence(state.contains_key(&id), &mut report);
         }
         for (id, history) in self.list_items(notebook) {
             report.item = id;

@@ -43,7 +43,7 @@ impl<F: FieldHistory> History<F> {
         reader: &mut dyn StateReader<M>,
     ) -> EngineResult<Option<F::Item>> {
         let item = reader.read_item(id)?;
-        match (self.items.get_mut(&id), &item) {
+        match (self.items.get_mut(id), &item) {
             (Some(history), Some(item)) => history.record_read(edit, item),
             (Some(history), None) if !self.has_partial_cache => {
                 if let Some(existence) = &mut history.existence {
