@@ -1,13 +1,15 @@
 //! Turns `--engine` into a build, and shares started runners between threads.
 
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::Arc;
 
 use syncsim_core::engine::EngineOptions;
 use syncsim_executor::{
-    Build, BuildTarget, CargoOptions, Executor, ExecutorError, build_project, combine_versions,
+    Build, BuildTarget, CargoOptions, Executor, ExecutorError, ExecutorPool, build_project,
+    combine_versions,
 };
-use syncsim_runner::{ContainmentLevel, EngineDescription};
+use syncsim_runner::ContainmentLevel;
 
 use crate::arguments::EngineArguments;
 use crate::confinement::warn_if_unconfined;
@@ -97,7 +99,10 @@ impl EngineArguments {
     }
 
     pub fn start_engine(&self) -> CliResult<Engine> {
-        Engine::start(self.load_build()?, self.containment.map(Into::into))
+        Ok(Engine::start(
+            self.load_build()?,
+            self.containment.map(Into::into),
+        )?)
     }
 }
 
@@ -127,24 +132,28 @@ pub fn collect_engine_options(pairs: &[(String, String)]) -> CliResult<EngineOpt
 }
 
 /// A build that starts on this host, with a pool of its idle runners.
-pub struct Engine {
-    pub build: Build,
-    pub description: EngineDescription,
-    idle_executors: Mutex<Vec<Executor>>,
+pub struct Engine(pub Arc<ExecutorPool>);
+
+impl Deref for Engine {
+    type Target = ExecutorPool;
+
+    fn deref(&self) -> &ExecutorPool {
+        &self.0
+    }
 }
 
 impl Engine {
-    pub fn start(build: Build, containment_level: Option<ContainmentLevel>) -> CliResult<Self> {
+    pub fn start(
+        build: Build,
+        containment_level: Option<ContainmentLevel>,
+    ) -> Result<Self, ExecutorError> {
         if !build.is_wasm() {
             warn_if_unconfined();
         }
-        let executor = Executor::start(&build, containment_level)?;
-        let description = executor.get_description().clone();
-        Ok(Self {
+        Ok(Self(Arc::new(ExecutorPool::start(
             build,
-            description,
-            idle_executors: Mutex::new(vec![executor]),
-        })
+            containment_level,
+        )?)))
     }
 
     /// Calls `operation` with a runner that no other thread uses.
@@ -152,19 +161,7 @@ impl Engine {
         &self,
         operation: impl FnOnce(&mut Executor) -> Result<T, ExecutorError>,
     ) -> CliResult<T> {
-        let lock_pool = || {
-            self.idle_executors
-                .lock()
-                .expect("no holder of the lock panics")
-        };
-        let idle_executor = lock_pool().pop();
-        let mut executor = match idle_executor {
-            Some(executor) => executor,
-            None => Executor::start(&self.build, Some(self.description.containment_level))?,
-        };
-        let value = operation(&mut executor)?;
-        lock_pool().push(executor);
-        Ok(value)
+        Ok(self.0.use_executor(operation)?)
     }
 
     /// Like [`Self::use_executor`]. If `shows_output`, what the engine prints is copied to stderr.

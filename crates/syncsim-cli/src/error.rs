@@ -24,7 +24,7 @@ pub enum ExitStatus {
 impl From<CampaignOutcome> for ExitStatus {
     fn from(outcome: CampaignOutcome) -> Self {
         match outcome {
-            CampaignOutcome::Pass => Self::Success,
+            CampaignOutcome::Pass | CampaignOutcome::KnownFailures => Self::Success,
             CampaignOutcome::Fail => Self::Failure,
             CampaignOutcome::HarnessError => Self::HarnessError,
             CampaignOutcome::Incomplete => Self::Incomplete,

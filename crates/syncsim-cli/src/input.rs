@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use syncsim_generator::scenario::{MAX_SCENARIO_BYTES, Scenario};
 use syncsim_runner::failure::Failure;
@@ -10,6 +10,8 @@ use syncsim_runner::failure::Failure;
 use crate::error::{CliError, CliResult};
 use crate::terminal::print_warning;
 
+/// The subdirectory of an output directory that has its failure files.
+pub const FAILURES_DIRECTORY_NAME: &str = "failures";
 const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
 
 /// Returns the preset `name`, or else parses the file `name`.
@@ -75,4 +77,30 @@ pub fn check_directory_is_empty(path: &Path) -> CliResult<()> {
         return Err(CliError::InvalidInput(message));
     }
     Ok(())
+}
+
+/// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.
+pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
+    let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
+    let listed_directory = if failures_directory.is_dir() {
+        &failures_directory
+    } else {
+        directory
+    };
+    let entries = listed_directory
+        .read_dir()
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = entries.map_err(CliError::from_io("read", listed_directory))?;
+    paths.retain(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "json")
+    });
+    paths.sort_by_cached_key(|path| {
+        (
+            path.file_stem()
+                .and_then(|stem| stem.to_str()?.parse::<u64>().ok()),
+            path.clone(),
+        )
+    });
+    Ok(paths)
 }

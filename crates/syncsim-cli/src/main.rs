@@ -7,6 +7,7 @@ mod confinement;
 mod engine;
 mod error;
 mod input;
+mod known_failures;
 mod local_farm;
 mod output;
 mod replay;

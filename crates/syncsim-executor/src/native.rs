@@ -61,7 +61,7 @@ impl NativeRunner {
 
     fn call_process<T>(
         &mut self,
-        call: impl FnOnce(&mut RunnerProcess) -> Result<T, ExecutorError>,
+        call: impl FnOnce(&mut RunnerProcess, &Extraction) -> Result<T, ExecutorError>,
     ) -> Result<T, ExecutorError> {
         self.abort_handle.check_not_aborted()?;
         let mut process = match self.process.take() {
@@ -69,7 +69,7 @@ impl NativeRunner {
             None => start_process(&self.build, Some(self.level))?.0,
         };
         (self.abort_handle).set_process(process.0.create_abort_handle()?);
-        let result = call(&mut process.0);
+        let result = call(&mut process.0, &process.1);
         if matches!(result, Ok(_) | Err(ExecutorError::InvalidInput(_))) {
             self.process = Some(process);
         }
@@ -83,21 +83,25 @@ impl TaskRunner for NativeRunner {
     }
 
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
-        self.call_process(|process| process.generate_plan(request))
+        self.call_process(|process, _| process.generate_plan(request))
     }
 
     fn run_task(
         &mut self,
-        request: TaskRequest<'_>,
+        mut request: TaskRequest<'_>,
         stream: &mut TaskStream<'_>,
     ) -> Result<Termination, ExecutorError> {
-        let mut termination = self.call_process(|process| process.run_task(request, stream))?;
-        if let Some((_, extraction)) = &self.process {
+        let mut termination = self.call_process(|process, extraction| {
+            for address in request.breakpoints.to_mut() {
+                *address += extraction.base_address;
+            }
+            let mut termination = process.run_task(request, stream)?;
             let addresses = termination.backtrace.iter_mut();
             for address in addresses.filter(|address| split_guest_address(**address).is_none()) {
                 *address = address.saturating_sub(extraction.base_address);
             }
-        }
+            Ok(termination)
+        })?;
         self.symbolizer.attribute_crash(&mut termination);
         Ok(termination)
     }

@@ -45,14 +45,15 @@ pub struct Symbolizer {
     tables: BTreeMap<Option<usize>, Tables>,
 }
 
-struct Tables {
+pub struct Tables {
+    dwarf: Option<Arc<gimli::Dwarf<Reader>>>,
     lines: Option<addr2line::Context<Reader>>,
     /// Start addresses and mangled names, ascending.
     functions: Vec<(u64, String)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Origin {
+pub enum Origin {
     Harness,
     Simulator,
     StandardLibrary,
@@ -164,7 +165,7 @@ impl Tables {
         frames
     }
 
-    fn load(runner: &[u8]) -> Self {
+    pub fn load(runner: &[u8]) -> Self {
         let file = object::File::parse(runner).expect("the build has inspected its runner");
         let load_section = |id: gimli::SectionId| {
             let section = file.section_by_name(id.name());
@@ -181,16 +182,37 @@ impl Tables {
             .filter_map(|symbol| Some((symbol.address(), symbol.name().ok()?.to_owned())))
             .collect();
         functions.sort();
+        let dwarf: gimli::Result<_> = gimli::Dwarf::load(load_section);
+        let dwarf = dwarf.ok().map(Arc::new);
         Self {
-            lines: gimli::Dwarf::load(load_section)
-                .and_then(addr2line::Context::from_dwarf)
-                .ok(),
+            lines: (dwarf.clone()).and_then(|dwarf| addr2line::Context::from_arc_dwarf(dwarf).ok()),
+            dwarf,
             functions,
         }
     }
 
+    pub fn list_function_addresses(&self) -> impl Iterator<Item = u64> {
+        self.functions.iter().map(|(address, _)| *address)
+    }
+
+    /// Returns the addresses at which a statement starts, in the compilation units that have some
+    /// of the engine's source.
+    pub fn list_engine_statement_addresses(&self) -> Vec<u64> {
+        let mut addresses = Vec::new();
+        if let Some(dwarf) = &self.dwarf {
+            let mut headers = dwarf.units();
+            while let Ok(Some(header)) = headers.next() {
+                // A damaged unit has no statements.
+                let _ = append_statement_addresses(dwarf, header, &mut addresses);
+            }
+        }
+        addresses.sort_unstable();
+        addresses.dedup();
+        addresses
+    }
+
     /// Returns the inlined frames at `address` and the function that contains them.
-    fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
+    pub fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
         let address = split_guest_address(address).map_or(address, |(_, address)| address);
         let mut frames = self.list_source_lines(address).unwrap_or_default();
         let index = self
@@ -252,6 +274,40 @@ impl Tables {
             String::from_utf8_lossy(unit.comp_dir.as_ref()?)
         ))
     }
+}
+
+fn append_statement_addresses(
+    dwarf: &gimli::Dwarf<Reader>,
+    header: gimli::UnitHeader<Reader>,
+    addresses: &mut Vec<u64>,
+) -> gimli::Result<()> {
+    let unit = dwarf.unit(header)?;
+    let Some(program) = unit.line_program.clone() else {
+        return Ok(());
+    };
+    let directory = String::from_utf8_lossy(unit.comp_dir.as_deref().unwrap_or_default());
+    let is_engine_directory = |value: &gimli::AttributeValue<Reader>| {
+        let name = dwarf.attr_string(&unit, value.clone());
+        name.is_ok_and(|name| {
+            let path = std::path::Path::new(&*directory).join(&*String::from_utf8_lossy(&name));
+            classify_frame("", Some(&format!("{}/", path.display()))) == Origin::Engine
+        })
+    };
+    if !(program.header().include_directories().iter()).any(is_engine_directory) {
+        return Ok(());
+    }
+    let mut rows = program.rows();
+    let mut sequence_start = None;
+    while let Some((_, row)) = rows.next_row()? {
+        // The linker moves the rows of a discarded function to address 0.
+        let is_discarded = *sequence_start.get_or_insert(row.address()) == 0;
+        if row.end_sequence() {
+            sequence_start = None;
+        } else if row.is_stmt() && !is_discarded {
+            addresses.push(row.address());
+        }
+    }
+    Ok(())
 }
 
 fn classify_frame(function: &str, location: Option<&str>) -> Origin {

@@ -43,7 +43,7 @@ impl ReportPage<'_> {
     fn get_outcome_class(&self) -> &'static str {
         match self.summary.get_outcome() {
             CampaignOutcome::Pass => "pass",
-            CampaignOutcome::Fail => "fail",
+            CampaignOutcome::KnownFailures | CampaignOutcome::Fail => "fail",
             CampaignOutcome::HarnessError => "harness-error",
             CampaignOutcome::Incomplete => "pending",
         }

@@ -1,13 +1,15 @@
-//! `junit.xml`: one test case for completeness, one for the passes and one for each group, and a skipped
-//! one for each untested feature. A test case per seed would give CI systems millions of them.
+//! `junit.xml`: one test case for completeness, one for the passes and one for each problem and group of
+//! harness errors. Known problems and untested features are skipped test cases.
+//! A test case per seed would give CI systems millions of them.
 
 use std::io::{self, Write};
 use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
+use crate::problem::Problem;
 use crate::summary::{
-    FailureGroup, HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary, describe_reduced_checks,
+    HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary, describe_reduced_checks,
 };
 use crate::text::{escape_control_characters, escape_lines, format_quantity, join_items};
 use crate::untested::UntestedFeature;
@@ -32,7 +34,8 @@ pub fn write_junit_report(summary: &Summary, mut writer: impl Write) -> io::Resu
         case.set_system_out(summary.describe_counts());
         cases.push(case);
     }
-    cases.extend(summary.failure_groups.iter().map(create_failure_case));
+    cases.extend(summary.problems.iter().map(create_problem_case));
+    cases.extend(create_known_failures_case(summary));
     cases.extend(
         summary
             .harness_error_groups
@@ -72,26 +75,51 @@ fn create_untested_case(feature: &UntestedFeature) -> TestCase {
     TestCase::new(escape_control_characters(&name).as_ref(), status)
 }
 
-fn create_failure_case(group: &FailureGroup) -> TestCase {
-    let description = format!(
-        "{}\n\n{}, including {}\n{}\nReplay: {}",
-        group.message,
-        format_quantity(group.failure_count, "seed"),
-        join_items(&group.seeds),
-        group.describe_plan(),
-        group.replay_command,
+fn create_problem_case(problem: &Problem) -> TestCase {
+    let mut description = format!(
+        "{}\n{}\n\n{}; seed {}: {}\nReplay: {}",
+        problem.message,
+        problem.details.join("\n"),
+        format_quantity(problem.failure_count, "seed"),
+        problem.seed,
+        problem.describe_plan(),
+        problem.replay_command,
     );
-    let mut status = TestCaseStatus::non_success(NonSuccessKind::Failure);
+    description.extend(
+        problem
+            .suspects
+            .iter()
+            .map(|suspect| format!("\nSuspect: {suspect}")),
+    );
+    let (mut status, kind) = match problem.is_known {
+        true => (TestCaseStatus::skipped(), "known_failure".to_owned()),
+        false => (
+            TestCaseStatus::non_success(NonSuccessKind::Failure),
+            problem.oracle.to_string(),
+        ),
+    };
     status
-        .set_type(group.oracle.to_string())
-        .set_message(escape_control_characters(&group.message).as_ref())
+        .set_type(kind)
+        .set_message(escape_control_characters(&problem.message).as_ref())
         .set_description(escape_lines(&description, ""));
-    let name = format!(
-        "{} [{}]",
-        group.describe_signature(),
-        join_items(&group.step_kinds)
-    );
+    let name = format!("problem {}: {}", problem.id, problem.title);
     TestCase::new(escape_control_characters(&name).as_ref(), status)
+}
+
+/// Without it, a campaign that tested too little would have no failing test case.
+fn create_known_failures_case(summary: &Summary) -> Option<TestCase> {
+    let known_failures = summary.known_failures.as_ref()?;
+    let notes = escape_lines(&summary.list_known_failure_notes().join("\n"), "");
+    let mut status = TestCaseStatus::success();
+    if !known_failures.has_tested_enough(summary.pass_count, summary.seed_count) {
+        status = TestCaseStatus::non_success(NonSuccessKind::Failure);
+        status
+            .set_type("tested_too_little")
+            .set_message(notes.as_str());
+    }
+    let mut case = TestCase::new("half of the seeds pass without known failures", status);
+    case.set_system_out(notes);
+    Some(case)
 }
 
 fn create_harness_error_case(group: &HarnessErrorGroup) -> TestCase {

@@ -9,6 +9,8 @@ pub mod explanation;
 pub mod group;
 pub mod html;
 pub mod junit;
+pub mod line_coverage;
+pub mod problem;
 pub mod stream_text;
 pub mod summary;
 pub mod text;

@@ -11,6 +11,8 @@ use syncsim_generator::list_disabled_features;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
 
+use crate::line_coverage::LineCoverage;
+use crate::problem::{KnownFailures, Problem};
 use crate::text::{describe_excused_edits, format_count, format_quantity, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
@@ -52,9 +54,18 @@ pub struct Summary {
     /// What took effect in no execution.
     #[serde(default)]
     pub untested: Vec<UntestedFeature>,
+    /// The estimated root causes, the most important first.
+    #[serde(default)]
+    pub problems: Vec<Problem>,
+    /// `None` without `--known-failures`.
+    #[serde(default)]
+    pub known_failures: Option<KnownFailures>,
     pub failure_groups: Vec<FailureGroup>,
     pub harness_error_groups: Vec<HarnessErrorGroup>,
     pub coverage: Coverage,
+    /// `None` if the build has none, or this machine could not measure it.
+    #[serde(default)]
+    pub line_coverage: Option<LineCoverage>,
 }
 
 /// Failures that are probably one bug. The fields from `seed` on describe the smallest of them.
@@ -105,6 +116,8 @@ pub struct HarnessErrorGroup {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CampaignOutcome {
     Pass,
+    /// Every failure is known, and enough seeds pass without their triggers.
+    KnownFailures,
     Fail,
     HarnessError,
     Incomplete,
@@ -131,6 +144,7 @@ impl CampaignOutcome {
     pub fn get_label(self) -> &'static str {
         match self {
             Self::Pass => "PASS",
+            Self::KnownFailures => "KNOWN FAILURES",
             Self::Fail => "FAIL",
             Self::HarnessError => "HARNESS ERROR",
             Self::Incomplete => "INCOMPLETE",
@@ -140,8 +154,29 @@ impl CampaignOutcome {
 
 impl Summary {
     pub fn get_outcome(&self) -> CampaignOutcome {
-        CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
-            .require_checked_edit(&self.engine, &self.coverage)
+        match CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
+        {
+            CampaignOutcome::Fail if self.has_only_known_failures() => {
+                CampaignOutcome::KnownFailures
+            }
+            outcome => outcome.require_checked_edit(&self.engine, &self.coverage),
+        }
+    }
+
+    fn has_only_known_failures(&self) -> bool {
+        let known_failures = self.known_failures.as_ref();
+        known_failures
+            .is_some_and(|known| known.has_tested_enough(self.pass_count, self.seed_count))
+            && self.shrunk_count == self.fail_count
+            && self.problems.iter().all(|problem| problem.is_known)
+    }
+
+    /// Returns the notes on the files of `--known-failures`.
+    pub fn list_known_failure_notes(&self) -> Vec<String> {
+        let known_failures = self.known_failures.iter();
+        known_failures
+            .flat_map(|known| known.list_notes(self.pass_count, self.seed_count))
+            .collect()
     }
 
     /// Returns true if every seed passed, but the campaign is a harness error because it checked nothing.
@@ -162,6 +197,9 @@ impl Summary {
             text += &format!(", {} pending", format_count(self.pending_count));
         }
         text += &describe_excused_edits(self.coverage.excused_edit_count);
+        if self.get_outcome() == CampaignOutcome::KnownFailures {
+            text += "; only known failures";
+        }
         text + &describe_reduced_checks(&self.engine)
     }
 }

@@ -13,6 +13,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::engine::{EngineError, EngineOptions};
 use syncsim_core::id::Seed;
 use syncsim_core::result::ExecutionResult;
+use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{FiredFault, HandlerFrame, TraceRecord};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
@@ -65,6 +66,9 @@ pub struct TaskRequest<'a> {
     pub configuration: &'a [u8],
     pub input: TaskInput<'a>,
     pub settings: TaskSettings,
+    /// Ascending addresses of instructions in the runner file. The task reports those that it executes.
+    #[serde(default)]
+    pub breakpoints: Cow<'a, [u64]>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -143,6 +147,11 @@ pub enum TaskMessage<'a> {
     FiredFault(FiredFault),
     /// The last message of a task that ran to its end.
     Finished(Result<TaskOutput, RunnerError>),
+    /// The first execution of the address at this index of [`TaskRequest::breakpoints`].
+    Breakpoint {
+        index: u32,
+        time: VirtualTime,
+    },
 }
 
 /// What a task yields.

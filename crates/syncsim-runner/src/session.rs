@@ -125,6 +125,7 @@ impl Session {
             configuration: &configuration,
             input: TaskInput::Describe,
             settings: TaskSettings::default(),
+            breakpoints: Cow::default(),
         };
         let ended_task = run_task(&mut *runner, request, &mut |_| ControlFlow::Continue(()))?;
         let Some(TaskOutput::Description {
@@ -212,6 +213,17 @@ impl Session {
         settings: TaskSettings,
         visit_message: MessageVisitor<'_>,
     ) -> Result<Option<Attempt>, RunnerError> {
+        self.execute_with_breakpoints(source, settings, &[], visit_message)
+    }
+
+    /// Like [`Self::execute`]; see [`TaskRequest::breakpoints`].
+    pub fn execute_with_breakpoints(
+        &mut self,
+        source: PlanSource<'_>,
+        settings: TaskSettings,
+        breakpoints: &[u64],
+        visit_message: MessageVisitor<'_>,
+    ) -> Result<Option<Attempt>, RunnerError> {
         let request = TaskRequest {
             configuration: &self.configuration,
             input: self.build_input(&self.description, source)?,
@@ -219,6 +231,7 @@ impl Session {
                 handler_timeout_millis: Some(settings.limits.handler_timeout_millis),
                 ..settings
             },
+            breakpoints: breakpoints.into(),
         };
         let ended_task = run_task(&mut *self.runner, request, visit_message)?;
         self.total_cpu_micros =
@@ -250,6 +263,7 @@ impl Session {
             configuration: &self.configuration,
             input: self.build_input(&self.description, source)?,
             settings,
+            breakpoints: Cow::default(),
         };
         Ok(self.runner.get_codec().encode_message(&request)?.value)
     }

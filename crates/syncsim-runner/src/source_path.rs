@@ -110,6 +110,11 @@ impl SourceFrame {
         Some(location.rsplit_once(':').map_or(location, |(file, _)| file))
     }
 
+    /// Returns the location's line number.
+    pub fn get_line(&self) -> Option<u32> {
+        self.location.as_deref()?.rsplit_once(':')?.1.parse().ok()
+    }
+
     pub fn is_same_function(&self, other: &Self) -> bool {
         self.function == other.function && self.get_file() == other.get_file()
     }

@@ -60,6 +60,9 @@ pub struct RunArguments {
     /// Stop after this time, write the verdicts so far and exit with status 4
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub timeout: Option<Duration>,
+    /// Failure files of known problems; the exit status is 0 if every failure is known
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "max_shrink_count")]
+    pub known_failures: Option<PathBuf>,
     /// Print the summary as JSON
     #[arg(long)]
     pub json: bool,
@@ -134,6 +137,9 @@ pub enum CampaignCommand {
         /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
+        /// Failure files of known problems; the exit status is 0 if every failure is known
+        #[arg(long, value_name = "DIRECTORY")]
+        known_failures: Option<PathBuf>,
         /// Delete the results of another campaign in the output directory
         #[arg(long)]
         overwrite: bool,

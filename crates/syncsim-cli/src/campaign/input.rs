@@ -1,13 +1,16 @@
 //! A campaign's specification together with the build and scenario that it names.
 
+use std::sync::OnceLock;
+
 use serde::de::DeserializeOwned;
-use syncsim_executor::Build;
+use syncsim_executor::{Build, CoverageMap, ExecutorError};
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::document::Document;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::SeedRange;
 use syncsim_farm::message::{CampaignSpec, CampaignStatus};
 use syncsim_generator::scenario::Scenario;
+use syncsim_problems::CoverageSampler;
 use syncsim_report::text::truncate_text;
 use syncsim_runner::{EngineDescription, ExecutionLimits};
 
@@ -20,6 +23,7 @@ pub struct CampaignInput {
     pub build: Build,
     pub scenario: Scenario,
     pub description: EngineDescription,
+    engine: OnceLock<Result<Engine, ExecutorError>>,
 }
 
 impl CampaignInput {
@@ -40,9 +44,8 @@ impl CampaignInput {
         let scenario = arguments.scenario.load_scenario()?;
         let engine = arguments.engine.start_engine()?;
         engine.use_executor(|executor| executor.generate_plan(&scenario, seeds.first))?;
-        let Engine {
-            build, description, ..
-        } = engine;
+        let build = engine.build.clone();
+        let description = engine.description.clone();
         let scenario_name = arguments
             .scenario
             .get_name()
@@ -71,6 +74,7 @@ impl CampaignInput {
             build,
             scenario,
             description,
+            engine: OnceLock::from(Ok(engine)),
         })
     }
 
@@ -80,7 +84,30 @@ impl CampaignInput {
             scenario: parse_document(&spec.scenario, "scenario")?,
             description: parse_document(&spec.engine, "engine description")?,
             spec,
+            engine: OnceLock::new(),
         })
+    }
+
+    /// Returns the build as it runs on this machine, which may be unable to start it.
+    pub fn get_engine(&self) -> Result<&Engine, ExecutorError> {
+        let level = Some(self.spec.environment.containment_level);
+        let engine = (self.engine).get_or_init(|| Engine::start(self.build.clone(), level));
+        engine.as_ref().map_err(Clone::clone)
+    }
+
+    /// Returns `None` if this machine cannot measure the build's line coverage.
+    pub fn start_coverage_sampler(&self) -> Option<CoverageSampler> {
+        let engine = CoverageMap::is_supported(&self.description).then(|| self.get_engine());
+        let pool = engine?.ok()?.0.clone();
+        let CampaignSpec { seeds, limits, .. } = self.spec;
+        let scenario = self.scenario.clone();
+        Some(CoverageSampler::start(
+            pool,
+            scenario,
+            seeds.iter(),
+            seeds.count,
+            limits,
+        ))
     }
 
     /// Returns once the build and the campaign are saved on a majority of the store nodes.

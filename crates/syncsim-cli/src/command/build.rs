@@ -19,9 +19,9 @@ pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     let options = arguments.cargo.to_options();
     let build = build_project(&arguments.project_directory, target, &options)?;
     let build = add_previous_engines(build, &arguments.previous_engine, &options)?;
-    let Engine {
-        build, description, ..
-    } = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;
+    let engine = Engine::start(add_engine_options(build, &arguments.engine_options)?, None)?;
+    let build = &engine.build;
+    let description = &engine.description;
     file.write_bytes(build.get_bytes())?;
     file.commit()?;
     print_line(format_args!(

@@ -14,7 +14,11 @@ use crate::campaign::{
     WAITING_RETRY_TIMEOUT, describe_group, format_status, get_exit_status, get_state_name,
 };
 use crate::error::{CliResult, ExitStatus};
-use crate::output::{CampaignRecord, OutputDirectory, export_campaign, print_summary};
+use crate::known_failures::KnownFailureFiles;
+use crate::output::{
+    CampaignRecord, KnownFailureCheck, OutputDirectory, ResultWriter, export_campaign,
+    print_summary,
+};
 use crate::terminal::{print_result, print_warning};
 
 pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitStatus> {
@@ -43,8 +47,21 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
         CampaignCommand::Export {
             target,
             output_directory,
+            known_failures,
             overwrite,
-        } => export_results(&target, output_directory.as_deref(), overwrite).await,
+        } => {
+            let known_files = known_failures
+                .as_deref()
+                .map(KnownFailureFiles::load)
+                .transpose()?;
+            export_results(
+                &target,
+                output_directory.as_deref(),
+                known_files.as_ref(),
+                overwrite,
+            )
+            .await
+        }
         CampaignCommand::Cancel(target) => {
             let status = connect(&target.client)?
                 .client
@@ -169,6 +186,7 @@ async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {
 async fn export_results(
     target: &CampaignArguments,
     path: Option<&Path>,
+    known_files: Option<&KnownFailureFiles>,
     should_overwrite: bool,
 ) -> CliResult<ExitStatus> {
     let FarmConnection { client, config, .. } = connect(&target.client)?;
@@ -183,6 +201,15 @@ async fn export_results(
     );
     let directory = OutputDirectory::claim(path, record, should_overwrite)?;
     directory.save_inputs(&input.build, &input.scenario)?;
-    let summary = export_campaign(&client, target.campaign, &input, &directory).await?;
+    let writer = ResultWriter {
+        input: &input,
+        directory: &directory,
+        known_failure_check: known_files.map(|files| KnownFailureCheck {
+            files,
+            deadline: None,
+        }),
+    };
+    let sampler = input.start_coverage_sampler();
+    let summary = export_campaign(&client, target.campaign, &writer, sampler).await?;
     print_summary(&summary, &directory.path, target.client.json)
 }

@@ -93,7 +93,7 @@ pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
             .iter()
             .flat_map(|path| list_tokio_calls(&path.join("src")))
             .collect(),
-        engine: engine.description,
+        engine: engine.description.clone(),
         fault_free_outcome,
         sample,
     };

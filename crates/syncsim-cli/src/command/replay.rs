@@ -9,7 +9,7 @@ use syncsim_report::text::{format_count, format_quantity};
 
 use crate::arguments::ReplayArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::input::load_failure;
+use crate::input::{list_failure_files, load_failure};
 use crate::output::{
     CampaignRecord, FAILURES_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME, SavedResults,
 };
@@ -82,6 +82,13 @@ fn print_debugger_commands(subject: &ReplaySubject, event_index: u64) -> CliResu
 fn replay_directory(directory: &Path, arguments: &ReplayArguments) -> CliResult<ExitStatus> {
     arguments.jobs.start_thread_pool()?;
     let paths = list_failure_files(directory)?;
+    // A campaign may have no failure, but any other empty directory is probably the wrong one.
+    if paths.is_empty() && CampaignRecord::load(directory)?.is_none() {
+        return Err(CliError::InvalidInput(format!(
+            "{} contains no failure file (*.json)",
+            directory.display()
+        )));
+    }
     let loader = SubjectLoader::new(&arguments.plan, arguments.original)?;
     let replay_file = |path: &PathBuf| {
         let subject = loader.create_subject(path, load_failure(path)?)?;
@@ -165,37 +172,4 @@ fn report_unreplayed_seeds(directory: &Path) -> CliResult<ExitStatus> {
         directory.join(HARNESS_ERRORS_FILE_NAME).display()
     ));
     Ok(ExitStatus::HarnessError)
-}
-
-/// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.
-fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
-    let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
-    let listed_directory = if failures_directory.is_dir() {
-        &failures_directory
-    } else {
-        directory
-    };
-    let entries = listed_directory
-        .read_dir()
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = entries.map_err(CliError::from_io("read", listed_directory))?;
-    paths.retain(|path| {
-        path.extension()
-            .is_some_and(|extension| extension == "json")
-    });
-    paths.sort_by_cached_key(|path| {
-        (
-            path.file_stem()
-                .and_then(|stem| stem.to_str()?.parse::<u64>().ok()),
-            path.clone(),
-        )
-    });
-    // A campaign may have no failure, but any other empty directory is probably the wrong one.
-    if paths.is_empty() && CampaignRecord::load(directory)?.is_none() {
-        return Err(CliError::InvalidInput(format!(
-            "{} contains no failure file (*.json)",
-            listed_directory.display()
-        )));
-    }
-    Ok(paths)
 }

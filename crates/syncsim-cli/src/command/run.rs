@@ -14,10 +14,11 @@ use crate::campaign::{
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
+use crate::known_failures::KnownFailureFiles;
 use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
-    CampaignRecord, FARM_DIRECTORY_NAME, IntegrityError, OutputDirectory, SavedResults,
-    export_campaign, export_single_failure, print_summary,
+    CampaignRecord, FARM_DIRECTORY_NAME, IntegrityError, KnownFailureCheck, OutputDirectory,
+    ResultWriter, SavedResults, export_campaign, export_single_failure, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
@@ -32,10 +33,22 @@ struct CampaignRun<'a> {
     input: CampaignInput,
     directory: OutputDirectory,
     client: FarmClient,
+    known_failure_check: Option<KnownFailureCheck<'a>>,
 }
 
 pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let start = Instant::now();
+    let known_files = arguments
+        .known_failures
+        .as_deref()
+        .map(KnownFailureFiles::load)
+        .transpose()?;
+    let known_failure_check = known_files.as_ref().map(|files| KnownFailureCheck {
+        files,
+        deadline: arguments
+            .timeout
+            .and_then(|timeout| start.checked_add(timeout)),
+    });
     let farm_config = arguments.farm.as_deref();
     let connection = farm_config
         .map(|path| FarmConnection::open(path, None))
@@ -61,9 +74,15 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         input,
         directory,
         client,
+        known_failure_check,
+    };
+    let writer = ResultWriter {
+        input: &input,
+        directory: &directory,
+        known_failure_check,
     };
     let (summary, _directory) = match (
-        load_current_summary(&directory, &input.spec, remote_client.as_ref()).await?,
+        load_current_summary(&writer, remote_client.as_ref()).await?,
         remote_client,
     ) {
         (Some(summary), _) => {
@@ -104,15 +123,16 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
 }
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
+/// If the known failures have changed, it analyzes the saved failures again.
 async fn load_current_summary(
-    directory: &OutputDirectory,
-    spec: &CampaignSpec,
+    writer: &ResultWriter<'_>,
     remote_client: Option<&FarmClient>,
 ) -> CliResult<Option<Summary>> {
+    let directory = writer.directory;
     let results = SavedResults::load(&directory.path, &directory.record)
         .and_then(|results| results.check_other_files().map(|()| results));
-    let summary = match results {
-        Ok(results) => results.summary,
+    let results = match results {
+        Ok(results) => results,
         Err(IntegrityError::Incomplete) => return Ok(None),
         Err(error) => {
             print_warning(format_args!("{error}; writing the results again"));
@@ -120,13 +140,18 @@ async fn load_current_summary(
         }
     };
     let status = match remote_client {
-        Some(client) => find_saved_campaign(client, directory, spec).await?,
+        Some(client) => find_saved_campaign(client, directory, &writer.input.spec).await?,
         None => None,
     };
     // A restored farm may have lost a revision that the summary has.
-    Ok(status
-        .is_none_or(|status| status.overview.revision <= summary.revision)
-        .then_some(summary))
+    if status.is_some_and(|status| status.overview.revision > results.summary.revision) {
+        return Ok(None);
+    }
+    let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);
+    match saved_digest == writer.known_failure_check.map(|check| &check.files.digest) {
+        true => Ok(Some(results.summary)),
+        false => writer.rewrite_results(results).map(Some),
+    }
 }
 
 /// Returns `None` if the directory's campaign was never confirmed, or the farm no longer has it.
@@ -163,6 +188,7 @@ impl CampaignRun<'_> {
             }
         };
         let campaign = status.overview.id;
+        let coverage_sampler = self.input.start_coverage_sampler();
         self.client = self.client.with_retry_timeout(WAITING_RETRY_TIMEOUT);
         tokio::select! {
             result = self.follow_campaign(status) => result?,
@@ -176,8 +202,13 @@ impl CampaignRun<'_> {
             farm.stop_workers().await;
         }
         signals.exit_on_signal("during the export");
+        let writer = ResultWriter {
+            input: &self.input,
+            directory: &self.directory,
+            known_failure_check: self.known_failure_check,
+        };
         let summary = tokio::select! {
-            summary = export_campaign(&self.client, campaign, &self.input, &self.directory) => summary?,
+            summary = export_campaign(&self.client, campaign, &writer, coverage_sampler) => summary?,
             error = wait_for_farm_error(&mut local_farm) => return Err(error),
         };
         Ok((summary, self.directory))

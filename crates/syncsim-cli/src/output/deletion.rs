@@ -34,11 +34,36 @@ pub fn delete_results(
     for name in RESULT_FILE_NAMES {
         remove_path(&directory.join(name))?;
     }
+    if saved.file_digests.contains_key(LINE_COVERAGE_FILE_NAME) {
+        remove_path(&directory.join(LINE_COVERAGE_FILE_NAME))?;
+    }
+    delete_masked_failures(directory)?;
     remove_files(&saved_failure_paths)?;
     remove_files(&[directory
         .join(BUILDS_DIRECTORY_NAME)
         .join(saved.get_build_name())])?;
     delete_local_farm(&directory.join(FARM_DIRECTORY_NAME))
+}
+
+/// Deletes the files that an earlier check of known failures wrote.
+pub fn delete_masked_failures(directory: &Path) -> CliResult<()> {
+    let is_result = |path: &PathBuf| {
+        let get_name = || {
+            let (seed, trigger_count) = path.file_stem()?.to_str()?.split_once('-')?;
+            Some(get_relative_masked_path(
+                Seed(seed.parse().ok()?),
+                trigger_count.parse().ok()?,
+            ))
+        };
+        get_name().is_some_and(|name| path.ends_with(name))
+    };
+    let entries = directory.join(MASKED_DIRECTORY_NAME).read_dir();
+    let paths = entries
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
+    remove_files(&Vec::from_iter(paths.filter(is_result)))
 }
 
 /// Returns the existing paths that a campaign of `seeds` would write in `failures/` and `hangs/`, sorted.

@@ -21,8 +21,9 @@ use super::file::{
 };
 use super::integrity::compute_file_digests;
 use super::paths::{
-    BUILDS_DIRECTORY_NAME, FAILURES_DIRECTORY_NAME, RECORD_FILE_NAME, RESULT_DIRECTORY_NAMES,
-    RESULT_FILE_NAMES, SCENARIO_FILE_NAME, SUMMARY_FILE_NAME, get_relative_failure_path,
+    BUILDS_DIRECTORY_NAME, FAILURES_DIRECTORY_NAME, LINE_COVERAGE_FILE_NAME, RECORD_FILE_NAME,
+    RESULT_DIRECTORY_NAMES, RESULT_FILE_NAMES, SCENARIO_FILE_NAME, SUMMARY_FILE_NAME,
+    get_relative_failure_path,
 };
 use super::record::CampaignRecord;
 use crate::error::{CliError, CliResult};
@@ -125,7 +126,7 @@ impl OutputDirectory {
         let mut bytes = serde_json::to_vec_pretty(summary).expect("a summary has a JSON encoding");
         bytes.push(b'\n');
         let record = CampaignRecord {
-            file_digests: compute_file_digests(&self.path, &bytes)
+            file_digests: compute_file_digests(&self.path, summary, &bytes)
                 .map_err(CliError::from_io("read the results in", &self.path))?,
             ..self.record.clone()
         };
@@ -164,6 +165,7 @@ fn lock_directory(path: &Path) -> CliResult<File> {
 fn check_no_foreign_results(path: &Path) -> CliResult<()> {
     match RESULT_FILE_NAMES
         .iter()
+        .chain(&[LINE_COVERAGE_FILE_NAME])
         .chain(&RESULT_DIRECTORY_NAMES)
         .find(|name| path.join(name).symlink_metadata().is_ok())
     {

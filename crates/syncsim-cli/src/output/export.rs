@@ -1,7 +1,9 @@
 //! Copies a campaign from the farm into its output directory.
 //!
-//! Memory use does not grow with the number of failures. `summary.json` is written last, so a summary
+//! It keeps few failures in memory. `summary.json` is written last, so a summary
 //! that says `complete` vouches for every other file.
+
+use std::io::{BufReader, BufWriter, Seek, Write};
 
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
@@ -11,9 +13,7 @@ use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::{CampaignState, FailureEntry, Request, Response, ShrinkState};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_farm::verdict::Verdict;
-use syncsim_report::group::FailureGrouper;
-use syncsim_report::html::write_html_report;
-use syncsim_report::junit::write_junit_report;
+use syncsim_problems::CoverageSampler;
 use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
 use syncsim_report::untested::list_untested_features;
 use syncsim_runner::failure::Failure;
@@ -24,6 +24,7 @@ use super::groups::GroupAnalyzer;
 use super::hangs::write_hang_file;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::paths::*;
+use super::results::{FailureCollector, ResultWriter};
 use super::verdicts::{VerdictTally, write_verdicts};
 use crate::campaign::{CampaignInput, check_identity, get_elapsed_seconds, parse_document};
 use crate::error::{CliError, CliResult};
@@ -35,9 +36,8 @@ const WRITER_THREAD_COUNT: usize = 4;
 
 #[derive(Default)]
 struct FailureTally {
-    failures: FailureGrouper,
+    failures: FailureCollector,
     harness_errors: HarnessErrorGrouper,
-    shrunk_count: u64,
     /// The campaign's revision when the last page was read.
     revision: u64,
 }
@@ -45,16 +45,22 @@ struct FailureTally {
 pub async fn export_campaign(
     client: &FarmClient,
     campaign: CampaignId,
-    input: &CampaignInput,
-    directory: &OutputDirectory,
+    writer: &ResultWriter<'_>,
+    coverage_sampler: Option<CoverageSampler>,
 ) -> CliResult<Summary> {
+    let ResultWriter {
+        input, directory, ..
+    } = *writer;
+    let spool_error = || CliError::from_io("write a temporary file in", &directory.path);
     for _ in 0..MAX_EXPORT_ROUND_COUNT {
         let status = check_identity(client.get_campaign(campaign).await?, &input.spec)?;
-        let mut verdicts_file = AtomicFile::create(&directory.path.join(VERDICTS_FILE_NAME))?;
+        // The lines get their problems once all failures are known.
+        let mut spool =
+            BufWriter::new(tempfile::tempfile_in(&directory.path).map_err(spool_error())?);
         let mut harness_errors_file =
             AtomicFile::create(&directory.path.join(HARNESS_ERRORS_FILE_NAME))?;
-        let verdicts =
-            write_verdicts(client, campaign, input.spec.seeds, &mut verdicts_file).await?;
+        let write_line = |line: &[u8]| spool.write_all(line).map_err(spool_error());
+        let verdicts = write_verdicts(client, campaign, input.spec.seeds, write_line).await?;
         let tally = write_failures(
             client,
             campaign,
@@ -68,8 +74,6 @@ pub async fn export_campaign(
             continue;
         }
         let analyzer = GroupAnalyzer::new(input, directory);
-        let (failure_groups, details) =
-            analyzer.analyze_failure_groups(tally.failures.into_ordered_groups());
         let summary = Summary {
             version: SUMMARY_VERSION,
             complete: status.overview.state == CampaignState::Complete
@@ -81,7 +85,7 @@ pub async fn export_campaign(
             harness_error_count: verdicts.harness_error_count,
             pending_count: verdicts.pending_count,
             verified_count: verdicts.verified_count,
-            shrunk_count: tally.shrunk_count,
+            shrunk_count: 0,
             verdict_seconds: status.verdict_seconds,
             total_seconds: get_elapsed_seconds(&status),
             execution_cpu_seconds: status.execution_cpu_seconds,
@@ -96,38 +100,24 @@ pub async fn export_campaign(
                 &input.description.contract,
             ),
             untested: list_untested_features(&input.scenario, &input.description, &status.coverage),
-            failure_groups,
+            problems: Vec::new(),
+            known_failures: None,
+            failure_groups: Vec::new(),
             harness_error_groups: tally
                 .harness_errors
                 .into_groups()
                 .map(|group| analyzer.analyze_harness_error_group(group))
                 .collect(),
             coverage: status.coverage,
+            line_coverage: coverage_sampler.and_then(CoverageSampler::finish),
         };
-        let mut html_file = AtomicFile::create(&directory.path.join(HTML_REPORT_FILE_NAME))?;
-        html_file.write_with(|writer| write_html_report(&summary, &details, writer))?;
-        let mut junit_file = AtomicFile::create(&directory.path.join(JUNIT_REPORT_FILE_NAME))?;
-        junit_file.write_with(|writer| write_junit_report(&summary, writer))?;
-        commit_files(
-            directory,
-            [verdicts_file, harness_errors_file, html_file, junit_file],
-            &summary,
-        )?;
-        return Ok(summary);
+        spool.rewind().map_err(spool_error())?;
+        let verdicts = BufReader::new(spool.get_ref());
+        return writer.write_results(summary, tally.failures, verdicts, vec![harness_errors_file]);
     }
     Err(CliError::Incomplete(format!(
         "verdicts of campaign {campaign} were revised during each of {MAX_EXPORT_ROUND_COUNT} exports; export it again"
     )))
-}
-
-fn commit_files(
-    directory: &OutputDirectory,
-    files: [AtomicFile; 4],
-    summary: &Summary,
-) -> CliResult<()> {
-    remove_path(&directory.path.join(SUMMARY_FILE_NAME))?;
-    files.into_par_iter().try_for_each(AtomicFile::commit)?;
-    directory.save_summary(summary)
 }
 
 async fn write_failures(
@@ -151,7 +141,6 @@ async fn write_failures(
                 .is_some_and(|index| verdicts.has_verdict[index as usize])
         });
         for failure in &write_failure_files(&page.entries, input, directory)? {
-            tally.shrunk_count += u64::from(failure.shrunk_failure.is_some());
             tally.failures.add_failure(failure);
         }
         for entry in &page.entries {

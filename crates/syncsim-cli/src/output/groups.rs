@@ -3,7 +3,6 @@
 //! None of this changes a verdict. If the build does not run here, the report says so instead.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
@@ -36,7 +35,6 @@ pub struct GroupAnalyzer<'a> {
     input: &'a CampaignInput,
     directory: &'a OutputDirectory,
     start: Instant,
-    engine: OnceLock<Result<Engine, DiagramError>>,
 }
 
 impl<'a> GroupAnalyzer<'a> {
@@ -45,7 +43,6 @@ impl<'a> GroupAnalyzer<'a> {
             input,
             directory,
             start: Instant::now(),
-            engine: OnceLock::new(),
         }
     }
 
@@ -53,18 +50,9 @@ impl<'a> GroupAnalyzer<'a> {
         if self.start.elapsed() > ANALYSIS_TIMEOUT {
             return Err(DiagramError::Timeout(ANALYSIS_TIMEOUT));
         }
-        let start_engine = || {
-            let containment_level = Some(self.input.spec.environment.containment_level);
-            Engine::start(self.input.build.clone(), containment_level).map_err(|error| {
-                DiagramError::Execution {
-                    message: error.to_string(),
-                }
-            })
-        };
-        self.engine
-            .get_or_init(start_engine)
-            .as_ref()
-            .map_err(DiagramError::clone)
+        (self.input.get_engine()).map_err(|error| DiagramError::Execution {
+            message: error.to_string(),
+        })
     }
 
     pub fn analyze_failure_groups(

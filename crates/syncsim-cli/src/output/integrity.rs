@@ -70,12 +70,21 @@ impl<'a> SavedResults<'a> {
         for name in [SUMMARY_FILE_NAME, VERDICTS_FILE_NAME] {
             results.check_digest(name)?;
         }
-        let mut failure_paths = (results.failing_verdicts.iter())
-            .map(|verdict| directory.join(get_relative_failure_path(verdict.seed)));
-        match failure_paths.find(|path| !path.exists()) {
+        match results
+            .list_failure_paths()
+            .into_iter()
+            .find(|path| !path.exists())
+        {
             Some(path) => Err(IntegrityError::Missing(path)),
             None => Ok(results),
         }
+    }
+
+    /// Returns them by ascending seed.
+    pub fn list_failure_paths(&self) -> Vec<PathBuf> {
+        (self.failing_verdicts.iter())
+            .map(|verdict| self.directory.join(get_relative_failure_path(verdict.seed)))
+            .collect()
     }
 
     /// Checks the reports, the build and the content of every failure file.
@@ -91,7 +100,7 @@ impl<'a> SavedResults<'a> {
                 return Err(IntegrityError::from_cause(&path, cause));
             }
         }
-        for name in RESULT_FILE_NAMES {
+        for name in list_result_file_names(&self.summary) {
             self.check_digest(name)?;
         }
         let build_path = (self.directory.join(BUILDS_DIRECTORY_NAME)).join(&self.summary.build);
@@ -169,6 +178,7 @@ impl<'a> SavedResults<'a> {
 /// Failure files have none, because `shrink` rewrites them.
 pub fn compute_file_digests(
     directory: &Path,
+    summary: &Summary,
     summary_bytes: &[u8],
 ) -> io::Result<BTreeMap<String, Digest>> {
     let compute_entry = |name: &str| {
@@ -178,7 +188,15 @@ pub fn compute_file_digests(
         };
         Ok((name.to_owned(), digest))
     };
-    RESULT_FILE_NAMES.into_iter().map(compute_entry).collect()
+    list_result_file_names(summary).map(compute_entry).collect()
+}
+
+fn list_result_file_names(summary: &Summary) -> impl Iterator<Item = &'static str> {
+    let coverage_name = summary
+        .line_coverage
+        .as_ref()
+        .map(|_| LINE_COVERAGE_FILE_NAME);
+    RESULT_FILE_NAMES.into_iter().chain(coverage_name)
 }
 
 fn load_summary(directory: &Path, record: &CampaignRecord) -> Result<Summary, IntegrityError> {

@@ -9,7 +9,9 @@ mod hangs;
 mod harness_error;
 mod integrity;
 mod paths;
+mod problems;
 mod record;
+mod results;
 mod saved_verdict;
 mod summary_text;
 mod verdicts;
@@ -25,6 +27,8 @@ pub use self::paths::{
     BUILDS_DIRECTORY_NAME, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME,
     VERDICTS_FILE_NAME,
 };
+pub use self::problems::KnownFailureCheck;
 pub use self::record::CampaignRecord;
+pub use self::results::ResultWriter;
 pub use self::saved_verdict::{SavedVerdict, find_saved_verdict};
 pub use self::summary_text::print_summary;

@@ -2,6 +2,8 @@
 
 use syncsim_core::id::Seed;
 
+pub use crate::input::FAILURES_DIRECTORY_NAME;
+
 pub(super) const RECORD_FILE_NAME: &str = "campaign.json";
 
 pub const SUMMARY_FILE_NAME: &str = "summary.json";
@@ -16,7 +18,10 @@ pub const HTML_REPORT_FILE_NAME: &str = "report.html";
 
 pub const JUNIT_REPORT_FILE_NAME: &str = "junit.xml";
 
-pub const FAILURES_DIRECTORY_NAME: &str = "failures";
+/// Only a campaign with line coverage has it.
+pub const LINE_COVERAGE_FILE_NAME: &str = "line_coverage.lcov";
+
+pub const MASKED_DIRECTORY_NAME: &str = "masked_failures";
 
 pub const BUILDS_DIRECTORY_NAME: &str = "builds";
 
@@ -32,7 +37,8 @@ pub const RESULT_FILE_NAMES: [&str; 6] = [
     JUNIT_REPORT_FILE_NAME,
 ];
 
-pub(super) const RESULT_DIRECTORY_NAMES: [&str; 4] = [
+pub(super) const RESULT_DIRECTORY_NAMES: [&str; 5] = [
+    MASKED_DIRECTORY_NAME,
     FAILURES_DIRECTORY_NAME,
     HANGS_DIRECTORY_NAME,
     BUILDS_DIRECTORY_NAME,
@@ -41,6 +47,11 @@ pub(super) const RESULT_DIRECTORY_NAMES: [&str; 4] = [
 
 pub fn get_relative_failure_path(seed: Seed) -> String {
     format!("{FAILURES_DIRECTORY_NAME}/{seed}.json")
+}
+
+/// Returns the path of what remains of `seed` without `trigger_count` triggers of known failures.
+pub fn get_relative_masked_path(seed: Seed, trigger_count: usize) -> String {
+    format!("{MASKED_DIRECTORY_NAME}/{seed}-{trigger_count}.json")
 }
 
 pub const HANGS_DIRECTORY_NAME: &str = "hangs";

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use syncsim_report::summary::{FailureGroup, HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary};
+use syncsim_report::problem::Problem;
+use syncsim_report::summary::{HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary};
 use syncsim_report::text::{
     escape_control_characters, escape_lines, format_count, format_quantity, format_seconds,
     truncate_text,
@@ -16,35 +17,33 @@ use crate::terminal::{
     BOLD, DIM, apply_style, get_status_style, print_diagnostic, print_json, print_line,
 };
 
-/// Later groups take one line each.
-const MAX_DETAILED_GROUP_COUNT: usize = 10;
-/// Later groups are only in the report and in `summary.json`.
-const MAX_PRINTED_GROUP_COUNT: usize = 40;
+/// Later problems take one line each.
+const MAX_DETAILED_PROBLEM_COUNT: usize = 10;
+/// Later problems are only in the report and in `summary.json`.
+const MAX_PRINTED_PROBLEM_COUNT: usize = 40;
 const MAX_MESSAGE_CHARACTER_COUNT: usize = 2_000;
 
 /// Prints `summary` and returns the exit status that it calls for.
 pub fn print_summary(summary: &Summary, directory: &Path, is_json: bool) -> CliResult<ExitStatus> {
     let status = summary.get_outcome().into();
     let mut lines = Vec::new();
-    for (index, group) in summary
-        .failure_groups
+    let problems = summary
+        .problems
         .iter()
-        .take(MAX_PRINTED_GROUP_COUNT)
-        .enumerate()
-    {
-        lines.push(format_failure_group(index, group));
-    }
+        .take(MAX_PRINTED_PROBLEM_COUNT)
+        .enumerate();
+    lines.extend(problems.map(|(index, problem)| format_problem(index, problem, summary)));
     if let Some(count @ 1..) = summary
-        .failure_groups
+        .problems
         .len()
-        .checked_sub(MAX_PRINTED_GROUP_COUNT)
+        .checked_sub(MAX_PRINTED_PROBLEM_COUNT)
     {
         lines.push(format!(
             "{} in the report",
-            format_quantity(count as u64, "more failure group")
+            format_quantity(count as u64, "more problem")
         ));
     }
-    if summary.failure_groups.len() > MAX_DETAILED_GROUP_COUNT {
+    if summary.problems.len() > MAX_DETAILED_PROBLEM_COUNT {
         lines.push(String::new());
     }
     lines.extend(
@@ -86,34 +85,52 @@ fn list_notes(summary: &Summary) -> Vec<String> {
             .is_vacuous()
             .then(|| NOTHING_CHECKED_MESSAGE.to_owned()),
     );
+    notes.extend(summary.list_known_failure_notes());
+    notes.extend(
+        summary
+            .line_coverage
+            .iter()
+            .map(|coverage| coverage.describe()),
+    );
     notes.extend(describe_untested_features(&summary.untested));
     notes
 }
 
-fn format_failure_group(index: usize, group: &FailureGroup) -> String {
-    let title = format!(
-        "Failure group {}: {}",
-        index + 1,
-        group.describe_signature()
-    );
+fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String {
+    let label = if problem.is_known {
+        "Known problem"
+    } else {
+        "Problem"
+    };
+    let title = format!("{label} {}: {}", index + 1, problem.title);
     let heading = format!(
         "{} ({})",
         apply_style(BOLD, escape_control_characters(&title)),
-        format_quantity(group.failure_count, "seed")
+        format_quantity(problem.failure_count, "seed")
     );
-    let command = escape_control_characters(&group.replay_command);
-    if index >= MAX_DETAILED_GROUP_COUNT {
+    let command = escape_control_characters(&problem.replay_command);
+    if index >= MAX_DETAILED_PROBLEM_COUNT {
         return format!("{heading}: {command}");
     }
-    let mut lines = vec![
-        heading,
-        format_message(&group.message),
-        apply_style(DIM, escape_lines(&group.describe_plan(), "  ")),
-    ];
-    let unreliable_check = group
-        .hash_seed_sensitivity
-        .filter(|check| check.failure_count < check.hash_seed_count);
-    lines.extend(unreliable_check.map(|check| format!("  The shrunk plan {check}.")));
+    let mut lines = vec![heading, format_message(&problem.message)];
+    if !problem.details.is_empty() {
+        lines.push(format_message(&problem.details.join("\n")));
+    }
+    let signature = format!(
+        "{}: {}; {}; {}; ID {}",
+        problem.oracle,
+        problem.kind,
+        problem.describe_plan(),
+        format_quantity(problem.groups.len() as u64, "failure group"),
+        problem.id,
+    );
+    lines.push(apply_style(DIM, escape_lines(&signature, "  ")));
+    let describe_suspect = |suspect| escape_lines(&format!("Suspect: {suspect}"), "  ");
+    lines.extend(problem.suspects.iter().map(describe_suspect));
+    let unreliable_check = (problem.groups.iter())
+        .filter_map(|&index| summary.failure_groups.get(index)?.hash_seed_sensitivity)
+        .find(|check| check.failure_count < check.hash_seed_count);
+    lines.extend(unreliable_check.map(|check| format!("  A shrunk plan {check}.")));
     lines.push(format!("  {command}\n"));
     lines.join("\n")
 }

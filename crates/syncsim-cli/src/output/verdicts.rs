@@ -1,6 +1,8 @@
 //! Streams `verdicts.jsonl` from the farm, one page at a time.
 
-use serde::Serialize;
+use std::io::{self, BufRead, Write};
+
+use serde::{Deserialize, Serialize};
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_farm::client::{ClientError, FarmClient};
@@ -8,18 +10,19 @@ use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::message::VerdictEntry;
 use syncsim_farm::verdict::Verdict;
 
-use super::AtomicFile;
+use super::problems::ProblemAnalysis;
 use crate::error::CliResult;
 
 const VERDICT_LINE_VERSION: u32 = 1;
 
-#[derive(Serialize)]
-struct VerdictLine {
+#[derive(Serialize, Deserialize)]
+struct VerdictLine<'a> {
     seed: Seed,
-    verdict: &'static str,
+    verdict: &'a str,
     trace_hash: Option<TraceHash>,
     oracle: Option<Oracle>,
     reason: Option<HarnessErrorReason>,
+    problem: Option<&'a str>,
     execution_count: u32,
     client_count: u32,
     edit_count: u32,
@@ -27,7 +30,7 @@ struct VerdictLine {
     version: u32,
 }
 
-impl From<&VerdictEntry> for VerdictLine {
+impl From<&VerdictEntry> for VerdictLine<'_> {
     fn from(entry: &VerdictEntry) -> Self {
         let (oracle, reason) = match entry.verdict {
             Some(Verdict::Fail(oracle)) => (Some(oracle), None),
@@ -40,6 +43,7 @@ impl From<&VerdictEntry> for VerdictLine {
             trace_hash: entry.trace_hash,
             oracle,
             reason,
+            problem: None,
             execution_count: entry.execution_count,
             client_count: entry.client_count,
             edit_count: entry.edit_count,
@@ -80,13 +84,14 @@ pub async fn write_verdicts(
     client: &FarmClient,
     campaign: CampaignId,
     seeds: SeedRange,
-    file: &mut AtomicFile,
+    mut write_line: impl FnMut(&[u8]) -> CliResult<()>,
 ) -> CliResult<VerdictTally> {
     let request_page = |first| {
         let client = client.clone();
         tokio::spawn(async move { client.list_verdicts(campaign, first).await })
     };
     let mut tally = VerdictTally::default();
+    let mut line = Vec::new();
     let mut expected_seeds = seeds.iter();
     let mut pending_page = Some(request_page(seeds.first));
     while let Some(task) = pending_page {
@@ -102,7 +107,8 @@ pub async fn write_verdicts(
                 .into());
             }
             tally.add_entry(entry);
-            file.write_json_line(&VerdictLine::from(entry))?;
+            encode_line(&VerdictLine::from(entry), &mut line);
+            write_line(&line)?;
         }
     }
     match expected_seeds.next() {
@@ -111,4 +117,34 @@ pub async fn write_verdicts(
         }
         None => Ok(tally),
     }
+}
+
+fn encode_line(verdict: &VerdictLine<'_>, line: &mut Vec<u8>) {
+    line.clear();
+    serde_json::to_writer(&mut *line, verdict).expect("a verdict has a JSON encoding");
+    line.push(b'\n');
+}
+
+/// Copies the lines of `verdicts.jsonl`, and gives each failure the problem that `analysis` has for it.
+pub fn copy_verdicts_with_problems(
+    mut reader: impl BufRead,
+    analysis: &ProblemAnalysis,
+    mut writer: impl Write,
+) -> io::Result<()> {
+    let mut line = String::new();
+    let mut new_line = Vec::new();
+    while reader.read_line(&mut line)? > 0 {
+        // Most lines are passes, which need not be parsed.
+        if line.contains(r#""verdict":"fail""#) {
+            let mut verdict: VerdictLine<'_> = serde_json::from_str(&line)?;
+            let index = analysis.problem_indexes.get(&verdict.seed);
+            verdict.problem = index.map(|&index| analysis.problems[index].id.as_str());
+            encode_line(&verdict, &mut new_line);
+            writer.write_all(&new_line)?;
+        } else {
+            writer.write_all(line.as_bytes())?;
+        }
+        line.clear();
+    }
+    Ok(())
 }

@@ -161,7 +161,7 @@ impl<'a> SubjectLoader<'a> {
             Some(engine) => engine.clone(),
             None => Arc::new(
                 Engine::start(build, containment_level)
-                    .map_err(|error| self.add_option_advice(error, path, &failure))?,
+                    .map_err(|error| self.add_option_advice(error.into(), path, &failure))?,
             ),
         };
         engines.insert((digest, containment_level), engine.clone());

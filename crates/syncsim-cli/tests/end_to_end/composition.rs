@@ -44,7 +44,7 @@ fn bug_of_the_previous_build_is_found_shrunk_replayed_and_traced() {
     workspace.run_command(&format!("{run} --output-directory correct"), 0);
     let output = workspace.run_command(&format!("{run} {option} --output-directory out"), 1);
     assert!(
-        output.stdout.contains("previous_version"),
+        output.stdout.contains("previous version"),
         "{}",
         output.stdout
     );

@@ -16,10 +16,14 @@ fn assert_equals_undisturbed_run(workspace: &Workspace) {
         &format!("{RUN} {CAMPAIGN} --output-directory undisturbed"),
         1,
     );
-    assert!(
-        workspace.read_text("out/verdicts.jsonl")
-            == workspace.read_text("undisturbed/verdicts.jsonl")
-    );
+    // Which failures are shrunk, and so have a problem, depends on the order of their verdicts.
+    let read_verdicts = |directory| {
+        let mut verdicts = workspace.read_verdicts(directory);
+        let problems = verdicts.iter_mut().map(|verdict| verdict["problem"].take());
+        assert_eq!(problems.filter(|problem| problem.is_string()).count(), 5);
+        verdicts
+    };
+    assert!(read_verdicts("out") == read_verdicts("undisturbed"));
     assert_eq!(
         workspace.list_directory("out/failures"),
         workspace.list_directory("undisturbed/failures")

@@ -16,6 +16,7 @@ mod nondeterminism;
 mod operations_page;
 mod output_directory;
 mod overload;
+mod problems;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod released_data;
 mod replay;

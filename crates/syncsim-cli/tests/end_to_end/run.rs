@@ -52,7 +52,12 @@ fn correct_engine_passes_every_seed_twice() {
         "summary.json",
         "verdicts.jsonl",
     ];
-    assert_eq!(workspace.list_directory("out"), expected_names);
+    let mut names = workspace.list_directory("out");
+    let name_count = names.len();
+    names.retain(|name| name != "line_coverage.lcov");
+    assert_eq!(names, expected_names);
+    let has_line_coverage = cfg!(all(target_os = "linux", target_arch = "x86_64"));
+    assert_eq!(name_count - names.len(), usize::from(has_line_coverage));
     workspace.run_command("replay out", 0);
 }
 
@@ -117,9 +122,13 @@ fn summary_gives_a_working_replay_command_for_each_group() {
         .map(|group| group["failure_count"].as_u64().unwrap())
         .sum();
     assert_eq!(summary["fail_count"], failure_count);
+    for problem in summary["problems"].as_array().unwrap() {
+        let command = problem["replay_command"].as_str().unwrap();
+        assert_contains(&stdout, command);
+        workspace.run_command(command.strip_prefix("syncsim ").unwrap(), 1);
+    }
     for group in groups {
         let command = group["replay_command"].as_str().unwrap();
-        assert_contains(&stdout, command);
         workspace.run_command(command.strip_prefix("syncsim ").unwrap(), 1);
         assert_eq!(
             group["hash_seed_sensitivity"]["failure_count"],

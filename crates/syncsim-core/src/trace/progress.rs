@@ -103,6 +103,11 @@ impl Progress {
         );
     }
 
+    /// Returns the time of the running or latest handler.
+    pub fn get_time(&self) -> VirtualTime {
+        VirtualTime(self.load(TIME))
+    }
+
     pub fn is_in_model(&self) -> bool {
         self.load(NODE_AND_HANDLER) & IS_IN_MODEL_BIT != 0
     }

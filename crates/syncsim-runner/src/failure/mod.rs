@@ -61,15 +61,19 @@ pub struct FailureGroupKey {
 impl FailureGroupKey {
     /// Returns the key of a failure with `violation`, whose shrunk plan has `shrunk_steps`.
     pub fn new(violation: &Violation, shrunk_steps: &[Step]) -> Self {
-        let get_kind_name = |step: &Step| match step.action.get_edit() {
-            Some(edit) => edit.kind.to_string(),
-            None => step.action.get_kind_name().to_owned(),
-        };
         Self {
             oracle: violation.oracle,
             kind: violation.kind.clone(),
-            step_kinds: shrunk_steps.iter().map(get_kind_name).collect(),
+            step_kinds: shrunk_steps.iter().map(get_step_kind_name).collect(),
         }
+    }
+}
+
+/// Returns the kind of the step's edit or fault.
+pub fn get_step_kind_name(step: &Step) -> String {
+    match step.action.get_edit() {
+        Some(edit) => edit.kind.to_string(),
+        None => step.action.get_kind_name().to_owned(),
     }
 }
 

@@ -10,6 +10,7 @@ use syncsim_runner::hang::SAMPLE_END;
 use syncsim_runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
+use super::breakpoints::handle_breakpoint;
 use super::guest_pipes::report_guest_termination;
 use super::role::is_task;
 use super::shared::is_stack_requested;
@@ -111,7 +112,8 @@ extern "C" fn handle_exit() {
 extern "C" fn handle_signal(signal: c_int, details: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t` and `ucontext_t` to an `SA_SIGINFO` handler.
     let (details, context) = unsafe { (&*details, &mut *context.cast::<libc::ucontext_t>()) };
-    if platform::handle_containment_signal(details, context) {
+    if handle_breakpoint(details, context) || platform::handle_containment_signal(details, context)
+    {
         return;
     }
     if !is_task() {

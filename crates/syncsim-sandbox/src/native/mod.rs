@@ -1,6 +1,7 @@
 //! The native runner: a fork server, the task that it forks, and the executor's end of the socket.
 
 mod allocator;
+mod breakpoints;
 mod crash;
 mod debugger;
 mod guest;

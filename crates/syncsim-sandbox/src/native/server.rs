@@ -176,7 +176,13 @@ impl Server {
             }
             Ok(())
         };
-        match (self.reuse).run_task(&mut self.supervisor, run_task, task, &mut forward_output) {
+        let supervisor = &mut self.supervisor;
+        supervisor.breakpoints = request.breakpoints.to_vec();
+        let result = match request.breakpoints.is_empty() {
+            true => (self.reuse).run_task(supervisor, run_task, task, &mut forward_output),
+            false => supervisor.run_engine_task(run_task, task, &mut forward_output),
+        };
+        match result {
             Ok(termination) => Ok(Ok(Response::Terminated(termination))),
             Err(error) if is_disconnection(&error) => Err(error),
             Err(error) => Ok(Err(RunnerError::Host(format!(

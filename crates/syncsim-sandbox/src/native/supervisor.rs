@@ -10,6 +10,7 @@ use syncsim_runner::guest::split_guest_address;
 use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::termination::{Termination, TerminationCause};
 
+use super::breakpoints::insert_breakpoints;
 use super::crash::describe_signal;
 use super::running_task::{OutputSink, ResourceUsage, RunningTask, reap_process};
 use super::shared::{get_shared_state, set_output_pipe};
@@ -25,6 +26,8 @@ pub struct Supervisor {
     /// The server's CPU time that earlier tasks were charged for.
     charged_cpu_micros: u64,
     pub chunk: Vec<u8>,
+    /// The addresses whose execution the next forked task reports.
+    pub breakpoints: Vec<u64>,
 }
 
 /// One end of a fork. The pipe leads from the child to the server.
@@ -41,6 +44,7 @@ impl Supervisor {
             process_id: platform::get_process_id(),
             charged_cpu_micros: 0,
             chunk: vec![0; 64 << 10],
+            breakpoints: Vec::new(),
         }
     }
 
@@ -71,6 +75,8 @@ impl Supervisor {
             Fork::Child(pipe) => {
                 drop(core_pin);
                 set_output_pipe(File::from(OwnedFd::from(pipe)));
+                // A host that forbids writable code runs the task without them.
+                let _ = insert_breakpoints(&self.breakpoints);
                 task::enter_task(self.level, settings, body)
             }
         };

@@ -55,6 +55,7 @@ pub fn list_inputs() -> Vec<Vec<u8>> {
                 seed: Seed(1),
             }),
             settings: TaskSettings::default(),
+            breakpoints: Cow::default(),
         }))
     };
     // The variant index of `Response::Terminated`, followed by zeros for all its fields.

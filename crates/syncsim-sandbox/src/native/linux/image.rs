@@ -32,8 +32,13 @@ fn find_executable() -> Executable {
     executable
 }
 
+/// Returns what the loader added to every address of the runner file.
+pub fn get_load_bias() -> usize {
+    find_executable().load_bias
+}
+
 pub fn is_position_dependent() -> bool {
-    find_executable().load_bias == 0
+    get_load_bias() == 0
 }
 
 /// Converts an address in this process into one in the runner file, unless it is in a library.

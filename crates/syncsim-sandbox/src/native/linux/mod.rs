@@ -26,6 +26,8 @@ use syncsim_runner::termination::TerminationCause;
 pub use self::affinity::CorePin;
 pub use self::filter::install_system_call_filter;
 pub use self::image::find_file_address;
+#[cfg(target_arch = "x86_64")]
+pub use self::image::get_load_bias;
 use self::registers::call_kernel;
 pub use self::reuse::ProcessReuse;
 #[cfg(target_arch = "x86_64")]

@@ -1,0 +1,129 @@
+//! Analyzes the failure files of an output directory, and writes the files that describe them.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+
+use rayon::prelude::*;
+use syncsim_problems::{FailureSet, Origin};
+use syncsim_report::group::FailureGrouper;
+use syncsim_report::html::write_html_report;
+use syncsim_report::junit::write_junit_report;
+use syncsim_report::summary::Summary;
+use syncsim_runner::failure::Failure;
+
+use super::deletion::delete_masked_failures;
+use super::directory::OutputDirectory;
+use super::file::{AtomicFile, remove_path};
+use super::groups::GroupAnalyzer;
+use super::integrity::SavedResults;
+use super::paths::*;
+use super::problems::{KnownFailureCheck, ProblemAnalyzer};
+use super::verdicts::copy_verdicts_with_problems;
+use crate::campaign::CampaignInput;
+use crate::error::{CliError, CliResult};
+use crate::input::load_failure;
+
+/// How many failure files are in memory at once.
+const BATCH_FILE_COUNT: usize = 1_024;
+
+/// What the analysis keeps of a stream of failures.
+#[derive(Default)]
+pub struct FailureCollector {
+    groups: FailureGrouper,
+    failures: FailureSet,
+    shrunk_count: u64,
+}
+
+impl FailureCollector {
+    /// Seeds must ascend.
+    pub fn add_failure(&mut self, failure: &Failure) {
+        self.groups.add_failure(failure);
+        if let Some(shrunk) = &failure.shrunk_failure {
+            self.shrunk_count += 1;
+            self.failures
+                .add_failure(Origin::Seed(failure.seed), shrunk);
+        }
+    }
+}
+
+pub struct ResultWriter<'a> {
+    pub input: &'a CampaignInput,
+    pub directory: &'a OutputDirectory,
+    pub known_failure_check: Option<KnownFailureCheck<'a>>,
+}
+
+impl ResultWriter<'_> {
+    /// Analyzes a complete campaign again, without its farm.
+    pub fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
+        let mut collector = FailureCollector::default();
+        let paths = results.list_failure_paths();
+        for batch in paths.chunks(BATCH_FILE_COUNT) {
+            for failure in batch
+                .par_iter()
+                .map(|path| load_failure(path))
+                .collect::<Vec<_>>()
+            {
+                collector.add_failure(&failure?);
+            }
+        }
+        let path = self.directory.path.join(VERDICTS_FILE_NAME);
+        let verdicts = File::open(&path).map_err(CliError::from_io("read", &path))?;
+        self.write_results(
+            results.summary,
+            collector,
+            BufReader::new(verdicts),
+            Vec::new(),
+        )
+    }
+
+    /// Fills in what `summary` says about failures, and commits it last, after `files` and its own.
+    pub fn write_results(
+        &self,
+        mut summary: Summary,
+        collector: FailureCollector,
+        verdicts: impl BufRead,
+        mut files: Vec<AtomicFile>,
+    ) -> CliResult<Summary> {
+        let Self {
+            input, directory, ..
+        } = *self;
+        let (groups, details) = GroupAnalyzer::new(input, directory)
+            .analyze_failure_groups(collector.groups.into_ordered_groups());
+        delete_masked_failures(&directory.path)?;
+        let check = self.known_failure_check.filter(|_| summary.complete);
+        let analyzer = ProblemAnalyzer {
+            input,
+            directory,
+            groups: &groups,
+        };
+        let analysis = analyzer.analyze_failures(collector.failures, check)?;
+        let create_file = |name| AtomicFile::create(&directory.path.join(name));
+        let mut verdicts_file = create_file(VERDICTS_FILE_NAME)?;
+        verdicts_file
+            .write_with(|writer| copy_verdicts_with_problems(verdicts, &analysis, writer))?;
+        summary.shrunk_count = collector.shrunk_count;
+        summary.failure_groups = groups;
+        summary.problems = analysis.problems;
+        summary.known_failures = analysis.known_failures;
+        let mut html_file = create_file(HTML_REPORT_FILE_NAME)?;
+        html_file.write_with(|writer| write_html_report(&summary, &details, writer))?;
+        let mut junit_file = create_file(JUNIT_REPORT_FILE_NAME)?;
+        junit_file.write_with(|writer| write_junit_report(&summary, writer))?;
+        files.extend([verdicts_file, html_file, junit_file]);
+        if let Some(coverage) = &summary.line_coverage {
+            let mut file = create_file(LINE_COVERAGE_FILE_NAME)?;
+            file.write_with(|writer| coverage.write_lcov(writer))?;
+            files.push(file);
+        }
+        remove_path(&directory.path.join(SUMMARY_FILE_NAME))?;
+        files.into_par_iter().try_for_each(AtomicFile::commit)?;
+        directory.save_summary(&summary)?;
+        if check.is_some() && summary.known_failures.is_none() {
+            return Err(CliError::Incomplete(
+                "the timeout ended the search for masked failures; the same command repeats it"
+                    .into(),
+            ));
+        }
+        Ok(summary)
+    }
+}

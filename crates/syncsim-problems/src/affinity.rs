@@ -1,0 +1,206 @@
+//! How likely it is that two clusters of failures have one cause.
+//!
+//! A bug is taken to be a conjunction of features. What all failures of a cluster have in common is its *trigger*. Two
+//! clusters of one bug share a trigger that passing executions rarely have; two bugs share only what most plans do.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fixedbitset::FixedBitSet;
+
+use crate::failure_set::VariantKey;
+use crate::symptom::Symptom;
+
+/// The simplest observations of a cluster that stand for it in the costly terms.
+const MAX_COMPARED_COUNT: usize = 12;
+
+/// Samples of one variant whose executions have the same features. Each bit of a set is one feature.
+pub struct Observation<'a> {
+    pub variant: &'a VariantKey,
+    pub symptom: Symptom,
+    pub sample_count: usize,
+    pub features: FixedBitSet,
+    /// The features that some passing neighbour lacks.
+    pub necessary_features: FixedBitSet,
+    /// The passing neighbours that lack something else than a creation.
+    pub passing_neighbours: Vec<FixedBitSet>,
+    pub failing_neighbours: Vec<(&'a Symptom, FixedBitSet)>,
+}
+
+/// The distinct passing neighbours of all samples.
+pub struct PassingExecutions {
+    executions: Vec<FixedBitSet>,
+    /// For each feature, the square of its inverse document frequency.
+    weights: Vec<f64>,
+}
+
+impl PassingExecutions {
+    pub fn new(executions: BTreeSet<FixedBitSet>, feature_count: usize) -> Self {
+        let mut counts = vec![0_usize; feature_count];
+        for index in executions.iter().flat_map(FixedBitSet::ones) {
+            counts[index] += 1;
+        }
+        let compute_weight = |count: usize| {
+            ((executions.len() + 1) as f64 / (count + 1) as f64)
+                .ln()
+                .powi(2)
+        };
+        Self {
+            weights: counts.into_iter().map(compute_weight).collect(),
+            executions: Vec::from_iter(executions),
+        }
+    }
+
+    fn compute_share_with(&self, trigger: &FixedBitSet) -> f64 {
+        let count = (self.executions.iter())
+            .filter(|features| trigger.is_subset(features))
+            .count();
+        (count + 1) as f64 / (self.executions.len() + 1) as f64
+    }
+
+    fn sum_weights(&self, indexes: impl Iterator<Item = usize>) -> f64 {
+        indexes.map(|index| self.weights[index]).sum()
+    }
+
+    /// Returns the cosine similarity, in which rare features weigh most.
+    fn compute_similarity(&self, first: &FixedBitSet, second: &FixedBitSet) -> f64 {
+        let norm = self.sum_weights(first.ones()) * self.sum_weights(second.ones());
+        self.sum_weights(first.intersection(second)) / (norm + 1e-9).sqrt()
+    }
+}
+
+/// Observations that are taken to have one cause, the simplest first.
+pub struct Cluster<'a> {
+    pub observations: Vec<&'a Observation<'a>>,
+    trigger: FixedBitSet,
+    passing_share: f64,
+    symptom_counts: BTreeMap<&'a Symptom, usize>,
+    word_sets: BTreeSet<&'a BTreeSet<String>>,
+    witness_kinds: BTreeSet<&'a Option<String>>,
+}
+
+impl<'a> Cluster<'a> {
+    /// `observations` must not be empty.
+    pub fn new(mut observations: Vec<&'a Observation<'a>>, passing: &PassingExecutions) -> Self {
+        observations.sort_by_key(|observation| observation.variant.step_count);
+        let mut trigger = observations[0].features.clone();
+        let mut symptom_counts = BTreeMap::new();
+        for observation in &observations {
+            trigger.intersect_with(&observation.features);
+            *symptom_counts.entry(&observation.symptom).or_default() += 1;
+        }
+        let variants = || observations.iter().map(|observation| observation.variant);
+        Self {
+            passing_share: passing.compute_share_with(&trigger),
+            trigger,
+            symptom_counts,
+            word_sets: variants().map(|variant| &variant.words).collect(),
+            witness_kinds: variants().map(|variant| &variant.witness_kind).collect(),
+            observations,
+        }
+    }
+
+    fn get_size(&self) -> (usize, std::cmp::Reverse<usize>) {
+        let step_count = self.observations[0].variant.step_count;
+        (self.observations.len(), std::cmp::Reverse(step_count))
+    }
+
+    fn compute_share(&self, predicate: impl Fn(&Observation<'_>) -> bool) -> f64 {
+        let count = self.observations.iter().filter(|it| predicate(it)).count();
+        count as f64 / self.observations.len() as f64
+    }
+
+    fn has_symptom(&self, symptom: &Symptom) -> bool {
+        self.symptom_counts.contains_key(symptom)
+    }
+
+    fn list_simplest(&self) -> impl Iterator<Item = &'a Observation<'a>> {
+        self.observations.iter().take(MAX_COMPARED_COUNT).copied()
+    }
+}
+
+fn compute_jaccard_index(first: &BTreeSet<String>, second: &BTreeSet<String>) -> f64 {
+    let shared_count = first.intersection(second).count();
+    shared_count as f64 / (first.len() + second.len() - shared_count).max(1) as f64
+}
+
+fn find_maximum(values: impl Iterator<Item = f64>) -> f64 {
+    values.fold(0.0, f64::max)
+}
+
+/// Returns log odds, shifted so that clusters are merged above 0.
+///
+/// The weights are those of a logistic regression over pairs of clusters with known bugs.
+pub fn compute_affinity(
+    first: &Cluster<'_>,
+    second: &Cluster<'_>,
+    passing: &PassingExecutions,
+) -> f64 {
+    let (small, large) = match first.get_size() > second.get_size() {
+        true => (second, first),
+        false => (first, second),
+    };
+    let sample_count: usize = small.observations.iter().map(|it| it.sample_count).sum();
+    -3.32 - 0.35 * (sample_count as f64).ln()
+        + compare_findings(small, large)
+        + compare_triggers(small, large, passing)
+        + compare_neighbours(small, large, passing)
+}
+
+/// Weighs what the oracles said.
+fn compare_findings(small: &Cluster<'_>, large: &Cluster<'_>) -> f64 {
+    let match_words = |words: &&BTreeSet<String>| {
+        find_maximum((large.word_sets.iter()).map(|other| compute_jaccard_index(words, other)))
+    };
+    let word_similarity =
+        small.word_sets.iter().map(match_words).sum::<f64>() / small.word_sets.len() as f64;
+    let compute_overlap = |(symptom, count): (&&Symptom, &usize)| {
+        let large_count = large.symptom_counts.get(symptom).copied().unwrap_or(0);
+        let small_share = *count as f64 / small.observations.len() as f64;
+        small_share.min(large_count as f64 / large.observations.len() as f64)
+    };
+    let symptom_overlap: f64 = small.symptom_counts.iter().map(compute_overlap).sum();
+    let specific_share =
+        small.compute_share(|it| it.symptom.is_specific() && large.has_symptom(&it.symptom));
+    let shares_witness_kind = !small.witness_kinds.is_disjoint(&large.witness_kinds);
+    3.9 * word_similarity
+        + 0.76 * symptom_overlap
+        + 1.46 * specific_share
+        + 0.9 * f64::from(shares_witness_kind)
+}
+
+/// Weighs how well the common trigger still separates failing from passing executions.
+fn compare_triggers(small: &Cluster<'_>, large: &Cluster<'_>, passing: &PassingExecutions) -> f64 {
+    let trigger = &small.trigger & &large.trigger;
+    let added_passing_share = passing.compute_share_with(&trigger) - large.passing_share;
+    let has_large_trigger = passing.sum_weights(large.trigger.difference(&trigger)) == 0.0;
+    let neighbours = || small.list_simplest().flat_map(|it| &it.passing_neighbours);
+    let unexplained_count = neighbours().filter(|it| trigger.is_subset(it)).count();
+    let unexplained_share = (unexplained_count as f64 + 0.5) / (neighbours().count() + 1) as f64;
+    0.86 * passing.compute_similarity(&small.trigger, &large.trigger)
+        + 0.59 * f64::from(has_large_trigger)
+        - 1.1 * added_passing_share
+        - 1.62 * unexplained_share
+}
+
+/// Weighs whether the steps have the same effects, and whether removing one turns a failure into the other.
+fn compare_neighbours(
+    small: &Cluster<'_>,
+    large: &Cluster<'_>,
+    passing: &PassingExecutions,
+) -> f64 {
+    let similarity = find_maximum(small.list_simplest().take(3).flat_map(|first| {
+        (large.list_simplest().take(8)).map(|second| {
+            passing.compute_similarity(&first.necessary_features, &second.necessary_features)
+        })
+    }));
+    let changed_symptom_share = small.compute_share(|observation| {
+        (observation.failing_neighbours.iter())
+            .any(|(symptom, _)| **symptom != observation.symptom && large.has_symptom(symptom))
+    });
+    let reduced_share = small.compute_share(|observation| {
+        (observation.failing_neighbours.iter()).any(|(symptom, features)| {
+            large.has_symptom(symptom) && large.trigger.is_subset(features)
+        })
+    });
+    1.24 * similarity + 1.54 * changed_symptom_share + 1.23 * reduced_share
+}

@@ -1,0 +1,232 @@
+//! Partitions the samples of a failure set by their affinity.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use fixedbitset::FixedBitSet;
+use rayon::prelude::*;
+
+use crate::affinity::{Cluster, Observation, PassingExecutions, compute_affinity};
+use crate::evidence::Evidence;
+use crate::failure_set::{FailureSet, Origin};
+use crate::features::{Feature, list_plan_features};
+use crate::symptom::Symptom;
+
+/// A single observation joins a cluster at once only above this affinity. The doubtful ones wait until the
+/// clusters have grown.
+const IMMEDIATE_AFFINITY: f64 = 1.0;
+
+/// Gives each feature its bit.
+struct FeatureIndexes<'a>(BTreeMap<&'a Feature, usize>);
+
+impl<'a> FeatureIndexes<'a> {
+    fn new(sets: impl Iterator<Item = &'a BTreeSet<Feature>>) -> Self {
+        Self(
+            BTreeSet::from_iter(sets.flatten())
+                .into_iter()
+                .zip(0..)
+                .collect(),
+        )
+    }
+
+    fn encode_features(&self, features: &BTreeSet<Feature>) -> FixedBitSet {
+        let mut bits = FixedBitSet::with_capacity(self.0.len());
+        bits.extend(features.iter().map(|feature| self.0[feature]));
+        bits
+    }
+}
+
+/// Returns, for each cluster, the samples that represent it. A variant's samples without evidence are left out, except
+/// for its first if none has any.
+pub fn cluster_samples(
+    failures: &FailureSet,
+    evidence: &BTreeMap<Origin, Evidence>,
+) -> Vec<Vec<Origin>> {
+    let mut plan_evidence = BTreeMap::new();
+    for variant in failures.variants.values() {
+        let has_evidence =
+            (variant.samples.iter()).any(|(origin, _)| evidence.contains_key(origin));
+        if let Some((origin, failure)) = variant.samples.first().filter(|_| !has_evidence) {
+            let features = list_plan_features(&failure.plan);
+            let neighbours = Vec::new();
+            plan_evidence.insert(
+                *origin,
+                Evidence {
+                    features,
+                    neighbours,
+                },
+            );
+        }
+    }
+    let neighbours = || evidence.values().flat_map(|it| &it.neighbours);
+    let own_features = (evidence.values().chain(plan_evidence.values())).map(|it| &it.features);
+    let indexes = FeatureIndexes::new(own_features.chain(neighbours().map(|it| &it.features)));
+    let passing = neighbours().filter(|it| it.symptom.is_none());
+    let passing = passing
+        .map(|it| indexes.encode_features(&it.features))
+        .collect();
+    let passing = PassingExecutions::new(passing, indexes.0.len());
+    let executed = list_observations(failures, evidence, &indexes);
+    let unexecuted = list_observations(failures, &plan_evidence, &indexes);
+
+    let mut clusters = merge_clusters(
+        assign_observations(executed.iter().map(|(it, _)| it), &passing),
+        &passing,
+    );
+    let mut origins = collect_origins(&clusters, &executed);
+    // These lack the features of an execution, so they join a cluster without changing its trigger.
+    let mut unmatched = Vec::new();
+    for (observation, samples) in &unexecuted {
+        match find_closest_cluster(
+            &Cluster::new(vec![observation], &passing),
+            &clusters,
+            &passing,
+        ) {
+            Some((index, affinity)) if affinity > -IMMEDIATE_AFFINITY => {
+                origins[index].extend(samples)
+            }
+            _ => unmatched.push(observation),
+        }
+    }
+    clusters = assign_observations(unmatched.into_iter(), &passing);
+    origins.extend(collect_origins(
+        &merge_clusters(clusters, &passing),
+        &unexecuted,
+    ));
+    origins
+}
+
+type Observations<'a> = Vec<(Observation<'a>, Vec<Origin>)>;
+
+/// Returns the simplest first.
+fn list_observations<'a>(
+    failures: &'a FailureSet,
+    evidence: &'a BTreeMap<Origin, Evidence>,
+    indexes: &FeatureIndexes<'_>,
+) -> Observations<'a> {
+    let mut observations = Observations::new();
+    for (key, variant) in &failures.variants {
+        let first_index = observations.len();
+        for (origin, failure) in &variant.samples {
+            let Some(evidence) = evidence.get(origin) else {
+                continue;
+            };
+            let features = indexes.encode_features(&evidence.features);
+            let mut siblings = observations[first_index..].iter_mut();
+            if let Some((sibling, origins)) = siblings.find(|(it, _)| it.features == features) {
+                sibling.sample_count += 1;
+                origins.push(*origin);
+                continue;
+            }
+            let mut observation = Observation {
+                variant: key,
+                symptom: Symptom::from(&failure.violation),
+                sample_count: 1,
+                necessary_features: FixedBitSet::with_capacity(features.len()),
+                features,
+                passing_neighbours: Vec::new(),
+                failing_neighbours: Vec::new(),
+            };
+            for neighbour in &evidence.neighbours {
+                let features = indexes.encode_features(&neighbour.features);
+                if let Some(symptom) = &neighbour.symptom {
+                    observation.failing_neighbours.push((symptom, features));
+                    continue;
+                }
+                (observation.necessary_features).extend(observation.features.difference(&features));
+                (observation.passing_neighbours)
+                    .extend((!neighbour.lacks_creation).then_some(features));
+            }
+            observations.push((observation, vec![*origin]));
+        }
+    }
+    observations.sort_by_key(|(it, _)| (it.variant.step_count, Reverse(it.sample_count)));
+    observations
+}
+
+fn collect_origins(clusters: &[Cluster<'_>], observations: &Observations<'_>) -> Vec<Vec<Origin>> {
+    let list_origins = |cluster: &Cluster<'_>| {
+        let is_member = |observation| {
+            (cluster.observations.iter()).any(|it| std::ptr::addr_eq(*it, observation))
+        };
+        (observations.iter())
+            .filter(|(observation, _)| is_member(std::ptr::from_ref(observation)))
+            .flat_map(|(_, origins)| origins.iter().copied())
+            .collect()
+    };
+    clusters.iter().map(list_origins).collect()
+}
+
+fn find_closest_cluster(
+    cluster: &Cluster<'_>,
+    others: &[Cluster<'_>],
+    passing: &PassingExecutions,
+) -> Option<(usize, f64)> {
+    let affinities = others
+        .par_iter()
+        .map(|other| compute_affinity(cluster, other, passing));
+    (affinities.enumerate()).max_by(|(_, first), (_, second)| first.total_cmp(second))
+}
+
+fn assign_observations<'a>(
+    observations: impl Iterator<Item = &'a Observation<'a>>,
+    passing: &PassingExecutions,
+) -> Vec<Cluster<'a>> {
+    let mut clusters = Vec::<Cluster<'a>>::new();
+    for observation in observations {
+        let cluster = Cluster::new(vec![observation], passing);
+        match find_closest_cluster(&cluster, &clusters, passing) {
+            Some((index, affinity)) if affinity > IMMEDIATE_AFFINITY => {
+                clusters[index] = join_clusters(&clusters[index], &cluster, passing)
+            }
+            _ => clusters.push(cluster),
+        }
+    }
+    clusters
+}
+
+fn join_clusters<'a>(
+    first: &Cluster<'a>,
+    second: &Cluster<'a>,
+    passing: &PassingExecutions,
+) -> Cluster<'a> {
+    Cluster::new(
+        [&first.observations[..], &second.observations].concat(),
+        passing,
+    )
+}
+
+/// Merges the closest two clusters for as long as their affinity is positive.
+fn merge_clusters<'a>(initial: Vec<Cluster<'a>>, passing: &PassingExecutions) -> Vec<Cluster<'a>> {
+    let mut clusters = BTreeMap::<usize, Cluster<'a>>::new();
+    let mut pairs = Vec::<(f64, usize, usize)>::new();
+    let mut unpaired = initial;
+    unpaired.reverse();
+    for id in 0.. {
+        let cluster = match unpaired.pop() {
+            Some(cluster) => cluster,
+            None => {
+                let best = pairs
+                    .iter()
+                    .max_by(|first, second| first.0.total_cmp(&second.0));
+                let Some(&(_, first, second)) = best else {
+                    break;
+                };
+                let merged = join_clusters(&clusters[&first], &clusters[&second], passing);
+                clusters.retain(|id, _| ![first, second].contains(id));
+                pairs.retain(|(_, first, second)| {
+                    clusters.contains_key(first) && clusters.contains_key(second)
+                });
+                merged
+            }
+        };
+        let pair_with = |(other_id, other): (&usize, &Cluster<'_>)| {
+            (compute_affinity(&cluster, other, passing), *other_id, id)
+        };
+        pairs.par_extend(
+            (clusters.par_iter().map(pair_with)).filter(|(affinity, ..)| *affinity > 0.0),
+        );
+        clusters.insert(id, cluster);
+    }
+    clusters.into_values().collect()
+}

@@ -1,0 +1,25 @@
+//! Turns a campaign's shrunk failures into problems: estimates of their root causes.
+//!
+//! A [`FailureSet`] keeps a few samples of each variant of failure. An [`Investigator`] executes each sample and its
+//! neighbours, which are the plan less one step. [`find_problems`] clusters the samples by that evidence. Nothing here
+//! changes a verdict. `journal/problems.md` has the measurements behind the method.
+
+mod affinity;
+mod cluster;
+mod evidence;
+mod failure_set;
+mod features;
+mod line_coverage;
+mod masking;
+mod problem;
+mod suspects;
+mod symptom;
+mod title;
+mod trigger;
+
+pub use self::evidence::{Investigator, SavedPlanResult};
+pub use self::failure_set::{FailureSet, Origin};
+pub use self::line_coverage::CoverageSampler;
+pub use self::masking::{MaskingResult, find_masked_failures};
+pub use self::problem::{FoundProblem, find_problems};
+pub use self::title::{create_problem_id, create_title};

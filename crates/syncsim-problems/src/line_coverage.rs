@@ -1,0 +1,137 @@
+//! Measures the line coverage of a campaign's first seeds on one thread, while the campaign runs.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use syncsim_core::id::Seed;
+use syncsim_executor::{
+    AbortHandle, ExecutedLines, Executor, ExecutorError, ExecutorPool, PlanSource,
+};
+use syncsim_generator::scenario::Scenario;
+use syncsim_report::line_coverage::{FileCoverage, LineCoverage};
+use syncsim_runner::ExecutionLimits;
+use syncsim_runner::source_path::SourceFrame;
+
+/// One execution of every 50th seed is 1% of a campaign.
+const SAMPLING_INTERVAL: u64 = 50;
+const MIN_SEED_COUNT: u64 = 50;
+const MAX_SEED_COUNT: u64 = 1_000;
+/// How long `finish` waits for the rest of the sample, and for its first seed.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_SEED_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Dropping it ends the measurement.
+pub struct CoverageSampler {
+    pool: Arc<ExecutorPool>,
+    /// For each seed, the lines that no earlier one executed.
+    results: Receiver<ExecutedLines>,
+    abort_handle: Arc<OnceLock<AbortHandle>>,
+}
+
+impl CoverageSampler {
+    /// `seeds` are all `seed_count` seeds of the campaign.
+    pub fn start(
+        pool: Arc<ExecutorPool>,
+        scenario: Scenario,
+        seeds: impl Iterator<Item = Seed> + Send + 'static,
+        seed_count: u64,
+        limits: ExecutionLimits,
+    ) -> Self {
+        let sample_size = (seed_count / SAMPLING_INTERVAL).clamp(MIN_SEED_COUNT, MAX_SEED_COUNT);
+        let (sender, results) = channel();
+        let sampler = Self {
+            pool: pool.clone(),
+            results,
+            abort_handle: Arc::default(),
+        };
+        let abort_handle = sampler.abort_handle.clone();
+        // Without the thread or a runner, the sample is empty.
+        let _ = std::thread::Builder::new().spawn(move || {
+            let seeds = seeds.take(sample_size as usize);
+            sample_seeds(&pool, &scenario, seeds, limits, &abort_handle, &sender)
+        });
+        sampler
+    }
+
+    /// Returns `None` if the build has no line coverage.
+    pub fn finish(self) -> Option<LineCoverage> {
+        let mut executed_lines = self.results.recv_timeout(FIRST_SEED_TIMEOUT).ok()?;
+        let mut seed_count = 1;
+        let deadline = Instant::now() + SAMPLE_TIMEOUT;
+        let get_timeout = || deadline.saturating_duration_since(Instant::now());
+        while let Ok(lines) = self.results.recv_timeout(get_timeout()) {
+            executed_lines.extend(lines);
+            seed_count += 1;
+        }
+        let files = summarize_files(self.pool.get_coverage_map().list_lines(), &executed_lines);
+        // A host that forbids breakpoints reports no line at all.
+        (!executed_lines.is_empty() && !files.is_empty())
+            .then_some(LineCoverage { seed_count, files })
+    }
+}
+
+impl Drop for CoverageSampler {
+    fn drop(&mut self) {
+        if let Some(handle) = self.abort_handle.get() {
+            handle.abort();
+        }
+    }
+}
+
+fn sample_seeds(
+    pool: &ExecutorPool,
+    scenario: &Scenario,
+    seeds: impl Iterator<Item = Seed>,
+    limits: ExecutionLimits,
+    abort_handle: &OnceLock<AbortHandle>,
+    sender: &Sender<ExecutedLines>,
+) -> Result<(), ExecutorError> {
+    let mut map = pool.get_coverage_map().clone();
+    if map.list_lines().is_empty() {
+        return Ok(());
+    }
+    // An aborted executor must not return to the pool.
+    let mut executor = Executor::start(&pool.build, Some(pool.description.containment_level))?;
+    abort_handle.get_or_init(|| executor.get_abort_handle());
+    for seed in seeds {
+        let (_, lines) =
+            executor.measure_coverage(PlanSource::Seed(scenario, seed), limits, &map)?;
+        map = map.exclude_lines(&lines);
+        if sender.send(lines).is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn summarize_files(lines: &[SourceFrame], executed_lines: &ExecutedLines) -> Vec<FileCoverage> {
+    let mut files = BTreeMap::<&str, (FileCoverage, BTreeMap<&str, bool>)>::new();
+    for (index, frame) in lines
+        .iter()
+        .enumerate()
+        .filter(|(_, frame)| frame.is_engine_code)
+    {
+        let (Some(path), Some(line)) = (frame.get_file(), frame.get_line()) else {
+            continue;
+        };
+        let (file, functions) = files.entry(path).or_default();
+        let has_run = executed_lines.contains_key(&index);
+        *functions.entry(&frame.function).or_default() |= has_run;
+        match has_run {
+            true => file.executed_lines.push(line),
+            false => file.unexecuted_lines.push(line),
+        }
+    }
+    let finish_file =
+        |(path, (mut file, functions)): (&str, (FileCoverage, BTreeMap<&str, bool>))| {
+            file.path = path.to_owned();
+            file.executed_lines.sort_unstable();
+            file.unexecuted_lines.sort_unstable();
+            let unexecuted = functions.into_iter().filter(|(_, has_run)| !has_run);
+            file.unexecuted_functions = unexecuted.map(|(name, _)| name.to_owned()).collect();
+            file
+        };
+    files.into_iter().map(finish_file).collect()
+}

@@ -1,0 +1,160 @@
+//! Assigns every failure of a set to a problem, and describes each problem.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use syncsim_report::problem::Suspect;
+use syncsim_runner::failure::{FailureGroupKey, ShrunkFailure, get_step_kind_name};
+
+use crate::cluster::cluster_samples;
+use crate::evidence::Investigator;
+use crate::failure_set::{FailureSet, Origin};
+use crate::suspects::rank_suspects;
+use crate::title::{create_problem_id, create_title};
+
+/// A problem needs a kind of step if this share of its failures has it.
+const NEEDED_PERCENT: usize = 75;
+
+/// The estimate of one root cause.
+pub struct FoundProblem {
+    /// Unique among the problems of one call.
+    pub id: String,
+    pub title: String,
+    /// Ascending.
+    pub origins: Vec<Origin>,
+    /// The groups of the failures whose origin is [`Origin::Seed`].
+    pub groups: BTreeSet<FailureGroupKey>,
+    /// The shortest plan of the most frequent group. It is a saved one only if all are.
+    pub example: (Origin, ShrunkFailure),
+    pub suspects: Vec<Suspect>,
+}
+
+impl FoundProblem {
+    pub fn is_known(&self) -> bool {
+        (self.origins.last()).is_some_and(|origin| matches!(origin, Origin::Saved(_)))
+    }
+
+    pub fn count_seeds(&self) -> usize {
+        BTreeSet::from_iter(self.origins.iter().filter_map(|origin| origin.get_seed())).len()
+    }
+}
+
+#[derive(Default)]
+struct Members<'a> {
+    samples: Vec<&'a (Origin, ShrunkFailure)>,
+    origins_by_group: BTreeMap<&'a FailureGroupKey, Vec<Origin>>,
+}
+
+/// Returns new problems before known ones, and frequent before rare ones. Without an `investigator`, only the findings
+/// and the steps decide, which merges more bugs.
+pub fn find_problems(
+    failures: &FailureSet,
+    investigator: Option<&Investigator<'_>>,
+) -> Vec<FoundProblem> {
+    let no_evidence = BTreeMap::new();
+    let clusters = cluster_samples(
+        failures,
+        investigator.map_or(&no_evidence, |it| &it.evidence),
+    );
+    let mut problems: Vec<_> = (assign_failures(failures, &clusters).iter())
+        .map(|members| describe_problem(members, investigator))
+        .collect();
+    problems.sort_by_cached_key(|it| (it.is_known(), Reverse(it.count_seeds()), it.example.0));
+    let mut id_counts = BTreeMap::<String, usize>::new();
+    for problem in &mut problems {
+        let count = id_counts.entry(problem.id.clone()).or_default();
+        *count += 1;
+        if *count > 1 {
+            problem.id += &format!("-{count}");
+        }
+    }
+    problems
+}
+
+/// A failure that was not clustered follows most of the samples of its variant.
+fn assign_failures<'a>(failures: &'a FailureSet, clusters: &[Vec<Origin>]) -> Vec<Members<'a>> {
+    let indexes: BTreeMap<Origin, usize> = (clusters.iter().enumerate())
+        .flat_map(|(index, origins)| origins.iter().map(move |&origin| (origin, index)))
+        .collect();
+    let mut members = Vec::from_iter(clusters.iter().map(|_| Members::default()));
+    for (key, variant) in &failures.variants {
+        let mut counts = BTreeMap::<usize, usize>::new();
+        for index in variant
+            .samples
+            .iter()
+            .filter_map(|(origin, _)| indexes.get(origin))
+        {
+            *counts.entry(*index).or_default() += 1;
+        }
+        let majority = counts.into_iter().max_by_key(|&(_, count)| count);
+        let (majority_index, _) = majority.expect("each variant has a clustered sample");
+        for sample in &variant.samples {
+            let members = &mut members[*indexes.get(&sample.0).unwrap_or(&majority_index)];
+            members.samples.push(sample);
+            members
+                .origins_by_group
+                .entry(&key.group)
+                .or_default()
+                .push(sample.0);
+        }
+        let origins = members[majority_index].origins_by_group.entry(&key.group);
+        origins.or_default().extend(&variant.other_origins);
+    }
+    members
+}
+
+fn describe_problem(
+    members: &Members<'_>,
+    investigator: Option<&Investigator<'_>>,
+) -> FoundProblem {
+    let groups = &members.origins_by_group;
+    let rank_sample = |(origin, failure): &&(Origin, ShrunkFailure)| {
+        let group_size = groups[&failure.get_group_key()].len();
+        (
+            origin.get_seed().is_none(),
+            Reverse(group_size),
+            failure.plan.steps.len(),
+            *origin,
+        )
+    };
+    let example =
+        (members.samples.iter().copied().min_by_key(rank_sample)).expect("a cluster has a sample");
+    let mut origins: Vec<Origin> = groups.values().flatten().copied().collect();
+    origins.sort_unstable();
+    let is_needed = |kind: &String| {
+        let groups = groups
+            .iter()
+            .filter(|(key, _)| key.step_kinds.contains(kind));
+        let count: usize = groups.map(|(_, origins)| origins.len()).sum();
+        count * 100 >= origins.len() * NEEDED_PERCENT
+    };
+    let needed_kinds = (example.1.plan.steps.iter())
+        .filter(|step| {
+            step.action
+                .get_edit()
+                .is_none_or(|edit| edit.target.is_some())
+        })
+        .map(get_step_kind_name)
+        .filter(is_needed)
+        .collect();
+    let suspects = investigator.map_or_else(Vec::new, |investigator| {
+        let samples = members.samples.iter();
+        let evidence = samples.filter_map(|(origin, _)| investigator.evidence.get(origin));
+        rank_suspects(&Vec::from_iter(evidence), investigator.list_lines())
+    });
+    FoundProblem {
+        id: create_problem_id(&example.1.violation, &needed_kinds),
+        title: create_title(&example.1.violation, &needed_kinds),
+        groups: (groups.iter())
+            .filter(|(_, origins)| {
+                origins
+                    .iter()
+                    .any(|origin| matches!(origin, Origin::Seed(_)))
+            })
+            .map(|(key, _)| (*key).clone())
+            .collect(),
+        origins,
+        example: example.clone(),
+        suspects,
+    }
+}

@@ -1,0 +1,77 @@
+//! Ranks the engine's functions by how well their lines separate a problem's plans from their passing neighbours.
+
+use std::collections::BTreeMap;
+
+use syncsim_report::problem::Suspect;
+use syncsim_runner::source_path::SourceFrame;
+
+use crate::evidence::Evidence;
+use crate::features::Feature;
+
+const MAX_SUSPECT_COUNT: usize = 5;
+/// A plan has about this many passing neighbours.
+const PASSING_WEIGHT: f64 = 3.0;
+/// The score of a line that every execution runs.
+const NEUTRAL_SCORE: f64 = 0.5;
+/// Serializers and collections run whenever the engine's code does, and must not displace it.
+const DEPENDENCY_FACTOR: f64 = 0.9;
+/// Of two functions with equal scores, the one with more lines this close to its best is first.
+const SCORE_TOLERANCE: f64 = 0.02;
+
+/// Returns one line for each function, the most suspicious first.
+pub fn rank_suspects(evidence: &[&Evidence], lines: &[SourceFrame]) -> Vec<Suspect> {
+    let neighbours = evidence.iter().flat_map(|it| &it.neighbours);
+    let passing: Vec<_> = neighbours.filter(|it| it.symptom.is_none()).collect();
+    let mut failing_counts = BTreeMap::<&Feature, usize>::new();
+    for feature in evidence.iter().flat_map(|it| &it.features) {
+        *failing_counts.entry(feature).or_default() += 1;
+    }
+    let mut functions = BTreeMap::<_, Vec<(f64, &SourceFrame)>>::new();
+    for (feature, failing_count) in failing_counts {
+        let (Feature::Line(index) | Feature::EarlyLine(index)) = feature else {
+            continue;
+        };
+        let line = &lines[*index];
+        let passing_count = passing
+            .iter()
+            .filter(|it| it.features.contains(feature))
+            .count();
+        let failing_share = failing_count as f64 / evidence.len() as f64;
+        let passing_share = passing_count as f64 / passing.len().max(1) as f64;
+        // The Ochiai coefficient.
+        let score = failing_share / (failing_share + PASSING_WEIGHT * passing_share).sqrt();
+        if score > NEUTRAL_SCORE && !passing.is_empty() {
+            let factor = if line.is_engine_code {
+                1.0
+            } else {
+                DEPENDENCY_FACTOR
+            };
+            let function = functions.entry((line.get_file(), &line.function));
+            function.or_default().push((score * factor, line));
+        }
+    }
+    let mut ranking: Vec<_> = functions.into_values().map(score_function).collect();
+    ranking.sort_by(|first, second| second.0.total_cmp(&first.0));
+    let create_suspect = |(_, line): (f64, &SourceFrame)| {
+        Some(Suspect {
+            file: line.get_file()?.to_owned(),
+            line: line.get_line()?,
+            function: line.function.clone(),
+        })
+    };
+    (ranking.into_iter().filter_map(create_suspect))
+        .take(MAX_SUSPECT_COUNT)
+        .collect()
+}
+
+fn score_function(mut lines: Vec<(f64, &SourceFrame)>) -> (f64, &SourceFrame) {
+    lines.sort_by(|first, second| {
+        (second.0.total_cmp(&first.0)).then(first.1.get_line().cmp(&second.1.get_line()))
+    });
+    let (best_score, best_line) = lines[0];
+    let close_count = (lines.iter())
+        .filter(|(score, _)| *score > best_score - SCORE_TOLERANCE)
+        .count();
+    let bonus = SCORE_TOLERANCE / 10.0 * (close_count as f64).ln_1p();
+    (best_score + bonus, best_line)
+}

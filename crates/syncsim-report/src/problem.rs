@@ -1,0 +1,123 @@
+//! The `problems` and `known_failures` of `summary.json`.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::id::Seed;
+use syncsim_core::result::Oracle;
+
+use crate::text::{format_count, format_quantity};
+
+/// The estimate of one root cause. The fields from `seed` on describe its simplest typical plan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// Derived from the symptom and the kinds of steps, so it survives unrelated edits of the engine.
+    pub id: String,
+    pub title: String,
+    /// The failing seeds, including those in which a known failure masked this problem.
+    pub failure_count: u64,
+    pub is_known: bool,
+    /// Indexes into `failure_groups`. A group can have failures of several problems.
+    pub groups: Vec<usize>,
+    /// The most suspicious first. It is empty if the build has no line coverage.
+    pub suspects: Vec<Suspect>,
+    pub seed: Seed,
+    pub oracle: Oracle,
+    pub kind: String,
+    pub message: String,
+    /// The oracle's further lines, such as the expected and the actual state.
+    pub details: Vec<String>,
+    /// `None` if no failure of the problem was shrunk.
+    pub step_count: Option<usize>,
+    /// Relative to the output directory.
+    pub failure_file: String,
+    pub replay_command: String,
+}
+
+impl Problem {
+    /// Returns the size of the simplest plan.
+    pub fn describe_plan(&self) -> String {
+        (self.step_count).map_or("not shrunk".to_owned(), |count| {
+            format_quantity(count as u64, "step")
+        })
+    }
+}
+
+/// A line that a problem's plans execute, and their passing neighbours less often.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    pub file: String,
+    pub line: u32,
+    pub function: String,
+}
+
+impl std::fmt::Display for Suspect {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "{}:{} in {}",
+            self.file, self.line, self.function
+        )
+    }
+}
+
+/// What `--known-failures` established.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownFailures {
+    /// Identifies the names and contents of `files`.
+    pub digest: String,
+    pub files: Vec<KnownFailureFile>,
+    /// The failing seeds that pass without the steps that trigger a known problem.
+    pub cleared_seed_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownFailureFile {
+    pub name: String,
+    pub status: SavedPlanStatus,
+    /// The `id` of its problem, if the campaign has one.
+    pub problem: Option<String>,
+}
+
+/// What a saved plan does on the build under test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SavedPlanStatus {
+    /// It fails with the saved oracle and failure kind.
+    Failing,
+    /// It passes.
+    Fixed,
+    /// It has another failure or a harness error, so it makes no failure known.
+    Changed,
+}
+
+impl KnownFailures {
+    /// Returns true if at least half of `seed_count` seeds pass, as they are or once cleared.
+    pub fn has_tested_enough(&self, pass_count: u64, seed_count: u64) -> bool {
+        (pass_count + self.cleared_seed_count) * 2 >= seed_count
+    }
+
+    /// Returns a sentence for each file that no longer fails as it was saved, and for a campaign that
+    /// tested too little.
+    pub fn list_notes(&self, pass_count: u64, seed_count: u64) -> Vec<String> {
+        let describe_file = |file: &KnownFailureFile| match file.status {
+            SavedPlanStatus::Failing => None,
+            SavedPlanStatus::Fixed => Some(format!(
+                "Fixed: the known failure {} no longer fails. Move it to the regression tests.",
+                file.name
+            )),
+            SavedPlanStatus::Changed => Some(format!(
+                "The known failure {} has another result on this build, and makes no failure known.",
+                file.name
+            )),
+        };
+        let mut notes: Vec<_> = self.files.iter().filter_map(describe_file).collect();
+        if !self.has_tested_enough(pass_count, seed_count) {
+            notes.push(format!(
+                "The campaign tested too little: {} of {} pass without the triggers of known failures, \
+                 and half must.",
+                format_count(pass_count + self.cleared_seed_count),
+                format_quantity(seed_count, "seed"),
+            ));
+        }
+        notes
+    }
+}
