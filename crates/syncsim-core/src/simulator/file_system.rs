@@ -109,6 +109,21 @@ impl Context<'_> {
         Ok(self.get_disk_mut().open_handle(owner, file, access))
     }
 
+    /// Opens another handle of the same file, with its own locks, even if the file has no name.
+    pub fn reopen_handle(
+        &mut self,
+        handle: FileHandle,
+        access: Access,
+    ) -> StorageResult<FileHandle> {
+        forward_call!(mut self.reopen_handle(handle, access));
+        let file = self.get_open_file(handle)?.file;
+        if access != Access::Read && self.get_disk().is_directory(file) {
+            return Err(StorageError::IsADirectory);
+        }
+        let owner = self.world.handler.process;
+        Ok(self.get_disk_mut().open_handle(owner, file, access))
+    }
+
     /// Like `close`. It releases the handle's locks, and syncs nothing.
     pub fn close_handle(&mut self, handle: FileHandle) -> StorageResult<()> {
         forward_call!(mut self.close_handle(handle));

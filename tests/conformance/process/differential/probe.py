@@ -42,11 +42,11 @@ def compare_sequences(expected_sequences: list[list[str]], shift: int) -> dict[s
         lines = run_sequence(seed + shift, "/tmp")
         for index, (line, expected) in enumerate(zip(lines, expected_lines, strict=True)):
             if line != expected:
-                history = "\n".join(lines[max(0, index - 12) : index])
-                differences.append(f"seed {seed}:\n{history}\nLinux: {expected}\nhost:  {line}")
+                history = "\n".join(lines[max(0, index - 12) : index]) if not differences else ""
+                differences.append(f"{history}\nseed {seed}: Linux {expected}, host {line}")
                 break
     if differences:
-        return {"kind": "different", "message": f"{len(differences)} differ; {differences[0]}"}
+        return {"kind": "different", "message": f"{len(differences)} differ; {''.join(differences[:30])}"}
     return {"kind": "equal", "message": f"{len(expected_sequences) * OPERATION_COUNT} results"}
 
 

@@ -102,6 +102,7 @@ define_plain_calls! {
     remove_file(path),
     rename_file(from, to),
     rename_path(from, to),
+    reopen_handle(handle, access),
     report_loading(is_loading),
     report_missing_api(message),
     report_queued_edit(edit),

@@ -135,10 +135,7 @@ impl Call<'_, '_> {
 
     pub fn sync_mapped_file(&mut self, file: FileId) -> CallResult {
         self.kernel.flush_mapped_file(self.context, file)?;
-        match self.context.open_handle(file, Access::Read) {
-            Ok(handle) => self.sync_and_close(handle),
-            Err(_) => Ok(0),
-        }
+        self.wait_for_sync(self.kernel.mapping_handles[&file], 0)
     }
 
     /// `sync` and `syncfs`.

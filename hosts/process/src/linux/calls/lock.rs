@@ -44,7 +44,7 @@ impl Call<'_, '_> {
         };
         let handle = match command {
             libc::F_OFD_GETLK | libc::F_OFD_SETLK | libc::F_OFD_SETLKW => opened.handle,
-            _ => self.get_process_lock_handle(opened),
+            _ => self.get_process_lock_handle(opened)?,
         };
         if is_query {
             let mode = mode.ok_or(CallError::Errno(EINVAL))?;
@@ -75,30 +75,26 @@ impl Call<'_, '_> {
         };
         let handle = match self.kernel.flock_handles.get(&id) {
             Some(&handle) => handle,
-            None => match self.context.open_handle(opened.file, Access::ReadWrite) {
-                Ok(handle) => *self.kernel.flock_handles.entry(id).or_insert(handle),
-                Err(_) => opened.handle,
-            },
+            None => self
+                .context
+                .reopen_handle(opened.handle, Access::ReadWrite)?,
         };
+        self.kernel.flock_handles.insert(id, handle);
         // A conversion releases the old lock first.
         self.set_lock(handle, FLOCK_RANGE, None, false)?;
         self.set_lock(handle, FLOCK_RANGE, mode, operation & libc::LOCK_NB == 0)
     }
 
     /// Returns the one handle that holds all record locks of this process on the file.
-    fn get_process_lock_handle(&mut self, opened: DiskFile) -> FileHandle {
+    fn get_process_lock_handle(&mut self, opened: DiskFile) -> CallResult<FileHandle> {
         if let Some(&handle) = self.get_process().lock_handles.get(&opened.file) {
-            return handle;
+            return Ok(handle);
         }
-        // A file without a name cannot be opened again.
-        match self.context.open_handle(opened.file, Access::ReadWrite) {
-            Ok(handle) => *self
-                .get_process()
-                .lock_handles
-                .entry(opened.file)
-                .or_insert(handle),
-            Err(_) => opened.handle,
-        }
+        let handle = self
+            .context
+            .reopen_handle(opened.handle, Access::ReadWrite)?;
+        self.get_process().lock_handles.insert(opened.file, handle);
+        Ok(handle)
     }
 
     fn set_lock(

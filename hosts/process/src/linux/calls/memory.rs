@@ -86,7 +86,7 @@ impl Call<'_, '_> {
     pub fn unmap_memory(&mut self, address: u64, length: u64) -> CallResult {
         require(length > 0, EINVAL)?;
         let regions = self.memory.unmap_range(find_pages(address, length)?);
-        self.kernel.flush_regions(self.context, &regions);
+        self.kernel.release_regions(self.context, regions);
         Ok(0)
     }
 

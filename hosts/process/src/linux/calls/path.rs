@@ -6,7 +6,7 @@ use syncsim_core::engine::file_system::{Access, OpenMode};
 use super::call::Call;
 use crate::linux::kernel::description::{Directory, DiskFile, Object};
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with, require};
-use crate::linux::kernel::file_tree::Entry;
+use crate::linux::kernel::file_tree::{Entry, get_parent};
 use crate::manifest::normalize_path;
 
 /// libc defines it as 0, but other runtimes pass it, and `F_GETFL` returns it.
@@ -173,6 +173,12 @@ impl Call<'_, '_> {
         require(flags & !(libc::RENAME_NOREPLACE as i32) == 0, EINVAL)?;
         let source = self.resolve_path(source.0, source.1)?;
         let target = self.resolve_path(target.0, target.1)?;
+        for path in [&source, &target] {
+            self.find_entry(&GuestPath {
+                text: get_parent(&path.text).into(),
+                needs_directory: true,
+            })?;
+        }
         self.check_mutable(&source)?;
         match self.check_mutable(&target) {
             Err(CallError::Errno(ENOENT)) => {

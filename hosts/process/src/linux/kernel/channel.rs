@@ -165,6 +165,8 @@ impl Kernel {
                 channel.peer = Peer::None;
                 channel.is_full = false;
                 match (is_reset, is_tcp) {
+                    // Once both ends have shut down, there is no connection to reset.
+                    (true, true) if channel.has_input_ended && channel.has_output_ended => {}
                     (true, true) if channel.has_input_ended => channel.end_connection(EPIPE),
                     (true, _) => channel.end_connection(ECONNRESET),
                     (false, true) => channel.has_input_ended = true,

@@ -76,7 +76,7 @@ impl Kernel {
     pub fn release_memory(&mut self, context: &mut Context<'_>, process_id: u32) {
         let memory = Rc::clone(&self.get_process(process_id).memory);
         let regions = Vec::from_iter(memory.get_regions().list_regions().cloned());
-        self.flush_regions(context, &regions);
+        self.release_regions(context, regions);
         self.wake_waiters(WaitKey::Release(process_id), Some(process_id.into()));
     }
 }

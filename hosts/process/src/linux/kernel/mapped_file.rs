@@ -3,6 +3,7 @@
 //! A `write` goes to both. A store into a mapping reaches the disk's page cache only when the file is
 //! read, synced or unmapped, so a crash before that loses it, as a power loss may.
 
+use std::collections::btree_map::Entry;
 use std::rc::Rc;
 
 use syncsim_core::engine::file_system::Access;
@@ -24,10 +25,13 @@ impl Kernel {
 
     /// Returns the pages of a file, which all its shared mappings on this device have in common.
     pub fn map_file(
-        &self,
-        context: &Context<'_>,
+        &mut self,
+        context: &mut Context<'_>,
         opened: DiskFile,
     ) -> CallResult<Rc<SharedObject>> {
+        if let Entry::Vacant(entry) = self.mapping_handles.entry(opened.file) {
+            entry.insert(context.reopen_handle(opened.handle, Access::ReadWrite)?);
+        }
         if let Some(object) = self.find_mapped_file(opened.file) {
             return Ok(object);
         }
@@ -48,35 +52,32 @@ impl Kernel {
         let object = self
             .find_mapped_file(file)
             .filter(|it| it.may_be_dirty.get());
-        let Some(object) = object else {
+        // The changes that only another node of the device has mapped are that node's to flush.
+        let (Some(object), Some(&handle)) = (object, self.mapping_handles.get(&file)) else {
             return Ok(());
         };
-        // Nothing of a file without a name outlasts its mappings and handles.
-        let Ok(handle) = context.open_handle(file, Access::ReadWrite) else {
-            return Ok(());
-        };
-        let mut write_changes = || {
-            let length = context.get_handle_metadata(handle)?.length;
-            for (offset, page) in list_pages(&object.read_bytes(0, length as usize)) {
-                if context.read_handle(handle, offset, page.len())? != page {
-                    context.write_handle(handle, offset, page)?;
-                }
+        let length = context.get_handle_metadata(handle)?.length;
+        for (offset, page) in list_pages(&object.read_bytes(0, length as usize)) {
+            if context.read_handle(handle, offset, page.len())? != page {
+                context.write_handle(handle, offset, page)?;
             }
-            Ok(())
-        };
-        let result = write_changes();
-        context.close_handle(handle)?;
-        result
+        }
+        Ok(())
     }
 
     /// Flushes the files of regions that are being unmapped.
-    pub fn flush_regions(&self, context: &mut Context<'_>, regions: &[Region]) {
+    pub fn release_regions(&mut self, context: &mut Context<'_>, regions: Vec<Region>) {
         for region in regions {
-            if let Backing::Shared(object) = &region.backing
+            if let Backing::Shared(object) = region.backing
                 && let Some(file) = object.file
             {
                 // Linux has no one to report a failure of this writeback to either.
                 let _ = self.flush_mapped_file(context, file);
+                if Rc::strong_count(&object) == 1
+                    && let Some(handle) = self.mapping_handles.remove(&file)
+                {
+                    let _ = context.close_handle(handle);
+                }
             }
         }
     }

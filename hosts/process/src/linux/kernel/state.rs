@@ -80,6 +80,8 @@ pub struct Kernel {
     pub bound_sockets: Vec<DescriptionId>,
     /// The handle that holds the `flock` of a description.
     pub flock_handles: BTreeMap<DescriptionId, FileHandle>,
+    /// The handle through which the shared mappings of a file are written back.
+    pub mapping_handles: BTreeMap<FileId, FileHandle>,
     /// The System V segments by ID, each with its key and length.
     pub segments: BTreeMap<u64, (i32, u64, Rc<SharedObject>)>,
     /// The wall-clock time of each file that this node has written since its start.
@@ -117,6 +119,7 @@ impl Kernel {
             streams: BTreeMap::new(),
             bound_sockets: Vec::new(),
             flock_handles: BTreeMap::new(),
+            mapping_handles: BTreeMap::new(),
             segments: BTreeMap::new(),
             modification_times: BTreeMap::new(),
             timers: BTreeMap::new(),
