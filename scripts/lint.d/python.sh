@@ -18,3 +18,5 @@ run_mypy tests/conformance/access
 run_mypy tests/conformance/streams
 run_mypy tests/conformance/storage-faults
 run_mypy examples/schema/python
+run_mypy tests/conformance/process/python
+run_mypy tests/conformance/process/differential

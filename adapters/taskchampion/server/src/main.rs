@@ -1,15 +1,9 @@
 //! The HTTP layer of TaskChampion's sync protocol. The project publishes the server's logic and storage
-//! as crates, but not its executable.
+//! as crates, but not its executable, which uses actix-web too.
 
-use std::sync::Arc;
-
-use axum::Router;
-use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, State};
-use axum::http::StatusCode;
-use axum::http::request::Parts;
-use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use actix_web::error::{ErrorBadRequest, ErrorGone, ErrorInternalServerError, ErrorNotFound};
+use actix_web::web::{Bytes, Data, Path, PayloadConfig};
+use actix_web::{App, Error, HttpRequest, HttpResponse, HttpServer, get, post};
 use taskchampion_sync_server_core::{
     AddVersionResult, GetVersionResult, NIL_VERSION_ID, Server, ServerConfig, ServerError,
     SnapshotUrgency,
@@ -17,34 +11,22 @@ use taskchampion_sync_server_core::{
 use taskchampion_sync_server_storage_sqlite::SqliteStorage;
 use uuid::Uuid;
 
-const SEGMENT_TYPE: &str = "application/vnd.taskchampion.history-segment";
-const SNAPSHOT_TYPE: &str = "application/vnd.taskchampion.snapshot";
 /// The default is 100, which a short execution would never reach.
 const VERSIONS_PER_SNAPSHOT: u32 = 20;
+const MAX_BODY_BYTES: usize = 100 << 20;
 
-type SharedServer = State<Arc<Server>>;
-type Reply = Result<Response, StatusCode>;
+type Reply = Result<HttpResponse, Error>;
 
-/// The header `X-Client-Id`, which names an account.
-struct AccountId(Uuid);
-
-impl<S: Sync> FromRequestParts<S> for AccountId {
-    type Rejection = StatusCode;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, StatusCode> {
-        let header = parts.headers.get("X-Client-Id");
-        let id = header.and_then(|value| value.to_str().ok()?.parse().ok());
-        id.map(Self).ok_or(StatusCode::BAD_REQUEST)
-    }
+fn parse_account(request: &HttpRequest) -> Result<Uuid, Error> {
+    let header = request.headers().get("X-Client-Id");
+    let account = header.and_then(|value| value.to_str().ok()?.parse().ok());
+    account.ok_or_else(|| ErrorBadRequest("X-Client-Id is not a UUID"))
 }
 
-fn convert_error(error: impl Into<ServerError>) -> StatusCode {
-    match error.into() {
-        ServerError::NoSuchClient => StatusCode::NOT_FOUND,
-        ServerError::Other(error) => {
-            eprintln!("{error:#}");
-            StatusCode::INTERNAL_SERVER_ERROR
-        }
+fn convert_error(error: ServerError) -> Error {
+    match error {
+        ServerError::NoSuchClient => ErrorNotFound(error),
+        ServerError::Other(error) => ErrorInternalServerError(format!("{error:#}")),
     }
 }
 
@@ -56,91 +38,98 @@ async fn create_account(server: &Server, account: Uuid) -> Result<(), ServerErro
     Ok(transaction.commit().await?)
 }
 
+#[post("/v1/client/add-version/{parent}")]
 async fn add_version(
-    server: SharedServer,
-    AccountId(account): AccountId,
-    Path(parent): Path<Uuid>,
+    server: Data<Server>,
+    request: HttpRequest,
+    parent: Path<Uuid>,
     body: Bytes,
 ) -> Reply {
-    if parent == NIL_VERSION_ID {
+    let account = parse_account(&request)?;
+    if *parent == NIL_VERSION_ID {
         create_account(&server, account)
             .await
             .map_err(convert_error)?;
     }
-    Ok(
-        match server
-            .add_version(account, parent, body.into())
-            .await
-            .map_err(convert_error)?
-        {
-            (AddVersionResult::Ok(version), urgency) => {
-                let request = match urgency {
-                    SnapshotUrgency::None => None,
-                    SnapshotUrgency::Low => Some([("X-Snapshot-Request", "urgency=low")]),
-                    SnapshotUrgency::High => Some([("X-Snapshot-Request", "urgency=high")]),
-                };
-                ([("X-Version-Id", version.to_string())], request, ()).into_response()
-            }
-            (AddVersionResult::ExpectedParentVersion(latest), _) => (
-                StatusCode::CONFLICT,
-                [("X-Parent-Version-Id", latest.to_string())],
-            )
-                .into_response(),
-        },
-    )
-}
-
-async fn get_child_version(
-    server: SharedServer,
-    AccountId(account): AccountId,
-    Path(parent): Path<Uuid>,
-) -> Reply {
     match server
-        .get_child_version(account, parent)
+        .add_version(account, *parent, body.into())
         .await
         .map_err(convert_error)?
     {
-        GetVersionResult::NotFound => Err(StatusCode::NOT_FOUND),
-        GetVersionResult::Gone => Err(StatusCode::GONE),
+        (AddVersionResult::Ok(version), urgency) => {
+            let mut response = HttpResponse::Ok();
+            match urgency {
+                SnapshotUrgency::None => &mut response,
+                SnapshotUrgency::Low => {
+                    response.insert_header(("X-Snapshot-Request", "urgency=low"))
+                }
+                SnapshotUrgency::High => {
+                    response.insert_header(("X-Snapshot-Request", "urgency=high"))
+                }
+            };
+            Ok(response
+                .insert_header(("X-Version-Id", version.to_string()))
+                .finish())
+        }
+        (AddVersionResult::ExpectedParentVersion(latest), _) => Ok(HttpResponse::Conflict()
+            .insert_header(("X-Parent-Version-Id", latest.to_string()))
+            .finish()),
+    }
+}
+
+#[get("/v1/client/get-child-version/{parent}")]
+async fn get_child_version(
+    server: Data<Server>,
+    request: HttpRequest,
+    parent: Path<Uuid>,
+) -> Reply {
+    match server
+        .get_child_version(parse_account(&request)?, *parent)
+        .await
+        .map_err(convert_error)?
+    {
+        GetVersionResult::NotFound => Err(ErrorNotFound("no such version")),
+        GetVersionResult::Gone => Err(ErrorGone("the version has been deleted")),
         GetVersionResult::Success {
             version_id,
             parent_version_id,
             history_segment,
-        } => {
-            let headers = [
-                ("Content-Type", SEGMENT_TYPE.into()),
-                ("X-Version-Id", version_id.to_string()),
-                ("X-Parent-Version-Id", parent_version_id.to_string()),
-            ];
-            Ok((headers, history_segment).into_response())
-        }
+        } => Ok(HttpResponse::Ok()
+            .content_type("application/vnd.taskchampion.history-segment")
+            .insert_header(("X-Version-Id", version_id.to_string()))
+            .insert_header(("X-Parent-Version-Id", parent_version_id.to_string()))
+            .body(history_segment)),
     }
 }
 
+#[post("/v1/client/add-snapshot/{version}")]
 async fn add_snapshot(
-    server: SharedServer,
-    AccountId(account): AccountId,
-    Path(version): Path<Uuid>,
+    server: Data<Server>,
+    request: HttpRequest,
+    version: Path<Uuid>,
     body: Bytes,
 ) -> Reply {
     server
-        .add_snapshot(account, version, body.into())
+        .add_snapshot(parse_account(&request)?, *version, body.into())
         .await
         .map_err(convert_error)?;
-    Ok(().into_response())
+    Ok(HttpResponse::Ok().finish())
 }
 
-async fn get_snapshot(server: SharedServer, AccountId(account): AccountId) -> Reply {
-    let snapshot = server.get_snapshot(account).await.map_err(convert_error)?;
-    let (version, data) = snapshot.ok_or(StatusCode::NOT_FOUND)?;
-    let headers = [
-        ("Content-Type", SNAPSHOT_TYPE.into()),
-        ("X-Version-Id", version.to_string()),
-    ];
-    Ok((headers, data).into_response())
+#[get("/v1/client/snapshot")]
+async fn get_snapshot(server: Data<Server>, request: HttpRequest) -> Reply {
+    let snapshot = server
+        .get_snapshot(parse_account(&request)?)
+        .await
+        .map_err(convert_error)?;
+    let (version, data) = snapshot.ok_or_else(|| ErrorNotFound("no snapshot"))?;
+    Ok(HttpResponse::Ok()
+        .content_type("application/vnd.taskchampion.snapshot")
+        .insert_header(("X-Version-Id", version.to_string()))
+        .body(data))
 }
 
-#[tokio::main]
+#[actix_web::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let address = std::env::args()
         .nth(1)
@@ -149,15 +138,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         snapshot_versions: VERSIONS_PER_SNAPSHOT,
         ..ServerConfig::default()
     };
-    let router = Router::new()
-        .route("/v1/client/add-version/{parent}", post(add_version))
-        .route(
-            "/v1/client/get-child-version/{parent}",
-            get(get_child_version),
-        )
-        .route("/v1/client/add-snapshot/{version}", post(add_snapshot))
-        .route("/v1/client/snapshot", get(get_snapshot))
-        .layer(DefaultBodyLimit::disable())
-        .with_state(Arc::new(Server::new(config, SqliteStorage::new(".")?)));
-    Ok(axum::serve(tokio::net::TcpListener::bind(address).await?, router).await?)
+    let server = Data::new(Server::new(config, SqliteStorage::new(".")?));
+    let create_app = move || {
+        App::new()
+            .app_data(server.clone())
+            .app_data(PayloadConfig::new(MAX_BODY_BYTES))
+            .service((add_version, get_child_version, add_snapshot, get_snapshot))
+    };
+    Ok(HttpServer::new(create_app).bind(address)?.run().await?)
 }

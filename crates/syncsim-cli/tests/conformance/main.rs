@@ -14,6 +14,10 @@ mod misbehavior;
 #[cfg(target_os = "linux")]
 mod missing_landlock;
 mod mixed_hosts;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod process_examples;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod process_host;
 mod project;
 mod schemas;
 mod stdio_calls;

@@ -143,6 +143,8 @@ pub fn build_executables(
             "build",
             "--message-format=json-render-diagnostics",
             "--bins",
+            // The line tables of dependencies would be most of a build.
+            "--config=profile.syncsim.package.'*'.debug=false",
         ])
         .args(options.list_feature_arguments())
         .args(if options.is_debug {

@@ -1,5 +1,6 @@
 //! Whether this process is a task, and whether a debugger controls it.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,9 +15,23 @@ pub fn is_task() -> bool {
 
 pub(super) static IS_DEBUGGING: AtomicBool = AtomicBool::new(false);
 
+static BREAKPOINT_HANDLER: OnceLock<fn()> = OnceLock::new();
+
+/// Makes [`stop_in_debugger`] call `handler` instead of stopping, for an engine in other processes.
+pub fn set_breakpoint_handler(handler: fn()) {
+    BREAKPOINT_HANDLER.get_or_init(|| handler);
+}
+
 /// Prints `reason` and stops in the attached debugger, which can continue from there.
 pub fn stop_in_debugger(reason: std::fmt::Arguments<'_>) {
     eprintln!("syncsim: {reason}");
+    BREAKPOINT_HANDLER
+        .get()
+        .map_or_else(raise_debugger_trap, |handler| handler());
+}
+
+/// Stops in the debugger of this process, if it has one.
+pub fn raise_debugger_trap() {
     // SAFETY: both calls are valid for any signal. A debugger sees a signal even if it is ignored.
     unsafe {
         libc::signal(libc::SIGTRAP, libc::SIG_IGN);
@@ -26,6 +41,7 @@ pub fn stop_in_debugger(reason: std::fmt::Arguments<'_>) {
 
 pub fn stop_if_debugging(cause: &TerminationCause) {
     if IS_DEBUGGING.load(Relaxed) {
-        stop_in_debugger(format_args!("the execution ends here: {cause:?}"));
+        eprintln!("syncsim: the execution ends here: {cause:?}");
+        raise_debugger_trap();
     }
 }

@@ -80,7 +80,11 @@ impl RunningTask {
             let waited_millis = if has_output { 0 } else { interval_millis };
             if let Some(limit) = watchdog.check_limits(activity, cpu_micros, waited_millis) {
                 let hang = locate_hang(self.process_id, limit)?;
-                return Ok(Some(TerminationCause::HandlerTimeout(Box::new(hang))));
+                // The host may answer that the hang is due to something that it does not simulate.
+                return Ok(Some(match get_shared_state().get_cause() {
+                    Some(cause @ TerminationCause::UnsupportedCall(_)) => cause,
+                    _ => TerminationCause::HandlerTimeout(Box::new(hang)),
+                }));
             }
             if let Some(timeout) = TerminationCause::check_cpu_timeout(cpu_micros, settings.limits)
             {

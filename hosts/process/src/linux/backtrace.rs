@@ -77,6 +77,13 @@ pub fn capture_backtrace(memory: &AddressSpace, registers: &Registers) -> Vec<So
             _ => break,
         }
     }
+    // What called the engine's outermost function is the same in every thread.
+    let last_index = frames.iter().rposition(|frame| frame.is_engine_code);
+    frames.truncate(
+        last_index
+            .map_or(usize::MAX, |index| index + 1)
+            .min(MAX_DEPTH),
+    );
     frames
 }
 

@@ -1,4 +1,4 @@
-"""The operations of a sequence. None of them waits, and each returns what is alike on every Linux."""
+"""The operations of a sequence. None waits, and each returns what is alike on every Linux."""
 
 import fcntl
 import mmap
@@ -17,7 +17,14 @@ from typing import TypeVar
 Item = TypeVar("Item")
 
 PATHS = ["a", "b", "d", "e", "d/a", "d/e", "d/e/a", "a/a"]
-OPEN_FLAGS = [0, os.O_CREAT, os.O_CREAT, os.O_CREAT | os.O_EXCL, os.O_CREAT | os.O_TRUNC, os.O_APPEND]
+OPEN_FLAGS = [
+    0,
+    os.O_CREAT,
+    os.O_CREAT,
+    os.O_CREAT | os.O_EXCL,
+    os.O_CREAT | os.O_TRUNC,
+    os.O_APPEND,
+]
 EVENTS = select.POLLIN | select.POLLOUT | select.POLLRDHUP
 LOCK_FORMAT = "hhqqq"
 MAX_DESCRIPTOR_COUNT = 8
@@ -184,7 +191,9 @@ class Sequence:
 
     def query_lock(self) -> object:
         lock = self.choose_lock([fcntl.F_RDLCK, fcntl.F_WRLCK])
-        lock = fcntl.fcntl(self.choose_file(), self.choose([fcntl.F_GETLK, fcntl.F_OFD_GETLK]), lock)
+        lock = fcntl.fcntl(
+            self.choose_file(), self.choose([fcntl.F_GETLK, fcntl.F_OFD_GETLK]), lock
+        )
         return struct.unpack(LOCK_FORMAT, lock)[0] != fcntl.F_UNLCK
 
     def lock_file(self) -> None:

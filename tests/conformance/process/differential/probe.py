@@ -37,7 +37,7 @@ def run_sequence(seed: int, parent_directory: str | None) -> list[str]:
 
 
 def compare_sequences(expected_sequences: list[list[str]], shift: int) -> dict[str, str]:
-    differences = []
+    differences: list[str] = []
     for seed, expected_lines in enumerate(expected_sequences):
         lines = run_sequence(seed + shift, "/tmp")
         for index, (line, expected) in enumerate(zip(lines, expected_lines, strict=True)):
@@ -46,7 +46,10 @@ def compare_sequences(expected_sequences: list[list[str]], shift: int) -> dict[s
                 differences.append(f"{history}\nseed {seed}: Linux {expected}, host {line}")
                 break
     if differences:
-        return {"kind": "different", "message": f"{len(differences)} differ; {''.join(differences[:30])}"}
+        return {
+            "kind": "different",
+            "message": f"{len(differences)} differ; {''.join(differences[:30])}",
+        }
     return {"kind": "equal", "message": f"{len(expected_sequences) * OPERATION_COUNT} results"}
 
 

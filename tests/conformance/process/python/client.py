@@ -72,7 +72,10 @@ def sync_until_disconnected(server: socket.socket) -> None:
 
 def sync_forever() -> None:
     while True:
-        with contextlib.suppress(OSError), socket.create_connection(("backend", 7000), 30) as server:
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection(("backend", 7000), 30) as server,
+        ):
             sync_until_disconnected(server)
         time.sleep(30)
 

@@ -10,6 +10,7 @@ use libc::{PROT_EXEC, PROT_READ, PROT_WRITE};
 
 use super::address_space::{AddressSpace, CODE_AREA, STUB_AREA};
 use super::cpu::{Exit, ThreadState, get_call_entry};
+use super::debugger::stop_if_requested;
 use super::region::Backing;
 
 /// The length of `syscall`.
@@ -38,6 +39,7 @@ impl AddressSpace {
             let resume_address = site.and_then(|site| site.resume_address);
             state.registers.rip = resume_address.unwrap_or(state.registers.rip);
         }
+        stop_if_requested(self, state.registers.rip);
         self.activate();
         let exit = state.run();
         if state.is_trapped() {

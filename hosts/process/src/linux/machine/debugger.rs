@@ -58,10 +58,15 @@ fn wait_for_debugger(memory: &AddressSpace, address: u64) {
     let path = require_success("locate a file", std::path::absolute(SCRIPT_NAME));
     require_success("write a script for gdb", std::fs::write(&path, script));
     return_home();
-    eprintln!("syncsim: to stop in the node's own process, enter: source {}", path.display());
+    eprintln!(
+        "syncsim: to stop in the node's own process, enter: source {}",
+        path.display()
+    );
     raise_debugger_trap();
     memory.activate();
-    while std::fs::read_to_string("/proc/self/status").is_ok_and(|it| it.contains("TracerPid:\t0\n")) {
+    while std::fs::read_to_string("/proc/self/status")
+        .is_ok_and(|it| it.contains("TracerPid:\t0\n"))
+    {
         std::thread::sleep(POLL_INTERVAL);
     }
 }

@@ -10,6 +10,7 @@ pub mod address_space;
 pub mod call_site;
 pub mod cpu;
 pub mod cpuid;
+mod debugger;
 pub mod monitor;
 pub mod platform;
 pub mod process;
@@ -31,6 +32,7 @@ pub fn run_on_machine<T>(
         process::prepare_home_process(has_other_hosts)?;
         cpu::install_guest_handlers()?;
         monitor::start_monitor(memory_limit_bytes)?;
+        syncsim_sandbox::set_breakpoint_handler(debugger::request_stop);
         let output = body();
         process::return_home();
         monitor::stop_monitor()?;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use syncsim::runner::abandon_execution;
+use syncsim::runner::{abandon_execution, report_child_memory_limit};
 
 /// The size of a page.
 pub const PAGE_BYTES: u64 = 4096;
@@ -13,10 +13,11 @@ pub const GUEST_ADDRESS_LIMIT: u64 = 0x400_0000_0000;
 /// ends the execution as a failed attempt.
 pub fn require_success<T>(action: &str, result: Result<T, impl Into<io::Error>>) -> T {
     result.unwrap_or_else(|error| {
-        abandon_execution(&format!(
-            "the process host cannot {action}: {}",
-            error.into()
-        ))
+        let error = error.into();
+        if error.kind() == io::ErrorKind::OutOfMemory {
+            report_child_memory_limit(&format!("a process of the engine cannot {action}: {error}"));
+        }
+        abandon_execution(&format!("the process host cannot {action}: {error}"))
     })
 }
 

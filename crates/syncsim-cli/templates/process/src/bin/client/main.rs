@@ -37,10 +37,11 @@ impl Driver for App {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let url = std::env::args().nth(1).ok_or("usage: client URL")?;
+    let urls = Vec::from_iter(std::env::args().skip(1));
+    urls.first().ok_or("usage: client URL...")?;
     let runtime = tokio::runtime::Runtime::new()?;
     syncsim_driver::serve(|start, reporter| {
-        let client = Arc::new(SyncClient::new(url, Store::open()?, start, reporter)?);
+        let client = Arc::new(SyncClient::new(urls, Store::open()?, start, reporter)?);
         runtime.spawn(client.clone().sync_forever());
         Ok(App(client))
     })?;

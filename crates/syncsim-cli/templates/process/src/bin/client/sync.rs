@@ -20,24 +20,27 @@ pub struct SyncClient {
     pub is_online: watch::Sender<bool>,
     store: Mutex<Store>,
     http: reqwest::Client,
-    url: String,
+    /// The instances of the server. Each retry goes to the next one.
+    urls: Vec<String>,
     notebooks: Vec<u32>,
 }
 
 impl SyncClient {
     pub fn new(
-        url: String,
+        mut urls: Vec<String>,
         store: Store,
         start: ClientStart,
         reporter: Reporter,
     ) -> EngineResult<Self> {
+        let first_index = start.client.0 as usize % urls.len();
+        urls.rotate_left(first_index);
         Ok(Self {
             reporter,
             new_edits: Notify::new(),
             is_online: watch::Sender::new(start.is_online),
             store: Mutex::new(store),
             http: reqwest::Client::builder().build()?,
-            url,
+            urls,
             notebooks: start.notebooks.iter().map(|notebook| notebook.0).collect(),
         })
     }
@@ -94,11 +97,11 @@ impl SyncClient {
     ) -> Vec<u8> {
         let mut is_online = self.is_online.subscribe();
         let mut delay = MIN_RETRY_DELAY;
-        loop {
+        for url in self.urls.iter().cycle() {
             drop(is_online.wait_for(|&is_online| is_online).await);
             let request = self
                 .http
-                .post(format!("{}/{path}", self.url))
+                .post(format!("{url}/{path}"))
                 .json(body)
                 .timeout(timeout);
             match async { request.send().await?.error_for_status()?.bytes().await }.await {
@@ -108,5 +111,6 @@ impl SyncClient {
             tokio::time::sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(2 * delay);
         }
+        unreachable!("the client has a URL")
     }
 }

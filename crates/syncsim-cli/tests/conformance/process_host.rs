@@ -1,0 +1,185 @@
+//! What a guest of the process host observes, and what becomes of one that misbehaves.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use syncsim_core::id::Seed;
+use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
+use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_runner::{Attempt, ExecutionLimits};
+
+use crate::project::{
+    Project, assert_contains, create_minimal_scenario, execute_seed, find_failure, resolve_path,
+};
+
+const PROGRAM_DIRECTORY: &str = "tests/conformance/process/misbehaving";
+
+static PROGRAM: Project = Project::new(PROGRAM_DIRECTORY, BuildTarget::Native);
+static PROBE: Project = Project::new(
+    "tests/conformance/process/differential",
+    BuildTarget::Native,
+);
+
+fn start_action(action: &str) -> Executor {
+    PROGRAM.start_executor(&[("action", action)]).unwrap()
+}
+
+/// Returns what the program reports as the kind of its error.
+fn observe_seed(executor: &mut Executor, seed: u64) -> String {
+    match execute_seed(executor, &create_minimal_scenario(), seed).outcome {
+        Outcome::Fail(violation) if violation.oracle == Oracle::EngineError => violation.kind,
+        outcome => panic!("{outcome:?}"),
+    }
+}
+
+/// Returns the message of the harness error or the failed attempt.
+fn describe_attempt(action: &str, limits: ExecutionLimits) -> String {
+    let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
+    match start_action(action).execute(source, limits).unwrap() {
+        Attempt::Failed(attempt) => attempt.message,
+        Attempt::Completed(report) => match report.result.outcome {
+            Outcome::HarnessError(error) if error.reason == HarnessErrorReason::Unsupported => {
+                error.message
+            }
+            outcome => panic!("{outcome:?}"),
+        },
+    }
+}
+
+/// Returns `program.rs:LINE` for the first line that has `text`.
+fn find_line(text: &str) -> String {
+    let source =
+        std::fs::read_to_string(resolve_path(PROGRAM_DIRECTORY).join("program.rs")).unwrap();
+    let index = source.lines().position(|line| line.contains(text));
+    format!("program.rs:{}", index.unwrap() + 1)
+}
+
+#[test]
+fn system_calls_have_the_results_that_they_have_on_linux() {
+    for (mode, expected_kind) in [("compare", "equal"), ("shifted", "different")] {
+        let mut executor = PROBE.start_executor(&[("mode", mode)]).unwrap();
+        let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
+        assert_eq!(violation.kind, expected_kind, "{}", violation.message);
+    }
+}
+
+#[test]
+fn guest_sees_one_fixed_machine_and_no_file_of_the_real_one() {
+    let expected = "[] processors=Some(2) avx2=true avx512=false rdrand=false";
+    assert_eq!(observe_seed(&mut start_action("machine"), 0), expected);
+}
+
+#[test]
+fn addresses_clocks_and_entropy_depend_on_the_seed_alone() {
+    let [first, second] = [(); 2].map(|()| observe_seed(&mut start_action("leak"), 0));
+    assert_eq!(first, second);
+    assert_ne!(first, observe_seed(&mut start_action("leak"), 1));
+}
+
+#[test]
+fn seed_chooses_the_order_of_threads() {
+    let mut executor = start_action("threads");
+    let orders = Vec::from_iter((0..80).map(|seed| observe_seed(&mut executor, seed)));
+    assert_eq!(BTreeSet::from_iter(&orders).len(), 6, "{orders:?}");
+    for (seed, order) in (0..10).zip(orders) {
+        assert_eq!(observe_seed(&mut executor, seed), order);
+    }
+}
+
+#[test]
+fn children_signals_and_shared_memory_work_in_every_order() {
+    for (action, expected) in [
+        ("fork", "shared=14 private=1 status=7 seconds=5"),
+        ("pipeline", r#""one\ntwo\n" Some(3)"#),
+        ("poll_clock", ""),
+    ] {
+        let mut executor = start_action(action);
+        for seed in 0..10 {
+            assert_eq!(
+                observe_seed(&mut executor, seed),
+                expected,
+                "{action}, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn crash_names_its_source_line() {
+    for (action, expected_cause, expected_line) in [
+        ("panic", "died of signal 6", find_line("\"panic\"")),
+        ("segfault", "died of signal 11", find_line("\"segfault\"")),
+        ("exit", "exited with status 3", String::new()),
+    ] {
+        let kind = observe_seed(&mut start_action(action), 0);
+        assert_contains(&kind, expected_cause);
+        assert!(kind.ends_with(&expected_line), "{kind}");
+    }
+}
+
+#[test]
+fn unknown_call_or_flag_is_unsupported_with_its_source_line() {
+    for (action, expected) in [
+        ("unknown_call", "`chroot`"),
+        ("unknown_flag", "`eventfd2` with the flags 0x40"),
+    ] {
+        let message = describe_attempt(action, ExecutionLimits::default());
+        assert_contains(&message, expected);
+        assert_contains(&message, &find_line(action));
+    }
+}
+
+#[test]
+fn hang_is_located_and_a_spin_for_another_thread_is_unsupported() {
+    let limits = ExecutionLimits {
+        handler_timeout_millis: 2_000,
+        ..ExecutionLimits::default()
+    };
+    assert_contains(&describe_attempt("hang", limits), &find_line("\"hang\""));
+    assert_contains(
+        &describe_attempt("spin_for_thread", limits),
+        "makes no system call",
+    );
+}
+
+#[test]
+fn memory_limit_applies_to_guests() {
+    let limits = ExecutionLimits {
+        memory_limit_bytes: 128 << 20,
+        ..ExecutionLimits::default()
+    };
+    assert_contains(&describe_attempt("allocate", limits), "memory");
+}
+
+#[test]
+fn debugger_stops_at_a_breakpoint_in_the_guest() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = PlanSource::Seed(&create_minimal_scenario(), Seed(0));
+    let command = start_action("machine")
+        .prepare_debugging(source, 0, directory.path())
+        .unwrap();
+    let script = format!(
+        "source {}/files/.syncsim-attach.gdb",
+        directory.path().display()
+    );
+    let breakpoint = format!("break {}", find_line("\"machine\" =>"));
+    let steps = [
+        "run",
+        &script,
+        &breakpoint,
+        "continue",
+        "next",
+        "backtrace",
+        "kill",
+    ];
+    let output = Command::new("gdb")
+        .args(["--batch", "--nx"])
+        .args(steps.map(|step| ["-ex", step]).concat())
+        .arg("--args")
+        .args(&command)
+        .output()
+        .expect("this test needs gdb");
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_contains(&text, &format!("enter: {script}"));
+    assert_contains(&text, "program::main () at program.rs");
+}

@@ -1,0 +1,166 @@
+//! A program that does what its argument says. If that ends, it reports what it has observed as the
+//! `kind` of an error on the driver protocol.
+
+use std::collections::HashSet;
+use std::hint::black_box;
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+unsafe extern "C" {
+    fn syscall(number: i64, ...) -> i64;
+    fn signal(number: i32, handler: extern "C" fn(i32)) -> usize;
+    fn alarm(seconds: u32) -> u32;
+    fn pause() -> i32;
+    fn fork() -> i32;
+    fn wait(status: &mut i32) -> i32;
+    fn mmap(
+        address: usize,
+        length: usize,
+        access: i32,
+        flags: i32,
+        file: i32,
+        offset: i64,
+    ) -> *mut u8;
+}
+
+const SYS_CHROOT: i64 = 161;
+const SYS_FUTEX: i64 = 202;
+const SYS_EVENTFD2: i64 = 290;
+const SIGALRM: i32 = 14;
+const READ_WRITE: i32 = 3;
+const SHARED_ANONYMOUS: i32 = 0x21;
+
+static LAST_SIGNAL: AtomicI32 = AtomicI32::new(0);
+
+extern "C" fn record_signal(number: i32) {
+    LAST_SIGNAL.store(number, SeqCst);
+}
+
+fn describe_machine() -> String {
+    let paths = [
+        "/etc/os-release",
+        "/proc/1/cmdline",
+        "/root",
+        "/usr/bin/env",
+    ];
+    let visible_paths = Vec::from_iter(paths.iter().filter(|it| std::path::Path::new(it).exists()));
+    format!(
+        "{visible_paths:?} processors={:?} avx2={} avx512={} rdrand={}",
+        std::thread::available_parallelism().map(usize::from).ok(),
+        is_x86_feature_detected!("avx2"),
+        is_x86_feature_detected!("avx512f"),
+        is_x86_feature_detected!("rdrand"),
+    )
+}
+
+/// Returns all that differs between two runs on a real machine.
+fn leak_environment() -> String {
+    let order = HashSet::<u32>::from_iter(0..8);
+    let cycles = unsafe { std::arch::x86_64::_rdtsc() };
+    let addresses = [
+        &raw const cycles as usize,
+        Box::into_raw(Box::new(0)) as usize,
+        pause as *const () as usize,
+    ];
+    format!(
+        "{order:?} {cycles} {addresses:x?} {:?} {}",
+        SystemTime::now(),
+        std::process::id()
+    )
+}
+
+fn record_thread_order() -> String {
+    let order = Arc::new(Mutex::new(String::new()));
+    let threads = ['a', 'b', 'c'].map(|name| {
+        let order = order.clone();
+        std::thread::spawn(move || order.lock().unwrap().push(name))
+    });
+    threads
+        .into_iter()
+        .for_each(|thread| thread.join().unwrap());
+    order.lock().unwrap().clone()
+}
+
+/// A child wakes its parent through shared memory after an alarm.
+fn fork_and_signal() -> String {
+    let start = Instant::now();
+    let mut status = 0;
+    let mut private_value = 1;
+    let shared_value =
+        unsafe { &*mmap(0, 4096, READ_WRITE, SHARED_ANONYMOUS, -1, 0).cast::<AtomicI32>() };
+    unsafe {
+        if fork() == 0 {
+            *black_box(&mut private_value) = 2;
+            signal(SIGALRM, record_signal);
+            alarm(5);
+            pause();
+            shared_value.store(LAST_SIGNAL.load(SeqCst), SeqCst);
+            syscall(SYS_FUTEX, shared_value, 1, 1);
+            std::process::exit(7);
+        }
+        syscall(SYS_FUTEX, shared_value, 0, 0, 0_usize);
+        wait(&mut status);
+    }
+    format!(
+        "shared={shared_value:?} private={private_value} status={} seconds={}",
+        status >> 8,
+        start.elapsed().as_secs()
+    )
+}
+
+fn run_pipeline() -> String {
+    let script = "echo one > file; echo two | /bin/cat file -; exit 3";
+    let output = Command::new("/bin/sh")
+        .args(["-c", script])
+        .stderr(Stdio::inherit())
+        .output()
+        .unwrap();
+    format!(
+        "{:?} {:?}",
+        String::from_utf8_lossy(&output.stdout),
+        output.status.code()
+    )
+}
+
+fn spin_for_thread() {
+    static IS_SET: AtomicBool = AtomicBool::new(false);
+    for _ in 0..2 {
+        // Whichever thread runs first keeps the other from running.
+        std::thread::spawn(|| while !IS_SET.load(SeqCst) {});
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    IS_SET.store(true, SeqCst);
+}
+
+fn main() {
+    let mut observation = String::new();
+    match std::env::args().nth(1).unwrap().as_str() {
+        "machine" => observation = describe_machine(),
+        "leak" => observation = leak_environment(),
+        "threads" => observation = record_thread_order(),
+        "fork" => observation = fork_and_signal(),
+        "pipeline" => observation = run_pipeline(),
+        "spin_for_thread" => spin_for_thread(),
+        "poll_clock" => {
+            let start = Instant::now();
+            while start.elapsed() < Duration::from_millis(30) {}
+        }
+        "panic" => panic!("on request"),
+        "segfault" => unsafe { black_box(8 as *mut u8).write(1) },
+        "exit" => std::process::exit(3),
+        "unknown_call" => _ = unsafe { syscall(SYS_CHROOT, c"/".as_ptr()) },
+        "unknown_flag" => _ = unsafe { syscall(SYS_EVENTFD2, 0, 0x40) },
+        "hang" => while black_box(true) {},
+        "allocate" => (0..4096).for_each(|_| _ = vec![1_u8; 1 << 20].leak()),
+        action => panic!("unknown action {action}"),
+    }
+    let line = format!("{{\"error\": {{\"kind\": {observation:?}, \"message\": \"observed\"}}}}\n");
+    let mut driver = std::fs::File::options()
+        .write(true)
+        .open("/dev/fd/3")
+        .unwrap();
+    driver.write_all(line.as_bytes()).unwrap();
+}
