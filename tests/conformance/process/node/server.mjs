@@ -20,7 +20,7 @@ createServer(async (request, response) => {
     commits.emit("commit");
     return response.end("[]");
   }
-  if (body === journal.entries.length) {
+  if (body >= journal.entries.length) {
     await once(commits, "commit", { signal: AbortSignal.timeout(POLL_MILLIS) }).catch(() => {});
   }
   response.end(JSON.stringify(journal.entries.slice(body)));

@@ -17,7 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Trapped system calls pass, and so does the `int` (0xcd) that stands for `cpuid` or `rdtsc`.
 const SIGNAL_COMMANDS: &str = "handle SIGSYS SIGSEGV nostop noprint pass
 catch signal SIGSEGV
+set language c
 condition $bpnum *(unsigned char *) $pc != 0xcd
+set language auto
 ";
 
 static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
