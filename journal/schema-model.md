@@ -54,3 +54,8 @@ product of events and clients. The evaluation times are deadlines in the queue i
 A replica without history cannot merge an update that is concurrent with its snapshot. Waiting until every client has confirmed an
 entry never compacts while one is offline, and asking the library would hide its errors. So each update carries its author's cursor. A
 client that meets one from before its snapshot fetches the whole history first.
+
+## Cost
+
+`examples/model_cost` took 11.83 billion instructions before the rewrite and 12.62 billion after it: each edit looked its item up more
+often and copied its change once. Indexing items by an array and formatting the number of a run once brought it back to 11.83 billion.

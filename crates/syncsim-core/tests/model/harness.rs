@@ -76,6 +76,15 @@ impl<M: LocalEdits> Harness<M> {
 
     /// Step `n` of the plan has `intents[n]`.
     pub fn with_plan(conflict_policy: ConflictPolicy, intents: &[EditIntent]) -> Self {
+        let contract = Contract {
+            conflict_policy,
+            edit_kinds: EditKind::list_model_kinds(M::NAME),
+            ..Contract::default()
+        };
+        Self::with_contract(&contract, intents)
+    }
+
+    pub fn with_contract(contract: &Contract, intents: &[EditIntent]) -> Self {
         let steps = (0..).zip(intents).map(|(id, intent)| Step {
             id: StepId(id),
             at: VirtualTime(0),
@@ -95,13 +104,8 @@ impl<M: LocalEdits> Harness<M> {
             event_limit: 0,
             topology: None,
         };
-        let contract = Contract {
-            conflict_policy,
-            edit_kinds: EditKind::list_model_kinds(M::NAME),
-            ..Contract::default()
-        };
         Self {
-            model: M::new(&plan, &contract),
+            model: M::new(&plan, contract),
             ledger: Ledger::default(),
             wall_clock_millis: 1_000_000,
             restart_counts: BTreeMap::new(),

@@ -11,3 +11,4 @@ mod policies;
 mod policy_replica;
 mod replica;
 mod rows;
+mod schemas;

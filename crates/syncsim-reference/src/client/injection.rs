@@ -181,8 +181,7 @@ impl InjectingClient {
         for &note in &resurrected_notes {
             let id = (subscription.replica.read_document(context)?).get_next_id(self.client.author);
             let change = Change::SetDeleted(false);
-            let generation =
-                (subscription.replica.read_document(context)?).select_generation(note, &change);
+            let generation = (subscription.replica.read_document(context)?).get_generation(note);
             // A note has the number of the edit that created it.
             (subscription.replica).apply_local(
                 context,
@@ -272,11 +271,14 @@ impl Client<NotebookModel> for InjectingClient {
         edit: &NoteEdit,
     ) -> EngineResult<()> {
         self.version.check_edit(context, edit);
-        if self.defects.has_bug(Bug::RecreatedItemStaysDeleted) {
-            let note = self
+        if let (&NoteEdit::DeleteNote { note }, true) =
+            (edit, self.defects.has_bug(Bug::RecreatedItemStaysDeleted))
+        {
+            let generation = self
                 .client
-                .read_item(context, notebook, edit.get_note_id())?;
-            self.tombstones.record_edit(notebook, edit, note.is_some());
+                .read_document(context, notebook)?
+                .get_generation(note);
+            self.tombstones.record_deletion(notebook, note, generation);
         }
         match edit {
             NoteEdit::InsertText { note, offset, text }
@@ -314,8 +316,11 @@ impl Client<NotebookModel> for InjectingClient {
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
         let mut notes = self.client.list_items(context, notebook)?;
-        if !self.tombstones.is_empty() {
-            notes.retain(|&note| !self.tombstones.contains(notebook, note));
+        for hidden_note in self
+            .tombstones
+            .list_hidden_notes(context, &mut self.client, notebook)?
+        {
+            notes.retain(|&note| note != hidden_note);
         }
         Ok(notes)
     }
@@ -336,7 +341,10 @@ impl Client<NotebookModel> for InjectingClient {
                 .get_stored_parent(item);
         }
         self.version.hide_unknown_fields(&mut note);
-        Ok(note.filter(|_| !self.tombstones.contains(notebook, item)))
+        let hidden_notes =
+            self.tombstones
+                .list_hidden_notes(context, &mut self.client, notebook)?;
+        Ok(note.filter(|_| !hidden_notes.contains(&item)))
     }
 
     fn read_notebook(
@@ -345,8 +353,11 @@ impl Client<NotebookModel> for InjectingClient {
         notebook: NotebookId,
     ) -> EngineResult<BTreeMap<ItemId, Note>> {
         let mut notes = self.client.read_notebook(context, notebook)?;
-        if !self.tombstones.is_empty() {
-            notes.retain(|&note, _| !self.tombstones.contains(notebook, note));
+        for hidden_note in self
+            .tombstones
+            .list_hidden_notes(context, &mut self.client, notebook)?
+        {
+            notes.remove(&hidden_note);
         }
         if self.defects.has_bug(Bug::MoveCycle) {
             let document = self.client.read_document(context, notebook)?;

@@ -1,27 +1,34 @@
 //! The cache of [`Bug::RecreatedItemStaysDeleted`](crate::Bug::RecreatedItemStaysDeleted).
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use syncsim::model::notebook::NoteEdit;
-use syncsim::{ItemId, NotebookId};
+use syncsim::{Context, EngineResult, ItemId, NotebookId};
 
-/// The notes that this process has deleted. No creation removes an entry.
+use super::ReferenceClient;
+
+/// The generation of each note that this process has deleted. No creation removes an entry.
 #[derive(Default)]
-pub(super) struct TombstoneCache(BTreeSet<(NotebookId, ItemId)>);
+pub(super) struct TombstoneCache(BTreeMap<NotebookId, BTreeMap<ItemId, u32>>);
 
 impl TombstoneCache {
-    /// `is_visible` tells whether the note of `edit` was visible before it.
-    pub fn record_edit(&mut self, notebook: NotebookId, edit: &NoteEdit, is_visible: bool) {
-        if let (NoteEdit::DeleteNote { note }, true) = (edit, is_visible) {
-            self.0.insert((notebook, *note));
-        }
+    pub fn record_deletion(&mut self, notebook: NotebookId, note: ItemId, generation: u32) {
+        (self.0.entry(notebook).or_default().entry(note)).or_insert(generation);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn contains(&self, notebook: NotebookId, note: ItemId) -> bool {
-        self.0.contains(&(notebook, note))
+    /// Returns the notes whose tombstones hide a later creation, ascending.
+    pub fn list_hidden_notes(
+        &self,
+        context: &mut Context<'_>,
+        client: &mut ReferenceClient,
+        notebook: NotebookId,
+    ) -> EngineResult<Vec<ItemId>> {
+        let Some(generations) = self.0.get(&notebook) else {
+            return Ok(Vec::new());
+        };
+        let document = client.read_document(context, notebook)?;
+        let entries = generations.iter();
+        let hidden =
+            entries.filter(|&(&note, &generation)| document.get_generation(note) > generation);
+        Ok(hidden.map(|(&note, _)| note).collect())
     }
 }

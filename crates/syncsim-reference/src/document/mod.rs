@@ -97,7 +97,10 @@ impl Document {
             }
         };
         let id = self.get_next_id(author);
-        let generation = self.select_generation(note, &change);
+        // Concurrent creations share one generation.
+        let is_recreation =
+            matches!(change, Change::Create { .. }) && self.note_ids.search(note).is_ok();
+        let generation = self.get_generation(note) + u32::from(is_recreation);
         Ok(Operation {
             id,
             note,
@@ -106,12 +109,9 @@ impl Document {
         })
     }
 
-    /// Returns the generation of a new operation on `note`. Concurrent creations share one.
-    pub fn select_generation(&self, note: ItemId, change: &Change<'_>) -> u32 {
-        let is_creation = matches!(change, Change::Create { .. });
-        (self.note_ids.search(note)).map_or(0, |index| {
-            self.notes[index].generation + u32::from(is_creation)
-        })
+    /// Returns how often `note` was created again.
+    pub fn get_generation(&self, note: ItemId) -> u32 {
+        (self.note_ids.search(note)).map_or(0, |index| self.notes[index].generation)
     }
 
     pub fn get_timestamp(&self) -> u32 {

@@ -1,0 +1,167 @@
+//! The policies of fields, re-created items and contracts of a declared schema.
+
+use syncsim_core::contract::schema::{
+    Collection, Field, FieldPolicy, FieldType, Schema, SchemaProblem,
+};
+use syncsim_core::contract::{ConflictScope, Contract, EditKind, OptionalEditKind};
+use syncsim_core::id::ItemId;
+use syncsim_core::model::notebook::NotebookModel;
+use syncsim_core::model::schema::{Edit, Item, SchemaModel, Value};
+use syncsim_core::model::{Model, NotebookState};
+use syncsim_core::plan::EditIntent;
+
+use crate::harness::{Harness, LocalEdits, create_intent};
+
+type State = NotebookState<SchemaModel>;
+
+impl LocalEdits for SchemaModel {
+    fn apply_edit(edit: &Edit, state: &mut State) {
+        let item = edit.apply_to(state.remove(&edit.item));
+        state.extend(item.map(|item| (edit.item, item)));
+    }
+}
+
+fn create_contract() -> Contract {
+    let fields = [
+        Field::new("title", FieldType::Register),
+        Field::new("status", FieldType::Register).with_policy(FieldPolicy::WallClock),
+        Field::new("labels", FieldType::Set),
+    ];
+    let mut contract =
+        Contract::from_schema(Schema::new([Collection::new("card", fields)]).unwrap());
+    contract
+        .edit_kinds
+        .insert(OptionalEditKind::RecreateItem.into());
+    contract
+}
+
+fn create_edit(client: u32, kind: &str) -> EditIntent {
+    create_intent(client, EditKind::Custom(kind.into()), 0, 0)
+}
+
+/// Returns the state after edit 0 has created item 0.
+fn create_card() -> (Harness<SchemaModel>, State) {
+    let mut harness = Harness::with_contract(&create_contract(), &[]);
+    let state = harness.make_edit(&State::new(), create_edit(0, "create(card)"));
+    (harness, state)
+}
+
+#[test]
+fn each_field_has_its_own_policy() {
+    for (kind, expected_outcomes) in [
+        ("set(card.title)", ["durability missing_edit 2", "pass"]),
+        ("set(card.status)", ["pass", "durability missing_edit 1"]),
+    ] {
+        let (mut harness, created) = create_card();
+        harness.wall_clock_millis += 100;
+        let first = harness.make_edit(&created, create_edit(0, kind));
+        harness.wall_clock_millis -= 50;
+        let second = harness.make_edit(&first, create_edit(1, kind));
+        assert_eq!(
+            [first, second].map(|state| harness.get_outcome(&state)),
+            expected_outcomes
+        );
+    }
+}
+
+#[test]
+fn a_recreated_item_follows_its_last_creation_or_deletion() {
+    let (mut harness, created) = create_card();
+    let labeled = harness.make_edit(&created, create_edit(0, "change_set(card.labels)"));
+    let deleted = harness.make_edit(&labeled, create_edit(0, "delete(card)"));
+    let recreated = harness.make_edit(&deleted, create_edit(0, "recreate_item"));
+    assert_eq!(harness.get_outcome(&recreated), "pass");
+    assert_eq!(harness.get_outcome(&deleted), "durability missing_edit 3");
+    assert_eq!(harness.get_outcome(&labeled), "durability missing_edit 3");
+    let relabeled = harness.make_edit(&recreated, create_edit(0, "change_set(card.labels)"));
+    assert_eq!(harness.get_outcome(&recreated), "durability missing_edit 4");
+    harness.make_edit(&relabeled, create_edit(0, "delete(card)"));
+    assert_eq!(harness.get_outcome(&deleted), "pass");
+    assert_eq!(harness.get_outcome(&relabeled), "model resurrected_item 5");
+}
+
+#[test]
+fn a_deletion_and_a_concurrent_recreation_may_each_win() {
+    let (mut harness, created) = create_card();
+    let deleted = harness.make_edit(&created, create_edit(0, "delete(card)"));
+    let recreated = harness.make_edit(&deleted, create_edit(0, "recreate_item"));
+    harness.make_edit(&created, create_edit(1, "delete(card)"));
+    assert_eq!(
+        [deleted, recreated].map(|state| harness.get_outcome(&state)),
+        ["pass"; 2]
+    );
+}
+
+#[test]
+fn a_value_that_the_schema_does_not_allow_fails() {
+    let (mut harness, created) = create_card();
+    let labeled = harness.make_edit(&created, create_edit(0, "change_set(card.labels)"));
+    for (field, value, expected) in [
+        ("color", Value::Number(1), "model unknown_value"),
+        (
+            "labels",
+            Value::Set(vec!["tag-1".into(); 2]),
+            "model duplicated_value 1",
+        ),
+        (
+            "labels",
+            Value::String("tag-1".into()),
+            "durability missing_edit 1",
+        ),
+    ] {
+        let mut state = labeled.clone();
+        state.get_mut(&ItemId(0)).unwrap().set_field(field, value);
+        assert_eq!(harness.get_outcome(&state), expected);
+    }
+}
+
+#[test]
+fn edits_and_items_survive_json_and_postcard() {
+    let (mut harness, created) = create_card();
+    let edit = harness.prepare_edit(&create_edit(0, "set(card.title)"), &created);
+    let json = r#"{"set":{"collection":"card","field":"title","item":0,"value":"title-1"}}"#;
+    assert_eq!(serde_json::to_string(&edit).unwrap(), json);
+    assert_eq!(serde_json::from_str::<Edit>(json).unwrap(), edit);
+    let json = r#"{"collection": "card", "fields": {"a": ["y", "x"], "b": [], "c": null, "d": [{"id": 1}]}}"#;
+    let item: Item = serde_json::from_str(json).unwrap();
+    assert_eq!(Vec::from_iter(item.get_fields().keys()), ["a", "d"]);
+    assert_eq!(item.get_set("a"), ["x", "y"]);
+    let bytes = postcard::to_allocvec(&(&edit, &item)).unwrap();
+    assert_eq!(
+        postcard::from_bytes::<(Edit, Item)>(&bytes).unwrap(),
+        (edit, item)
+    );
+}
+
+#[test]
+fn a_contract_must_agree_with_its_schema_and_its_model() {
+    let find_problem = |change: fn(&mut Contract)| {
+        let mut contract = create_contract();
+        change(&mut contract);
+        SchemaModel::check_contract(&contract)
+            .err()
+            .map(|error| error.problem)
+    };
+    assert_eq!(find_problem(|_| {}), None);
+    assert_eq!(
+        find_problem(|contract| contract.schema = None),
+        Some(SchemaProblem::Missing)
+    );
+    assert_eq!(
+        find_problem(|contract| contract.conflict_policy.scope = ConflictScope::PerRow),
+        Some(SchemaProblem::ContractPolicy)
+    );
+    assert!(matches!(
+        find_problem(|contract| _ = contract
+            .edit_kinds
+            .insert(EditKind::Custom("set(card.name)".into()))),
+        Some(SchemaProblem::UnknownEditKind { .. })
+    ));
+    assert!(matches!(
+        find_problem(|contract| _ = contract
+            .edit_kinds
+            .remove(&EditKind::Custom("create(card)".into()))),
+        Some(SchemaProblem::MissingCreation { .. })
+    ));
+    assert!(NotebookModel::check_contract(&create_contract()).is_err());
+}
