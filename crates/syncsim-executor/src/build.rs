@@ -15,9 +15,12 @@ use syncsim_runner::BuildDigest;
 use syncsim_runner::protocol::{EngineConfiguration, append_message, decode_value};
 
 use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
+use crate::file_aliases::list_aliases;
 use crate::runner_file::RunnerFile;
 
 pub const MAX_BUILD_BYTES: usize = 256 << 20;
+/// The limit of the files if each alias counts as a copy.
+const MAX_EXTRACTED_BYTES: usize = 8 * MAX_BUILD_BYTES;
 const MAGIC: &[u8] = b"syncsim build\n";
 const FORMAT_VERSION: u32 = 1;
 
@@ -135,11 +138,22 @@ impl Build {
             range
         };
         let runner = take_range(manifest.runner_bytes);
-        let files: BTreeMap<_, _> = (manifest.file_bytes.into_iter())
+        let mut files: BTreeMap<_, _> = (manifest.file_bytes.into_iter())
             .map(|(path, length)| (path, take_range(length)))
             .collect();
         if offset != bytes.len() {
             return Err(report_corruption());
+        }
+        for (alias, path) in list_aliases(&manifest.configuration.metadata) {
+            let range = files.get(&path).ok_or_else(report_corruption)?.clone();
+            files.insert(alias, range);
+        }
+        let extracted_bytes: usize = files.values().map(Range::len).sum();
+        if extracted_bytes > MAX_EXTRACTED_BYTES {
+            return Err(InvalidInput(format!(
+                "the build's files have {extracted_bytes} bytes with their repetitions; the limit is \
+                 {MAX_EXTRACTED_BYTES}"
+            )));
         }
         files.keys().try_for_each(|path| validate_file_path(path))?;
         Ok(Self(Arc::new(ParsedBuild {
@@ -161,11 +175,9 @@ impl Build {
             options: options.clone(),
             metadata: self.get_metadata().clone(),
         };
-        Self::assemble(
-            configuration,
-            self.get_runner(),
-            &self.list_files().collect(),
-        )
+        let aliases = list_aliases(self.get_metadata());
+        let files = (self.list_files()).filter(|(path, _)| !aliases.contains_key(*path));
+        Self::assemble(configuration, self.get_runner(), &files.collect())
     }
 
     pub fn get_options(&self) -> &EngineOptions {

@@ -9,6 +9,7 @@ use syncsim_runner::composition::{
 };
 
 use crate::ExecutorError::{self, InvalidInput};
+use crate::file_aliases::replace_repeated_files;
 use crate::{Build, BuildContent, read_bundled_runner};
 
 /// Every part has this file, so that its directory exists.
@@ -145,6 +146,7 @@ impl Composer {
         }
         let composition = serde_json::json!(self.composition).to_string();
         self.content.metadata = [(COMPOSITION_KEY.into(), composition)].into();
+        replace_repeated_files(&mut self.content.files, &mut self.content.metadata);
         self.content.runner = read_bundled_runner("syncsim-stdio-runner")?;
         Build::new(self.content)
     }

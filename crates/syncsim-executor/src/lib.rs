@@ -7,6 +7,7 @@ mod coverage;
 mod diagnosis;
 mod executor;
 mod extraction;
+mod file_aliases;
 mod fixed_address;
 mod hang_shrink;
 mod native;

@@ -8,6 +8,7 @@ mod engine;
 mod guest;
 mod node;
 mod part;
+mod process_host;
 
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim_core::contract::Contract;
@@ -48,13 +49,20 @@ pub fn run_task(task: Task) -> Result<TaskOutput, RunnerError> {
     for child in parts.iter().filter_map(StartedPart::find_child) {
         checker.inspect(|checker| child.share_edit_data(checker));
     }
+    let memory_limit_bytes = task.get_memory_limit_bytes();
     let run = CompositeRun {
         task,
         contract: combine_versions(contracts).map_err(report_invalid_input)?,
         parts: &parts,
         versions,
     };
-    visit_model(newest_client.get_model_name(), checker, run)
+    let execute = || visit_model(newest_client.get_model_name(), checker, run);
+    let is_process = |part: &StartedPart| matches!(part, StartedPart::Process(_));
+    if !parts.iter().any(is_process) {
+        return execute();
+    }
+    // Every child has been spawned, which is impossible from here on.
+    process_host::run_with_guests(memory_limit_bytes, !parts.iter().all(is_process), execute)
 }
 
 fn report_invalid_input(problem: impl ToString) -> RunnerError {

@@ -1,22 +1,27 @@
 //! One engine of a build, started on its host.
 
-use std::path::Path;
+use std::path::PathBuf;
 
 use syncsim::runner::{RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::model::Model;
+use syncsim_process::ProcessPart;
+use syncsim_process::manifest::is_process_build;
 use syncsim_runner::composition::{Part, get_part_directory};
 use syncsim_stdio::ChildSession;
 
 use crate::guest::GuestEngine;
 use crate::node::Host;
+use crate::process_host;
 
 pub enum StartedPart {
     /// A TypeScript bundle, or any other engine on the stdio protocol.
     Child(ChildSession),
     /// A Rust engine that is linked into a runner of its own.
     Guest(GuestEngine),
+    /// Unmodified executables, which start with their nodes.
+    Process(ProcessPart),
 }
 
 impl StartedPart {
@@ -29,14 +34,18 @@ impl StartedPart {
         if part.is_linked {
             return GuestEngine::start(task, index, part, options).map(Self::Guest);
         }
-        let directory = get_part_directory(index);
-        ChildSession::start(task, &part.metadata, options, Path::new(&directory)).map(Self::Child)
+        let directory = PathBuf::from(get_part_directory(index));
+        if is_process_build(&part.metadata) {
+            return ProcessPart::new(&part.metadata, options, &directory).map(Self::Process);
+        }
+        ChildSession::start(task, &part.metadata, options, &directory).map(Self::Child)
     }
 
     pub fn get_name(&self) -> &str {
         match self {
             Self::Child(child) => &child.name,
             Self::Guest(guest) => &guest.description.engine_name,
+            Self::Process(part) => &part.manifest.name,
         }
     }
 
@@ -44,6 +53,7 @@ impl StartedPart {
         match self {
             Self::Child(child) => child.get_model_name(),
             Self::Guest(guest) => &guest.description.model_name,
+            Self::Process(part) => part.get_model_name(),
         }
     }
 
@@ -51,13 +61,14 @@ impl StartedPart {
         match self {
             Self::Child(child) => &child.contract,
             Self::Guest(guest) => &guest.description.contract,
+            Self::Process(part) => &part.contract,
         }
     }
 
     pub fn find_child(&self) -> Option<&ChildSession> {
         match self {
             Self::Child(child) => Some(child),
-            Self::Guest(_) => None,
+            Self::Guest(_) | Self::Process(_) => None,
         }
     }
 
@@ -65,6 +76,7 @@ impl StartedPart {
         match self {
             Self::Child(child) => Box::new(child.create_engine(Box::new(M::new), false)),
             Self::Guest(guest) => Box::new(guest.create_host()),
+            Self::Process(part) => process_host::create_host(part),
         }
     }
 }

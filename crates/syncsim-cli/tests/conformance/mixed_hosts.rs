@@ -70,3 +70,19 @@ fn defect_of_a_previous_version_shrinks_to_a_plan_with_that_version() {
     kinds.sort_unstable();
     assert_eq!(kinds, ["edit", "previous_version"]);
 }
+
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+#[test]
+fn real_processes_are_upgraded_beside_other_hosts_and_repeat_their_trace() {
+    let project = Project::new("tests/conformance/mixed-process", BuildTarget::Native);
+    let build = combine_versions(project.get_build(), project.get_build()).unwrap();
+    let mut executor = start_executor(&build, &[]).unwrap();
+    let scenario = "client_count = 2\nedit_count = 6\nduration = '1m'\n\
+                    services.crash_count = 3\n\
+                    [upgrades]\nold_backend_probability = 1.0\nupgrade_probability = 1.0";
+    let scenario = Scenario::parse(scenario).unwrap();
+    let results = [0, 1].map(|_| execute_seed(&mut executor, &scenario, 0));
+    assert_eq!(results[0].outcome, Outcome::Pass);
+    assert_eq!(results[0], results[1]);
+    assert_eq!(results[0].coverage.fault_counts["upgrade"], 5);
+}

@@ -16,6 +16,9 @@ const TWO_VERSIONS: &str = "--engine reference --previous-engine reference";
 fn guest_has_the_trace_hash_of_the_linked_engine() {
     let linked_build = Build::open_reference().unwrap();
     let guest_build = combine_versions(&linked_build, &linked_build).unwrap();
+    let extra_version = combine_versions(&guest_build, &linked_build).unwrap();
+    let added_bytes = extra_version.get_bytes().len() - guest_build.get_bytes().len();
+    assert!(added_bytes < 1_000, "an equal runner is stored once");
     let mut executors = [linked_build, guest_build].map(|it| Executor::start(&it, None).unwrap());
     let scenario = Scenario::get_preset("quick").unwrap();
     for seed in 0..16 {

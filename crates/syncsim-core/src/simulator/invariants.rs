@@ -47,7 +47,8 @@ impl<E: Engine> Simulation<'_, E> {
         invariants: &[Invariant<'_>],
         is_settled: bool,
     ) -> Result<(), Abort> {
-        if invariants.is_empty() {
+        // The invariants are written for the states that their own build reports.
+        if invariants.is_empty() || self.world.runs_separate_build() {
             return Ok(());
         }
         let state = self.collect_system_state(is_settled)?;

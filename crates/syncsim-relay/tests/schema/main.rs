@@ -1,10 +1,11 @@
 //! A declared schema gets edits and every check: correct libraries pass, and each defect is found.
 
+mod previous_version;
 mod replica;
 mod sequence;
 
 use syncsim::{Engine, EngineOptions, Seed};
-use syncsim_core::plan::Action;
+use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{Coverage, ExecutionResult, Outcome};
 use syncsim_core::simulator::execute_plan;
 use syncsim_core::trace::NullObserver;
@@ -19,18 +20,22 @@ const MAX_SEED_COUNT: u64 = 1_500;
 /// The replica's cost is quadratic in the length of a text.
 const MAX_EDIT_BYTES: u32 = 12;
 
+fn limit_edit_sizes(mut plan: Plan) -> Plan {
+    for step in &mut plan.steps {
+        if let Action::Edit(intent) = &mut step.action {
+            intent.size_bytes = intent.size_bytes.min(MAX_EDIT_BYTES);
+        }
+    }
+    plan
+}
+
 /// Returns the result of each `quick` seed, from 0 on.
 fn execute_seeds<const VARIANT: u8>(seed_count: u64) -> impl Iterator<Item = ExecutionResult> {
     let scenario = Scenario::get_preset("quick").unwrap();
     let engine = RelayEngine::<Document<VARIANT>>::configure(&EngineOptions::new()).unwrap();
     let contract = engine.get_contract();
     (0..seed_count).map(move |seed| {
-        let mut plan = generate_plan(&scenario, &contract, Seed(seed)).unwrap();
-        for step in &mut plan.steps {
-            if let Action::Edit(intent) = &mut step.action {
-                intent.size_bytes = intent.size_bytes.min(MAX_EDIT_BYTES);
-            }
-        }
+        let plan = limit_edit_sizes(generate_plan(&scenario, &contract, Seed(seed)).unwrap());
         execute_plan(&engine, &plan, Box::new(NullObserver))
     })
 }

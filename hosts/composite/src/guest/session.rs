@@ -32,8 +32,9 @@ impl GuestSession {
         process.write_bytes(&buffer);
         let Some(bytes) = process.receive_message() else {
             return Err(RunnerError::InvalidInput(format!(
-                "the runner of a Rust part exited with status {} and did not answer; rebuild it \
-                 with the SDK of this syncsim, because that of release 0.1 runs only on its own",
+                "the runner of a Rust part exited with status {} and did not answer; the SDK of \
+                 release 0.1 runs only alone, so give its project the vendor/syncsim of `syncsim \
+                 init`, and rebuild it",
                 process.wait_for_exit()
             )));
         };

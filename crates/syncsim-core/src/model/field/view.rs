@@ -74,7 +74,7 @@ pub(in crate::model) fn record_edit<I: Record>(
                     FieldType::Register => Some((
                         index,
                         CellKind::Register,
-                        Value::from_text(&values[&field.name]),
+                        Value::from_text(values.get(&field.name).map_or("", String::as_str)),
                     )),
                     FieldType::Reference(_) => Some((index, CellKind::Parent, Value::ABSENT)),
                     _ => None,

@@ -35,7 +35,7 @@ pub struct Edit {
 pub enum Change {
     /// Creates the item. Each ID is created once, unless the contract has `recreate_item`.
     Create {
-        /// The value of each register. Every other field is empty.
+        /// The value of each register that the author's version has. Every other field is empty.
         values: BTreeMap<String, String>,
     },
     /// Deletes the item, but not its children. It is visible, unless the contract has `delete_absent`.
