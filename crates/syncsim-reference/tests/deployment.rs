@@ -5,8 +5,9 @@ use std::rc::Rc;
 
 use serde_json::{Value, json};
 use syncsim::{
-    AcknowledgementLevel, BackendConfig, ClientConfig, Context, Contract, Engine, EngineOptions,
-    EngineResult, FaultKind, PreviousVersion, Service, UpgradeOrder,
+    AcknowledgementLevel, BackendConfig, ClientConfig, ConflictScope, Context, Contract,
+    DeletionPolicy, EditKind, Engine, EngineOptions, EngineResult, FaultKind, PreviousVersion,
+    Service, UpgradeOrder,
 };
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Outcome};
@@ -266,7 +267,11 @@ fn plan_for_other_versions_or_services_is_not_a_pass() {
 #[test]
 fn impossible_deployments_name_the_entry() {
     type Change = fn(&mut Contract);
-    let cases: [(Change, &str); 5] = [
+    let cases: [(Change, &str); 6] = [
+        (
+            |contract| contract.conflict_policy.scope = ConflictScope::PerRow,
+            "needs the scope `per_field`",
+        ),
         (
             |contract| contract.services.push(Service::new("api-1")),
             "`services[3]` repeats",
@@ -296,4 +301,14 @@ fn impossible_deployments_name_the_entry() {
         let message = contract.check_deployment().unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn version_without_a_field_deletes_nothing_if_an_update_wins() {
+    let mut contract = ReferenceEngine::default().get_contract();
+    let version = contract.previous_versions[0].clone();
+    assert!(version.may_make_edit(&EditKind::DeleteNote, &contract));
+    contract.conflict_policy.deletion = DeletionPolicy::UpdateWins;
+    assert!(!version.may_make_edit(&EditKind::DeleteNote, &contract));
+    assert!(version.may_make_edit(&EditKind::SetTitle, &contract));
 }

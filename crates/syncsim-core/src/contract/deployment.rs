@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Contract, EditKind, FaultKind, ItemEffect, OptionalEditKind};
+use super::{
+    ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind, FaultKind, ItemEffect,
+    OptionalEditKind,
+};
 use crate::plan::{MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES};
 
 /// The limit of a contract's `previous_versions`.
@@ -79,19 +82,46 @@ impl PreviousVersion {
     /// Returns whether a client of this version may get an edit of `kind`.
     pub fn has_edit_kind(&self, kind: &EditKind) -> bool {
         let properties = kind.get_properties();
-        let lacks_collection = properties.collection.is_some_and(|collection| {
-            let mut names = self.missing_edit_kinds.iter();
-            names.any(|name| {
-                name.strip_prefix("create(")
-                    .and_then(|it| it.strip_suffix(')'))
-                    == Some(collection)
-            })
-        });
         // An optional kind may write any field.
         (self.is_complete() || OptionalEditKind::from_edit_kind(kind).is_none())
-            && !lacks_collection
+            && properties
+                .collection
+                .is_none_or(|it| self.has_collection(it))
             && !self.missing_edit_kinds.contains(properties.name)
             && !(properties.field).is_some_and(|it| self.lacks_field(properties.collection, it))
+    }
+
+    /// Returns the policy of each collection of which this version does not show every field.
+    fn list_partial_policies(&self, contract: &Contract) -> impl Iterator<Item = ConflictPolicy> {
+        let kinds = contract.edit_kinds.iter();
+        let kinds = kinds.filter(|kind| !self.has_edit_kind(kind));
+        kinds.map(EditKind::get_properties).filter_map(|kind| {
+            let field = kind.field?;
+            let Some((schema, name)) = contract.schema.as_ref().zip(kind.collection) else {
+                return (!CREATED_FIELDS.contains(&field)).then_some(contract.conflict_policy);
+            };
+            let is_partial = self.lacks_field(Some(name), field) && self.has_collection(name);
+            Some(schema.find_collection(name).filter(|_| is_partial)?.policy)
+        })
+    }
+
+    fn has_collection(&self, name: &str) -> bool {
+        let mut kinds = self.missing_edit_kinds.iter();
+        !kinds.any(|kind| {
+            kind.strip_prefix("create(")
+                .and_then(|it| it.strip_suffix(')'))
+                == Some(name)
+        })
+    }
+
+    /// Returns whether a client of this version may get an edit of `kind`, although it lacks a field.
+    /// Under `UpdateWins`, its reads would not tell whether a deletion follows an update of that field.
+    pub fn may_make_edit(&self, kind: &EditKind, contract: &Contract) -> bool {
+        let is_update_winning =
+            |policy: ConflictPolicy| policy.deletion == DeletionPolicy::UpdateWins;
+        self.has_edit_kind(kind)
+            && (kind.get_properties().effect != ItemEffect::Delete
+                || !self.list_partial_policies(contract).any(is_update_winning))
     }
 
     /// Returns the kind of `contract` that a client gets in place of one that it lacks.
@@ -175,6 +205,11 @@ pub enum DeploymentError {
          newer version, but `survived_faults` lacks `client_crash`"
     )]
     ImpossibleUpgrade(usize),
+    #[error(
+        "`previous_versions[{0}]` lacks a field of items that conflict as a whole, so no version of \
+         such an item is defined; that needs the scope `per_field`"
+    )]
+    PartialRow(usize),
 }
 
 impl Contract {
@@ -191,6 +226,10 @@ impl Contract {
                 return Err(DeploymentError::NoEditKind(index));
             } else if !version.is_complete() && !can_restart {
                 return Err(DeploymentError::ImpossibleUpgrade(index));
+            } else if (version.list_partial_policies(self))
+                .any(|it| it.scope != ConflictScope::PerField)
+            {
+                return Err(DeploymentError::PartialRow(index));
             }
         }
         Ok(())

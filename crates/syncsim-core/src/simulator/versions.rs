@@ -66,7 +66,7 @@ impl World {
         intent: &EditIntent,
     ) -> Option<EditIntent> {
         let version = self.find_previous_version(process)?;
-        if version.has_edit_kind(&intent.kind) {
+        if version.may_make_edit(&intent.kind, &self.contract) {
             return None;
         }
         Some(EditIntent {
