@@ -35,15 +35,12 @@ impl Engine for NotesEngine {
         Contract {
             // As with WebSocket, a connection delivers in order until it closes.
             transport_mode: TransportMode::Ordered,
-            survived_faults: (FaultKind::ALL.into_iter())
-                .chain([FaultKind::ErrorResponse])
-                .collect(),
             // The outbox stores the IDs of edits.
             resumes_acknowledgements: true,
             // A failed write or sync ends the process, whose next start recovers the journal.
             exits_on_storage_error: true,
             survived_faults: (FaultKind::ALL.into_iter())
-                .chain([FaultKind::StorageError])
+                .chain([FaultKind::ErrorResponse, FaultKind::StorageError])
                 .collect(),
             edit_kinds: [
                 EditKind::CreateNote,
