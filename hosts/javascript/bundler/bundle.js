@@ -49,8 +49,9 @@ function createLineTable(code, payload) {
 /**
  * Writes the bundle `fileName` of the module `entry`, and returns its entry for bundles.json.
  * @param {Project} project @param {string} fileName @param {string} entry @param {"browser" | "node"} platform
+ * @param {import("esbuild").LogLevel} logLevel
  */
-async function writeBundle(project, fileName, entry, platform) {
+async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
   // Node runs a CommonJS module in sloppy mode, which a function in strict code cannot be in.
   const directive = fileName === BACKEND_BUNDLE ? "" : '"use strict";';
   // Source map paths are relative to `outfile`, so it is in the project and is never written.
@@ -73,7 +74,7 @@ async function writeBundle(project, fileName, entry, platform) {
     legalComments: "none",
     sourcemap: "external",
     sourcesContent: false,
-    logLevel: "error",
+    logLevel,
     plugins: [createPlugin(entry, project.outputDirectory)],
   });
   const findOutput = (/** @type {string} */ extension) =>
@@ -89,6 +90,40 @@ async function writeBundle(project, fileName, entry, platform) {
   return { platform, sources: payload.sources };
 }
 
+/**
+ * Writes the bundles of the workers and their index, and returns their entries for bundles.json.
+ * @param {Project} project
+ */
+async function writeWorkerBundles(project) {
+  const { workerPaths } = project.assets;
+  const listedPaths = project.settings.workers.map((entry) => path.normalize(entry));
+  for (const entry of listedPaths) workerPaths.add(entry);
+  /** @type {Record<string, object>} */
+  const bundles = {};
+  /** @type {Record<string, string>} */
+  const fileNames = {};
+  // A worker's own workers join the set during the loop.
+  for (const entry of workerPaths) {
+    const fileName = `worker-${Object.keys(bundles).length}.js`;
+    const isListed = listedPaths.includes(entry);
+    try {
+      bundles[fileName] = await writeBundle(
+        project,
+        fileName,
+        entry,
+        "browser",
+        isListed ? "error" : "silent",
+      );
+      fileNames[path.posix.resolve("/", entry)] = fileName;
+    } catch (error) {
+      // The engine may never start a worker of a dependency. If it does, that is `unsupported`.
+      if (isListed) throw error;
+    }
+  }
+  writeFileSync(path.join(project.outputDirectory, "workers.json"), JSON.stringify(fileNames));
+  return bundles;
+}
+
 /** @param {string} directory @param {string} outputDirectory */
 async function bundleProject(directory, outputDirectory) {
   const settings = readSettings(directory);
@@ -99,6 +134,7 @@ async function bundleProject(directory, outputDirectory) {
     ...(settings.backend && {
       [BACKEND_BUNDLE]: await writeBundle(project, BACKEND_BUNDLE, settings.backend, "node"),
     }),
+    ...(await writeWorkerBundles(project)),
   };
   for (const file of settings.files) assets.addPath(file);
   writeFileSync(path.join(outputDirectory, "bundles.json"), JSON.stringify(bundles));

@@ -16,8 +16,13 @@ export const LOCATION_MARKERS = {
 };
 /** Matches the end of a string literal that may be a relative path, unless that is code. */
 const FILE_NAME_PATTERN = /[\w@./-]*\w\.(?![cm]?[jt]sx?\b)\w+(?=["'`])/g;
+/** Matches the relative path of the script in the form that bundlers recognize. */
+const WORKER_PATTERN =
+  /(?<=Worker\(\s*(?:\/\*.*\*\/\s*)?new URL\(\s*(?:\/\*.*\*\/\s*)?")[^"]+(?=",\s*syncsimLocation\.url)/g;
 
 export class Assets {
+  /** The workers that modules have named so far, relative to the project. @type {Set<string>} */
+  workerPaths = new Set();
   /** @type {Map<string, string>} */
   #files = new Map();
   #directories = new Set(["/", "/tmp"]);
@@ -52,9 +57,12 @@ export class Assets {
     let modulePath = "index.js";
     const resolveSegment = (/** @type {string} */ segment) => {
       const commentedPath = /^\/\/ (.+)/.exec(segment)?.[1] ?? "";
-      if (modulePaths.has(commentedPath)) modulePath = commentedPath;
+      if (modulePaths.has(commentedPath)) modulePath = commentedPath.replace(/\?\w+$/, "");
       if (!segment.includes("syncsimLocation")) return segment;
       this.#addNamedFiles(segment, path.dirname(modulePath));
+      for (const name of (segment.includes("Worker(") && segment.match(WORKER_PATTERN)) || []) {
+        this.workerPaths.add(path.join(path.dirname(modulePath), name));
+      }
       const literal = JSON.stringify(path.posix.resolve("/", modulePath));
       return segment.replaceAll(
         "syncsimLocation",

@@ -60,6 +60,19 @@ function generateWasmModule(bytes, fileName) {
   ].join("\n");
 }
 
+/**
+ * Returns the module that Vite makes of an import of `file` with `suffix`, if it knows that suffix.
+ * @param {string} file @param {string} suffix
+ */
+function generateViteModule(file, suffix) {
+  const url = `new URL(${JSON.stringify(file)}, import.meta.url)`;
+  if (suffix === "?url") return `export default ${url}.href;`;
+  const className = { "?worker": "Worker", "?sharedworker": "SharedWorker" }[suffix];
+  return (
+    className && `export default function (options) { return new ${className}(${url}, options); }`
+  );
+}
+
 /** @param {string} entry @param {string} outputDirectory @returns {import("esbuild").Plugin} */
 export function createPlugin(entry, outputDirectory) {
   return {
@@ -88,6 +101,10 @@ export function createPlugin(entry, outputDirectory) {
       build.onLoad({ filter: /./, namespace: NAMESPACE }, ({ path: name }) => ({
         contents: `module.exports = syncsimImports.loadModule(${JSON.stringify(name)});`,
       }));
+      build.onLoad({ filter: /./ }, ({ path: file, suffix }) => {
+        const contents = generateViteModule(`./${path.basename(file)}`, suffix);
+        return contents ? { contents, resolveDir: path.dirname(file) } : undefined;
+      });
       build.onLoad({ filter: /\.wasm$/ }, ({ path: file, suffix }) => {
         const bytes = readFileSync(file);
         const fileName = writeContent(bytes, ".wasm", outputDirectory);

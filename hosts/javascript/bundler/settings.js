@@ -9,6 +9,7 @@ import path from "node:path";
  * @property {"browser" | "node"} platform The platform of `entry` and of the clients.
  * @property {string} backend The server's own entry point, which is bundled for Node, or "".
  * @property {string[]} files Files and directories that the engine reads at run time.
+ * @property {string[]} workers The scripts of workers that no `new URL(path, import.meta.url)` names.
  * @property {Record<string, string>} alias Packages to replace by other packages or files.
  */
 
@@ -18,6 +19,7 @@ const DEFAULT_SETTINGS = {
   platform: "browser",
   backend: "",
   files: [],
+  workers: [],
   alias: {},
 };
 

@@ -20,12 +20,16 @@ fn run_command(command: &mut Command) -> String {
 
 /// Bundles the module `name` of the probes into `directory`.
 fn bundle_module(directory: &Path, name: &str, platform: &str) -> PathBuf {
-    let bundle = directory.join(format!("{name}.cjs"));
+    let (extension, format) = match platform {
+        "node" => ("cjs", "--format=cjs"),
+        _ => ("js", "--format=esm"),
+    };
+    let bundle = directory.join(format!("{name}.{extension}"));
     let mut bundler = Command::new(resolve_path("hosts/javascript/node_modules/.bin/esbuild"));
     bundler.arg(resolve_path(&format!(
         "hosts/javascript/probes/src/{name}.ts"
     )));
-    bundler.args(["--bundle", &format!("--platform={platform}")]);
+    bundler.args(["--bundle", format, &format!("--platform={platform}")]);
     run_command(bundler.arg(format!("--outfile={}", bundle.display())));
     bundle
 }
@@ -66,6 +70,7 @@ fn every_probe_has_the_same_result_as_in_real_chromium() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_real_command(directory.path());
     command.arg(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
+    bundle_module(directory.path(), "worker-script", "browser");
     command.arg(bundle_module(directory.path(), "page", "browser"));
-    assert_equal_results(&run_command(&mut command), &BROWSER_PROBES, 30);
+    assert_equal_results(&run_command(&mut command), &BROWSER_PROBES, 60);
 }

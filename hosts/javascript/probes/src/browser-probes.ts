@@ -3,6 +3,10 @@
 import { EVENT_SOURCE_PROBES } from "./event-source.js";
 import { FETCH_PROBES } from "./fetch.js";
 import { INDEXED_DB_PROBES } from "./indexed-db.js";
+import { LOCK_PROBES } from "./locks.js";
+import { MESSAGING_PROBES } from "./messaging.js";
+import { OPFS_PROBES } from "./opfs.js";
+import { PAGE_PROBES } from "./page-state.js";
 import { WEBSOCKET_FAILURE_PROBES, WEBSOCKET_PROBES } from "./websocket.js";
 import { XML_HTTP_REQUEST_PROBES } from "./xml-http-request.js";
 
@@ -13,4 +17,8 @@ export const BROWSER_PROBES = {
   ...EVENT_SOURCE_PROBES,
   ...XML_HTTP_REQUEST_PROBES,
   ...INDEXED_DB_PROBES,
+  ...LOCK_PROBES,
+  ...MESSAGING_PROBES,
+  ...OPFS_PROBES,
+  ...PAGE_PROBES,
 };

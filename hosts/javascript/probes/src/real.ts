@@ -8,7 +8,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
-import { resolve } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import { text } from "node:stream/consumers";
 
 import { NODE_PROBES } from "./node-probes.js";
@@ -30,8 +30,13 @@ async function runInChromium(host: string, program: string, script: string): Pro
   ROUTES.page = (_, response) =>
     response
       .setHeader("content-type", "text/html; charset=utf-8")
-      .end('<script src="/script"></script>');
-  ROUTES.script = (_, response) => response.end(readFileSync(script));
+      .end('<script type="module" src="/script"></script>');
+  ROUTES.script = (_, response) =>
+    response.setHeader("content-type", "text/javascript").end(readFileSync(script));
+  ROUTES["worker-script.ts"] = (_, response) =>
+    response
+      .setHeader("content-type", "text/javascript")
+      .end(readFileSync(join(dirname(script), "worker-script.js")));
   const flags = [...CHROMIUM_FLAGS, `--user-data-dir=${resolve("profile")}`];
   const browser = spawn(program, [...flags, `http://${host}/page`], { stdio: "ignore" });
   const exit = once(browser, "exit");

@@ -2,6 +2,7 @@
 
 import type { CookieJar } from "./browser/cookie-jar.js";
 import type { Lifetime } from "./browser/lifetime.js";
+import type { Bundle } from "./bundle.js";
 import type { Network, ProcessIdentity } from "./network/network.js";
 import { getActiveRuntime, type Runtime } from "./runtime.js";
 import type { Disk } from "./storage.js";
@@ -14,6 +15,8 @@ export interface RealmServices {
   readonly global: typeof globalThis;
   readonly identity: ProcessIdentity;
   readonly lifetime: Lifetime;
+  /** The realm that the process started with, which is this one unless it is a worker's. */
+  readonly page: RealmServices;
   readonly timers: Timers;
   readonly disk: Disk;
   readonly network: Network;
@@ -22,6 +25,7 @@ export interface RealmServices {
   readonly isBrowser: boolean;
   /** Only a browser keeps cookies. */
   getCookieJar(): CookieJar | undefined;
+  createWorkerRealm(bundle: Bundle): RealmServices & { evaluateBundle(): Promise<unknown> };
 }
 
 const realms = new WeakMap<Runtime, RealmServices>();

@@ -79,6 +79,7 @@ export class Bundle {
 }
 
 let bundles: Map<unknown, Bundle> | undefined;
+let workerFileNames: Record<string, string> | undefined;
 const wasmModules = new Map<string, object>();
 
 /** Returns the bundle whose file is `fileName`, if the build has it. */
@@ -100,4 +101,10 @@ export function getWasmModule(fileName: string): object {
   const module = wasmModules.get(fileName) ?? new WebAssembly.Module(readFileSync(fileName));
   wasmModules.set(fileName, module);
   return module;
+}
+
+/** Returns the bundle of the worker whose script has the absolute `path` in the project. */
+export function findWorkerBundle(path: string): Bundle | undefined {
+  workerFileNames ??= JSON.parse(readFileSync("workers.json", "utf8")) as Record<string, string>;
+  return findBundle(workerFileNames[path]);
 }

@@ -8,6 +8,7 @@
 import type { RealmServices } from "./active-realm.js";
 import { UnsupportedError } from "./failure.js";
 import { findMissingGlobal, findMissingMember, type MissingApi } from "./missing-api.js";
+import type { Runtime } from "./runtime.js";
 import { findBundleLine, mapStack } from "./stack.js";
 
 const MEMBER_OWNERS = ["process", "performance", "console", "navigator", "WebAssembly"];
@@ -27,45 +28,61 @@ function isUnguardedMember(line: string, name: string): boolean {
   return accesses.length > 0 && accesses.every(([, operator]) => operator !== undefined);
 }
 
-/** Call it after the simulated globals of a node are installed. */
-export function watchMissingApis({ global, runtime, isBrowser }: RealmServices): void {
-  let hasReported = false;
+/** The processes that have reported a use. */
+const reportingRuntimes = new WeakSet<Runtime>();
 
-  function checkLookup(name: string, api: MissingApi, isUnguarded: typeof isUnguardedMember): void {
-    const stack = new Error().stack ?? "";
-    const [bundle, line] = findBundleLine(stack);
-    const key = `${isUnguarded.name} ${name} ${bundle?.fileName ?? ""} ${line}`;
-    const isThrowing = throwingLookups.get(key) ?? isUnguarded(bundle?.readLine(line) ?? "", name);
-    throwingLookups.set(key, isThrowing);
-    if (!isThrowing) return;
-    hasReported = true;
-    const { message } = new UnsupportedError(`\`${api.name}\``, api.advice);
-    const location = mapStack(stack)[0]?.location ?? "an unknown location";
-    runtime.emitEffect({ type: "report_missing_api", message: `${location}: ${message}` });
-  }
+function checkLookup(
+  runtime: Runtime,
+  name: string,
+  api: MissingApi,
+  isUnguarded: typeof isUnguardedMember,
+): void {
+  const stack = new Error().stack ?? "";
+  const [bundle, line] = findBundleLine(stack);
+  const key = `${isUnguarded.name} ${name} ${bundle?.fileName ?? ""} ${line}`;
+  const isThrowing = throwingLookups.get(key) ?? isUnguarded(bundle?.readLine(line) ?? "", name);
+  throwingLookups.set(key, isThrowing);
+  if (!isThrowing) return;
+  reportingRuntimes.add(runtime);
+  const { message } = new UnsupportedError(`\`${api.name}\``, api.advice);
+  const location = mapStack(stack)[0]?.location ?? "an unknown location";
+  runtime.emitEffect({ type: "report_missing_api", message: `${location}: ${message}` });
+}
 
-  function watchObject(owner: object, findApi: (name: string) => MissingApi | undefined): void {
-    const createTrap =
-      (forward: typeof Reflect.has | typeof Reflect.get, isUnguarded: typeof isUnguardedMember) =>
-      (prototype: object, name: string | symbol, receiver?: unknown): boolean => {
-        if (!hasReported && typeof name === "string" && !(name in prototype)) {
-          const api = findApi(name);
-          if (api) checkLookup(name, api, isUnguarded);
-        }
-        return forward(prototype, name, receiver) as boolean;
-      };
-    const handler = {
-      has: createTrap(Reflect.has, isUnguardedIdentifier),
-      get: createTrap(Reflect.get, isUnguardedMember),
+function watchObject(
+  runtime: Runtime,
+  owner: object,
+  findApi: (name: string) => MissingApi | undefined,
+): void {
+  const createTrap =
+    (forward: typeof Reflect.has | typeof Reflect.get, isUnguarded: typeof isUnguardedMember) =>
+    (prototype: object, name: string | symbol, receiver?: unknown): boolean => {
+      if (typeof name === "string" && !(name in prototype) && !reportingRuntimes.has(runtime)) {
+        const api = findApi(name);
+        if (api) checkLookup(runtime, name, api, isUnguarded);
+      }
+      return forward(prototype, name, receiver) as boolean;
     };
-    Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, handler));
-  }
+  const handler = {
+    has: createTrap(Reflect.has, isUnguardedIdentifier),
+    get: createTrap(Reflect.get, isUnguardedMember),
+  };
+  Object.setPrototypeOf(owner, new Proxy(Object.getPrototypeOf(owner) as object, handler));
+}
 
-  for (const owner of MEMBER_OWNERS) {
-    if (owner === "navigator" && !isBrowser) continue;
-    watchObject(Reflect.get(global, owner) as object, (name) => findMissingMember(owner, name));
+/** `owner` is the value of the global `ownerName`. */
+export function watchMembers({ runtime }: RealmServices, owner: object, ownerName: string): void {
+  watchObject(runtime, owner, (name) => findMissingMember(ownerName, name));
+}
+
+/** Call it after the simulated globals of a node or a worker are installed. */
+export function watchMissingApis(realm: RealmServices): void {
+  const { global, runtime, isBrowser } = realm;
+  for (const name of MEMBER_OWNERS) {
+    if (name !== "navigator" || isBrowser)
+      watchMembers(realm, Reflect.get(global, name) as object, name);
   }
-  watchObject(global, (name) =>
+  watchObject(runtime, global, (name) =>
     isBrowser || Object.hasOwn(globalThis, name) ? findMissingGlobal(name) : undefined,
   );
 }

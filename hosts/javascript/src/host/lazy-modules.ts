@@ -38,3 +38,20 @@ export const loadCompressionStreams = () =>
   require("./web/compression-streams.js") as typeof import("./web/compression-streams.js");
 export const loadIndexedDb = () =>
   require("./browser/indexed-db/host.js") as typeof import("./browser/indexed-db/host.js");
+export const loadBroadcastChannel = () =>
+  require("./browser/broadcast-channel.js") as typeof import("./browser/broadcast-channel.js");
+export const loadCookieJar = () =>
+  require("./browser/cookie-jar.js") as typeof import("./browser/cookie-jar.js");
+export const loadMessagePort = () =>
+  require("./browser/message-port.js") as typeof import("./browser/message-port.js");
+export const loadOpfs = () =>
+  require("./browser/opfs/handles.js") as typeof import("./browser/opfs/handles.js");
+export const loadPage = () => require("./browser/page.js") as typeof import("./browser/page.js");
+export const loadProfile = () =>
+  require("./browser/profile.js") as typeof import("./browser/profile.js");
+export const loadWebLocks = () =>
+  require("./browser/web-locks.js") as typeof import("./browser/web-locks.js");
+export const loadWebStorage = () =>
+  require("./browser/web-storage.js") as typeof import("./browser/web-storage.js");
+export const loadWorkers = () =>
+  require("./browser/workers.js") as typeof import("./browser/workers.js");

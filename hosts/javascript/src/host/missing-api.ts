@@ -10,26 +10,25 @@ export interface MissingApi {
 
 const DEFAULT_ADVICE = "replace it in the adapter";
 const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
-  [
-    /^(caches|sessionStorage|cookieStore|FileSystem\w+Handle)$/,
-    "give the engine a storage adapter on `node.storage`",
-  ],
+  [/^(caches|cookieStore|FileSystem\w+(Handle|Stream))$/, "use IndexedDB or `navigator.storage`"],
   [/^(WebTransport|WebSocketStream)$/, "use `fetch` with a streamed body, or `WebSocket`"],
-  [/^(Worker|SharedWorker|BroadcastChannel)$/, "run the code on the node's own thread"],
+  [/^importScripts$/, "import the module"],
   [
-    /^(MessageChannel|postMessage|scheduler|(request|cancel)(AnimationFrame|IdleCallback))$/,
+    /^(postMessage|scheduler|(request|cancel)(AnimationFrame|IdleCallback))$/,
     "use `queueMicrotask`, `setImmediate` or `setTimeout`",
   ],
   [/^RTC[A-Z]\w+$/, "use `node.connect`"],
   [/^FileReader$/, "use the methods of `Blob`"],
   [
-    /^(document|location|history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
+    /^(history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
     "bundle the engine without its user interface",
   ],
   [/^(Temporal|Storage|ErrorEvent|reportError)$/, DEFAULT_ADVICE],
 ];
 const MISSING_NAVIGATOR_MEMBERS =
-  /^(locks|storage|sendBeacon|serviceWorker|connection|permissions|languages|platform)$/;
+  /^(sendBeacon|serviceWorker|connection|permissions|languages|platform)$/;
+const MISSING_DOCUMENT_MEMBERS =
+  /^(create[A-Z]\w+|getElements?By\w+|querySelector(All)?|body|head|documentElement|title|referrer|URL)$/;
 /** Matches `owner.member`, also where the bundler has renamed an imported `owner`. */
 const MEMBER_PATTERN = String.raw`(?:\b|_)([a-zA-Z]+)\d*(?:\.default)?\.(\w+)`;
 
@@ -41,6 +40,9 @@ export function findMissingGlobal(name: string): MissingApi | undefined {
 
 export function findMissingMember(owner = "", member = ""): MissingApi | undefined {
   if (/^(window|self|global|globalThis)$/.test(owner)) return findMissingGlobal(member);
+  if (owner === "document" && MISSING_DOCUMENT_MEMBERS.test(member)) {
+    return { name: `document.${member}`, advice: "bundle the engine without its user interface" };
+  }
   const realOwners: Partial<Record<string, object>> = {
     process,
     performance,

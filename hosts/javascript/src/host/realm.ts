@@ -8,17 +8,16 @@ import * as vm from "node:vm";
 
 import type { Engine } from "../engine.js";
 import { type RealmServices, registerRealm } from "./active-realm.js";
-import { CookieJar } from "./browser/cookie-jar.js";
+import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
-import { loadCompressionStreams, loadFetch, loadWebSocket } from "./lazy-modules.js";
+import { loadCompressionStreams, loadCookieJar, loadFetch, loadWebSocket } from "./lazy-modules.js";
 import { CloseEvent, MessageEvent } from "./network/events.js";
 import { Network, type ProcessIdentity } from "./network/network.js";
 import { createRequire, loadModule } from "./node/modules.js";
 import { createConsole, createProcess } from "./node/process.js";
 import type { Runtime } from "./runtime.js";
-import { SnapshotStore } from "./snapshot-store.js";
 import { Disk } from "./storage.js";
 import { Timers } from "./timers.js";
 import { createMonotonicClocks, replaceWallClock } from "./web/clocks.js";
@@ -46,30 +45,37 @@ export class Realm implements RealmServices {
   readonly network: Network;
   readonly webCrypto: WebCrypto;
   readonly isBrowser: boolean;
-  #cookieJar: CookieJar | undefined;
+  readonly page: Realm;
 
+  /** A worker has the `page` in whose process it runs. */
   constructor(
     readonly runtime: Runtime,
     readonly bundle: Bundle,
     readonly identity: ProcessIdentity,
+    page?: Realm,
   ) {
-    registerRealm(this);
+    this.page = page ?? this;
+    if (!page) registerRealm(this);
     this.isBrowser = runtime.platform === "browser";
-    this.timers = new Timers(runtime);
-    this.disk = new Disk(runtime);
-    this.network = new Network(runtime, identity);
+    this.timers = new Timers(runtime, this.lifetime, page?.timers);
+    this.disk = page?.disk ?? new Disk(runtime);
+    this.network = page?.network ?? new Network(runtime, identity);
     this.webCrypto = createWebCrypto(runtime);
     installSharedGlobals(this.global);
     replaceLanguageBuiltins(this.global, runtime);
     replaceWallClock(this.global, () => runtime);
     this.#installPortableGlobals();
     // The entry module has a client's code, whose imports may need them on the backend too.
-    if (bundle.fileName !== BACKEND_BUNDLE) installBrowserGlobals(this);
+    if (bundle.fileName !== BACKEND_BUNDLE)
+      installBrowserGlobals(this, bundle.platform === "browser");
   }
 
   getCookieJar(): CookieJar | undefined {
-    if (!this.isBrowser) return undefined;
-    return (this.#cookieJar ??= new CookieJar(this.runtime, new SnapshotStore(this, "cookies")));
+    return this.isBrowser ? loadCookieJar().openCookieJar(this) : undefined;
+  }
+
+  createWorkerRealm(bundle: Bundle): Realm {
+    return new Realm(this.runtime, bundle, this.identity, this.page);
   }
 
   /** Returns a copy of the JSON value `value` that consists of this realm's objects. */

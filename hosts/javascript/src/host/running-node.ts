@@ -6,7 +6,7 @@ import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../n
 import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
 import { watchMissingApis } from "./caught-missing-api.js";
 import { ClientDriver, copyAsJson } from "./client-driver.js";
-import { loadServeHttp } from "./lazy-modules.js";
+import { loadPage, loadProfile, loadServeHttp } from "./lazy-modules.js";
 import { Connections } from "./network/connections.js";
 import { OperationRunner } from "./operations.js";
 import type {
@@ -35,6 +35,8 @@ export class RunningNode {
   readonly #driver: ClientDriver;
   readonly #operations: OperationRunner;
   readonly #options: EngineOptions;
+  /** Whether this is a page whose device may have other tabs. */
+  readonly #isTab: boolean;
   readonly #versionAge: number;
   #getState: (() => unknown) | undefined;
   #backend: MutableBackendNode | undefined;
@@ -46,6 +48,7 @@ export class RunningNode {
     this.#runtime.setFrame(request);
     this.#versionAge = request.version_age;
     this.#realm = new Realm(this.#runtime, bundle, { node, name, services });
+    this.#isTab = this.#realm.isBrowser && Boolean(contract.survivedFaults?.includes("tab"));
     this.#connections = new Connections(this.#runtime);
     watchMissingApis(this.#realm);
     this.#driver = new ClientDriver(this.#realm);
@@ -139,7 +142,10 @@ export class RunningNode {
   #applyEdit(id: number, request: EditRequest): Promise<Response> {
     return this.#operations.runOperation(id, {
       key: `${request.type} ${request.edit}`,
-      run: () => this.#driver.applyEdit(request),
+      run: () => {
+        if (this.#isTab) loadPage().focusTab(this.#realm);
+        return this.#driver.applyEdit(request);
+      },
       describe: () => this.#driver.describeLastCall(),
     });
   }
@@ -150,6 +156,8 @@ export class RunningNode {
       this.#backend = this.#createBackendNode(request.members, request.restore_count);
       await this.#startBackend(this.#backend);
     } else {
+      // The other tabs can reach this one only after it has joined their profile.
+      if (this.#isTab) loadProfile().getTab(this.#realm);
       const engine = await this.#realm.loadEngine();
       const node = this.#createClientNode(Number(request.node), request.notebooks);
       this.#runtime.emitEffect({ type: "report_loading", is_loading: true });

@@ -78,6 +78,8 @@ export class Runtime {
   totalTaskCount = 0;
   /** The events of the node's global object. */
   readonly globalEvents = new EventTarget();
+  /** Each returns the targets of an `error` or `unhandledrejection` event if it is its worker's. */
+  readonly errorRoutes = new Set<(type: string, error: unknown) => EventTarget[] | undefined>();
   /** The events of the node's `process`. */
   readonly processEvents = new EventEmitter();
   /** What other processes and faults do to the device. */
@@ -256,9 +258,13 @@ export class Runtime {
   }
 
   /** Returns true if a listener called `preventDefault`. */
-  #dispatchGlobalEvent(type: string, fields: object): boolean {
-    const event = Object.assign(new Event(type, { cancelable: true }), fields);
-    return !this.globalEvents.dispatchEvent(event);
+  #dispatchGlobalEvent(type: string, fields: { error: unknown }): boolean {
+    const routes = Array.from(this.errorRoutes, (findTargets) => findTargets(type, fields.error));
+    const { message } = Object(fields.error) as Partial<Error>;
+    return (routes.findLast(Boolean) ?? [this.globalEvents]).some((target) => {
+      const event = Object.assign(new Event(type, { cancelable: true }), { message }, fields);
+      return !target.dispatchEvent(event);
+    });
   }
 
   #takeEffects(): Effect[] {

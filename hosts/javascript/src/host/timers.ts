@@ -3,6 +3,7 @@
 import { promisify } from "node:util";
 
 import { captureAsyncContext } from "./async-context.js";
+import type { Lifetime } from "./browser/lifetime.js";
 import type { Runtime } from "./runtime.js";
 import { findCaller } from "./stack.js";
 import { createTimerPromises } from "./timer-promises.js";
@@ -13,6 +14,8 @@ type Callback = (...parameters: unknown[]) => void;
 export const MAX_DELAY_MILLIS = 2 ** 31 - 1;
 /** After this many tasks in one handler, `setImmediate` takes 1 ms, so polling loops advance time. */
 const MAX_TASK_COUNT = 1000;
+/** The timers of a hidden page fire only at multiples of this time. */
+const THROTTLING_PERIOD_MICROS = 1_000_000;
 
 /** Usable as Node's `Timeout` object and as a browser's numeric ID. */
 export class Timeout {
@@ -76,11 +79,21 @@ function clampDelay(delay: unknown): number {
   return millis >= 1 && millis <= MAX_DELAY_MILLIS ? millis : 1;
 }
 
+/** The timers of a page and its workers that are pending or whose callback is running. */
+interface TimerTable {
+  entries: Map<number, { owner: Timers; timeout: Timeout; fire: () => void }>;
+  lastId: number;
+}
+
 export class Timers {
   readonly #runtime: Runtime;
-  /** The timers that are pending or whose callback is running. */
-  readonly #timers = new Map<number, { timeout: Timeout; fire: () => void }>();
-  #lastId = 0;
+  readonly #lifetime: Lifetime;
+  readonly #table: TimerTable;
+  readonly #timers: TimerTable["entries"];
+  #throttlingStartMicros = Infinity;
+  /** The timers that are due and wait for the next period. */
+  readonly #throttledTimeouts = new Set<Timeout>();
+  #wakeUp: Timeout | undefined;
 
   /** The functions for the global object and for `node:timers`. */
   readonly functions = {
@@ -99,8 +112,15 @@ export class Timers {
   /** The exports of `node:timers/promises`. */
   readonly promises = createTimerPromises(this.functions);
 
-  constructor(runtime: Runtime) {
+  /** A worker numbers its timers together with the `pageTimers` of its process. */
+  constructor(runtime: Runtime, lifetime: Lifetime, pageTimers?: Timers) {
     this.#runtime = runtime;
+    this.#lifetime = lifetime;
+    this.#table = pageTimers ? pageTimers.#table : { entries: new Map(), lastId: 0 };
+    this.#timers = this.#table.entries;
+    lifetime.addCleanup(() => {
+      for (const { owner, timeout } of this.#timers.values()) if (owner === this) timeout.close();
+    });
     Reflect.set(this.functions.setTimeout, promisify.custom, this.promises.setTimeout);
     Reflect.set(this.functions.setImmediate, promisify.custom, this.promises.setImmediate);
   }
@@ -109,9 +129,15 @@ export class Timers {
     this.#timers.get(id)?.fire();
   }
 
+  /** Throttles the engine's timers from `micros` on the monotonic clock. */
+  setThrottlingStart(micros: number): void {
+    this.#throttlingStartMicros = micros;
+    this.#fireThrottledTimers();
+  }
+
   /** Starts a timeout of the host, which reports and traces call `name`. */
   startNamedTimer(name: string, callback: () => void, delay: number): Timeout {
-    return this.#scheduleTimer(name, callback, [], clampDelay(delay), false);
+    return this.#scheduleTimer(name, callback, [], clampDelay(delay), "host");
   }
 
   #startTimer(callback: Callback, parameters: unknown[], delay: unknown, repeats: boolean) {
@@ -121,7 +147,13 @@ export class Timers {
     const kind = repeats ? `setInterval(${millis})` : "setTimeout";
     const caller = findCaller();
     const name = caller ? `${kind} at ${caller}` : kind;
-    return this.#scheduleTimer(name, callback, parameters, millis, repeats);
+    return this.#scheduleTimer(
+      name,
+      callback,
+      parameters,
+      millis,
+      repeats ? "interval" : "timeout",
+    );
   }
 
   #scheduleTimer(
@@ -129,13 +161,15 @@ export class Timers {
     callback: Callback,
     parameters: unknown[],
     millis: number,
-    repeats: boolean,
+    kind: "host" | "interval" | "timeout",
   ) {
-    const id = ++this.#lastId;
+    const id = ++this.#table.lastId;
     const runInContext = captureAsyncContext();
     let isPending = false;
     const fire = (): void => {
+      if (kind !== "host" && this.#throttleTimer(timeout)) return;
       isPending = false;
+      this.#lifetime.onActivity?.();
       try {
         runInContext(() => callback.apply(timeout, parameters));
       } finally {
@@ -144,12 +178,14 @@ export class Timers {
     };
     // An interval is scheduled again after its callback, so it follows the timers set in there.
     const finishCallback = (): void => {
-      if (repeats) timeout.refresh();
+      if (kind === "interval") timeout.refresh();
       if (!isPending) this.#timers.delete(id);
     };
     const schedule = (): void => {
+      if (this.#lifetime.hasEnded) return;
+      this.#throttledTimeouts.delete(timeout);
       isPending = true;
-      this.#timers.set(id, { timeout, fire });
+      this.#timers.set(id, { owner: this, timeout, fire });
       this.#runtime.emitEffect({ type: "set_timer", timer: id, name, delay_micros: millis * 1000 });
     };
     const clear = (): void => {
@@ -161,17 +197,44 @@ export class Timers {
     return timeout.refresh();
   }
 
+  /** Returns true if `timeout`, which is due, has to wait for `#fireThrottledTimers`. */
+  #throttleTimer(timeout: Timeout): boolean {
+    const now = this.#runtime.monotonicMicros;
+    if (this.#throttledTimeouts.delete(timeout) || now < this.#throttlingStartMicros) return false;
+    const delayMicros = THROTTLING_PERIOD_MICROS - (now % THROTTLING_PERIOD_MICROS);
+    // A wake-up takes whole milliseconds, so it and an interval of one period are up to 1 ms late.
+    if (delayMicros > THROTTLING_PERIOD_MICROS - 1000) return false;
+    this.#throttledTimeouts.add(timeout);
+    this.#wakeUp ??= this.startNamedTimer(
+      "wake-up of a hidden page",
+      () => this.#fireThrottledTimers(),
+      Math.ceil(delayMicros / 1000),
+    );
+    return true;
+  }
+
+  #fireThrottledTimers(): void {
+    this.#wakeUp?.close();
+    this.#wakeUp = undefined;
+    for (const timeout of this.#throttledTimeouts) {
+      this.#runtime.tasks.queueTask(() => {
+        if (this.#throttledTimeouts.has(timeout)) this.fireTimer(timeout.id);
+        this.#throttledTimeouts.delete(timeout);
+      });
+    }
+  }
+
   #queueImmediate(callback: Callback, parameters: unknown[]): Timeout {
     checkCallback(callback);
-    const id = ++this.#lastId;
+    const id = ++this.#table.lastId;
     const clear = (): void => void this.#timers.delete(id);
     const timeout = new Timeout(id, () => undefined, clear);
     const fire = (): void => {
       clear();
       callback.apply(timeout, parameters);
     };
-    this.#timers.set(id, { timeout, fire });
-    this.#runtime.tasks.queueTask(() => this.fireTimer(id));
+    this.#timers.set(id, { owner: this, timeout, fire });
+    this.#runtime.tasks.queueTask(this.#lifetime.guardCallback(() => this.fireTimer(id)));
     return timeout;
   }
 

@@ -3,9 +3,11 @@
  * All hosts are one site, so `SameSite` has no effect.
  */
 
-import type { Runtime } from "../runtime.js";
-import type { SnapshotStore } from "../snapshot-store.js";
+import type { RealmServices } from "../active-realm.js";
+import { getActiveRuntime } from "../runtime.js";
 import { getWallClockMillis } from "../web/clocks.js";
+import { getTab, type Profile } from "./profile.js";
+import { SnapshotStore } from "./snapshot-store.js";
 
 interface Cookie {
   name: string;
@@ -14,6 +16,7 @@ interface Cookie {
   isHostOnly: boolean;
   path: string;
   isSecure: boolean;
+  isHttpOnly?: boolean;
   /** On the wall clock. */
   expiryMillis?: number;
 }
@@ -54,36 +57,48 @@ function parseCookie(header: string, url: URL, nowMillis: number): Cookie {
     isHostOnly: !domain,
     path: path.startsWith("/") ? path : url.pathname.replace(/\/[^/]*$/, "") || "/",
     isSecure: attributes.has("secure"),
+    isHttpOnly: attributes.has("httponly"),
     expiryMillis: expiryTimes.find((time) => !Number.isNaN(time)),
   };
 }
 
 export class CookieJar {
-  readonly #runtime: Runtime;
-  readonly #snapshots: SnapshotStore;
-  #cookies: Cookie[];
-  #savedText: string;
+  readonly #snapshots = new SnapshotStore("cookies", () => this.#savedText);
+  #cookies: Cookie[] = [];
+  #savedText = "[]";
+  #isLoaded = false;
 
-  constructor(runtime: Runtime, snapshots: SnapshotStore) {
-    this.#runtime = runtime;
-    this.#snapshots = snapshots;
-    this.#savedText = snapshots.load() ?? "[]";
-    this.#cookies = JSON.parse(this.#savedText) as Cookie[];
+  constructor(profile: Profile) {
+    profile.events.on("evicted", () => {
+      this.#cookies = [];
+      this.#savedText = "[]";
+    });
+  }
+
+  open(realm: RealmServices): this {
+    if (!this.#isLoaded) {
+      this.#savedText = this.#snapshots.loadText(realm) ?? "[]";
+      this.#cookies = JSON.parse(this.#savedText) as Cookie[];
+      this.#isLoaded = true;
+    }
+    this.#snapshots.scheduleCommit(realm, () => 0);
+    return this;
   }
 
   /** Returns the `Cookie` header of a request to `url`, which may be empty. */
-  formatHeader(url: URL): string {
+  formatHeader(url: URL, isForScript = false): string {
     return this.#cookies
       .filter((cookie) => this.#isCurrent(cookie) && matchesUrl(url, cookie))
+      .filter((cookie) => !(isForScript && cookie.isHttpOnly))
       .sort((left, right) => right.path.length - left.path.length)
       .map(({ name, value }) => `${name}=${value}`)
       .join("; ");
   }
 
-  storeCookies(url: URL, headers: string[]): void {
+  storeCookies(realm: RealmServices, url: URL, headers: string[]): void {
     if (headers.length === 0) return;
     for (const header of headers) {
-      const cookie = parseCookie(header, url, getWallClockMillis(this.#runtime));
+      const cookie = parseCookie(header, url, getWallClockMillis(getActiveRuntime()));
       if (!matchesDomain(url.hostname, cookie)) continue;
       const isReplaced = ({ name, domain, path }: Cookie): boolean =>
         name === cookie.name && domain === cookie.domain && path === cookie.path;
@@ -91,11 +106,19 @@ export class CookieJar {
     }
     this.#cookies = this.#cookies.filter((cookie) => this.#isCurrent(cookie));
     const text = JSON.stringify(this.#cookies.filter((cookie) => cookie.expiryMillis));
-    if (text !== this.#savedText) this.#snapshots.save(text);
+    if (text !== this.#savedText) this.#snapshots.recordChange();
     this.#savedText = text;
+    this.#snapshots.scheduleCommit(realm, () => 0);
   }
 
   #isCurrent({ expiryMillis = Infinity }: Cookie): boolean {
-    return expiryMillis > getWallClockMillis(this.#runtime);
+    return expiryMillis > getWallClockMillis(getActiveRuntime());
   }
+}
+
+const createCookieJar = (profile: Profile) => new CookieJar(profile);
+
+/** All tabs and workers of a device have one jar. */
+export function openCookieJar(realm: RealmServices): CookieJar {
+  return getTab(realm).profile.getShared(createCookieJar).open(realm);
 }

@@ -1,51 +1,88 @@
-/** The globals that a browser has and Node lacks. A module for each API adds its own. */
+/** The globals that a browser has and Node lacks. */
 
 import type { RealmServices } from "../active-realm.js";
-import { loadEventSource, loadIndexedDb, loadXmlHttpRequest } from "../lazy-modules.js";
+import * as modules from "../lazy-modules.js";
 import { ProgressEvent } from "../network/events.js";
 import { defineLazily } from "../web/shared.js";
-import { createLocalStorage } from "./local-storage.js";
+import { installEventTarget } from "./global-events.js";
+import { addRecentBuiltins } from "./recent-builtins.js";
 
-const INDEXED_DB_GLOBALS = [
+/** Each value is created when the engine first reads it, so that a node's start does not pay for it. */
+type LazyMembers = Record<string, (realm: RealmServices) => unknown>;
+
+function listMembers(names: string[], getValues: (realm: RealmServices) => object): LazyMembers {
+  return Object.fromEntries(
+    names.map((name) => [name, (realm) => Reflect.get(getValues(realm), name) as unknown]),
+  );
+}
+
+const INDEXED_DB_NAMES = [
   ...["indexedDB", "IDBCursor", "IDBCursorWithValue", "IDBDatabase", "IDBFactory", "IDBIndex"],
   ...["IDBKeyRange", "IDBObjectStore", "IDBOpenDBRequest", "IDBRecord", "IDBRequest"],
   ...["IDBTransaction", "IDBVersionChangeEvent"],
 ];
+const FILE_SYSTEM_NAMES = ["FileSystemHandle", "FileSystemDirectoryHandle", "FileSystemFileHandle"];
 
-/** Each value is created when the engine first reads it, so that a node's start does not pay for it. */
-const LAZY_GLOBALS: Record<string, (realm: RealmServices) => unknown> = {
-  EventSource: (realm) => loadEventSource().createEventSourceClass(realm),
-  XMLHttpRequest: (realm) => loadXmlHttpRequest().createXmlHttpRequestClass(realm),
-  localStorage: createLocalStorage,
+const PAGE_AND_WORKER_GLOBALS: LazyMembers = {
+  BroadcastChannel: (realm) => modules.loadBroadcastChannel().createBroadcastChannelClass(realm),
+  EventSource: (realm) => modules.loadEventSource().createEventSourceClass(realm),
+  MessageChannel: (realm) => modules.loadMessagePort().createMessageChannelClass(realm),
+  MessagePort: () => modules.loadMessagePort().MessagePort,
+  Worker: (realm) => modules.loadWorkers().createWorkerClass(realm),
+  XMLHttpRequest: (realm) => modules.loadXmlHttpRequest().createXmlHttpRequestClass(realm),
+  ...listMembers(INDEXED_DB_NAMES, (realm) => modules.loadIndexedDb().getIndexedDbGlobals(realm)),
+  ...listMembers(FILE_SYSTEM_NAMES, (realm) => modules.loadOpfs().getHandleClasses(realm)),
+};
+const PAGE_GLOBALS: LazyMembers = {
+  SharedWorker: (realm) => modules.loadWorkers().createSharedWorkerClass(realm),
+  StorageEvent: () => modules.loadWebStorage().StorageEvent,
+  localStorage: (realm) => modules.loadWebStorage().createLocalStorage(realm),
+  sessionStorage: (realm) => modules.loadWebStorage().createSessionStorage(realm),
+};
+/** Libraries detect a browser by these, so an engine for Node does not get them. */
+const DOCUMENT_GLOBALS: LazyMembers = {
+  document: (realm) => modules.loadPage().createDocument(realm),
+  location: (realm) => modules.loadPage().createLocation(realm),
+};
+const NAVIGATOR_MEMBERS: LazyMembers = {
+  locks: (realm) => modules.loadWebLocks().createLockManager(realm),
+  storage: (realm) => modules.loadOpfs().createStorageManager(realm),
 };
 
-function createNavigator({ runtime }: RealmServices): object {
-  return {
+function defineMembers(realm: RealmServices, target: object, members: LazyMembers): void {
+  for (const [name, createValue] of Object.entries(members)) {
+    defineLazily(target, name, () => createValue(realm));
+  }
+}
+
+function createNavigator(realm: RealmServices): object {
+  const navigator = {
     userAgent: "syncsim",
     language: "en-US",
     hardwareConcurrency: 1,
     get onLine(): boolean {
-      return runtime.isOnline;
+      return realm.runtime.isOnline;
     },
   };
+  defineMembers(realm, navigator, NAVIGATOR_MEMBERS);
+  return navigator;
 }
 
-export function installBrowserGlobals(realm: RealmServices): void {
+/** A worker adds its event target itself. */
+export function installBrowserGlobals(realm: RealmServices, isBrowserBundle: boolean): void {
   const { global } = realm;
-  const events = realm.runtime.globalEvents;
   Object.assign(global, {
     self: global,
-    window: global,
     navigator: createNavigator(realm),
     ProgressEvent,
-    addEventListener: events.addEventListener.bind(events),
-    removeEventListener: events.removeEventListener.bind(events),
-    dispatchEvent: events.dispatchEvent.bind(events),
+    crossOriginIsolated: false,
+    isSecureContext: true,
   });
-  for (const [name, createValue] of Object.entries(LAZY_GLOBALS)) {
-    defineLazily(global, name, () => createValue(realm));
-  }
-  for (const name of INDEXED_DB_GLOBALS) {
-    defineLazily(global, name, () => loadIndexedDb().getIndexedDbGlobals(realm)[name]);
-  }
+  defineMembers(realm, global, PAGE_AND_WORKER_GLOBALS);
+  if (isBrowserBundle) addRecentBuiltins(global);
+  if (realm.page !== realm) return;
+  Reflect.set(global, "window", global);
+  installEventTarget(global, realm.runtime.globalEvents, ["storage", "focus", "blur"]);
+  defineMembers(realm, global, PAGE_GLOBALS);
+  if (isBrowserBundle) defineMembers(realm, global, DOCUMENT_GLOBALS);
 }

@@ -2,6 +2,8 @@
 
 export class Lifetime {
   hasEnded = false;
+  /** Runs before each guarded callback. */
+  onActivity: (() => void) | undefined;
   readonly #cleanups = new Set<() => void>();
 
   /** Returns a function that cancels the call of `cleanUp`. */
@@ -13,7 +15,9 @@ export class Lifetime {
   /** Returns a function that calls `callback` unless the realm has ended. */
   guardCallback<Values extends unknown[]>(callback: (...values: Values) => void) {
     return (...values: Values): void => {
-      if (!this.hasEnded) callback(...values);
+      if (this.hasEnded) return;
+      this.onActivity?.();
+      callback(...values);
     };
   }
 

@@ -42,7 +42,7 @@ function createQueues(profile: Profile): Queues {
 }
 
 /** The access of one realm to the locks of its device. */
-export class LockClient {
+class LockClient {
   readonly tab: Tab;
   readonly id: number;
   readonly #queues: Queues;
@@ -95,7 +95,11 @@ export class LockClient {
       this.#postTask(holder.owner, `stolen lock ${name}`, () => holder.onSteal?.());
     }
     const request = this.requestLock([name], "exclusive", onGrant, onSteal);
-    for (const other of requests) if (!holders.includes(other)) this.#queues.get(name)?.add(other);
+    for (const other of requests.filter((entry) => !holders.includes(entry))) {
+      this.#queues.get(name)?.add(other);
+      // Its tab may now have to watch this one.
+      this.#postTask(other.owner, `stolen lock ${name}`, () => other.owner.#grantRequests());
+    }
     return request;
   }
 
@@ -157,4 +161,14 @@ export class LockClient {
       this.tab.queueTask(this.realm.lifetime.guardCallback(() => request.onGrant?.()));
     }
   }
+}
+
+export type { LockClient };
+
+const clients = new WeakMap<RealmServices, LockClient>();
+
+export function getLockClient(realm: RealmServices): LockClient {
+  const client = clients.get(realm) ?? new LockClient(realm);
+  clients.set(realm, client);
+  return client;
 }

@@ -60,18 +60,16 @@ function readSession(runtime: Runtime): DeviceSession {
 
 export class Tab {
   readonly runtime: Runtime;
-  readonly #realm: RealmServices;
   /** The tasks from other tabs, by the ID in the notification that delivers each. */
   readonly #inbox = new Map<number, () => void>();
   #isWatching = false;
 
   constructor(
-    realm: RealmServices,
+    readonly page: RealmServices,
     readonly profile: Profile,
     readonly startNumber: number,
   ) {
-    this.#realm = realm;
-    this.runtime = realm.runtime;
+    this.runtime = page.runtime;
     profile.tabs.add(this);
     const events = this.runtime.deviceEvents.setMaxListeners(0);
     events.prependListener("storage_evicted", () => this.refreshSession());
@@ -102,7 +100,7 @@ export class Tab {
 
   queueTask(task: () => void): void {
     if (this.runtime.handlerTaskCount < MAX_TASK_COUNT) this.runtime.tasks.queueTask(task);
-    else this.#realm.timers.startNamedTimer("task of a polling loop", task, 1);
+    else this.page.timers.startNamedTimer("task of a polling loop", task, 1);
   }
 
   /** Runs `task` in `receiver`, after the earlier tasks from this tab. `subject` is for the trace. */
@@ -134,7 +132,7 @@ export function getTab(realm: RealmServices): Tab {
   if (profile?.sessionNumber !== session.number) profile = new Profile(session);
   profiles.set(device, profile);
   profile.updateSession(session);
-  tab = new Tab(realm, profile, session.own_start);
+  tab = new Tab(realm.page, profile, session.own_start);
   tabs.set(runtime, tab);
   return tab;
 }

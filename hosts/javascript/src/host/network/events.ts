@@ -4,10 +4,14 @@ export class MessageEvent extends Event {
   readonly data: unknown;
   readonly origin: string;
   readonly lastEventId: string;
+  readonly ports: readonly object[];
+  readonly source: object | null;
 
-  constructor(type: string, init: { data?: unknown; origin?: string; lastEventId?: string } = {}) {
+  constructor(type: string, init: Partial<Omit<MessageEvent, keyof Event>> = {}) {
     super(type);
-    this.data = init.data ?? null;
+    this.data = "data" in init ? init.data : null;
+    this.ports = init.ports ?? [];
+    this.source = init.source ?? null;
     this.origin = init.origin ?? "";
     this.lastEventId = init.lastEventId ?? "";
   }

@@ -45,7 +45,7 @@ export function startRequest(
     createConnection: () => new Socket().connect(port, url.hostname),
   });
   const storeCookies = (response: IncomingMessage): void =>
-    jar?.storeCookies(url, response.headers["set-cookie"] ?? []);
+    jar?.storeCookies(realm, url, response.headers["set-cookie"] ?? []);
   request.on("response", storeCookies);
   // A listener of `upgrade` makes Node hand over the socket.
   return headers.upgrade ? request.on("upgrade", storeCookies) : request;

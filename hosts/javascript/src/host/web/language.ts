@@ -58,18 +58,19 @@ function acceptHostInstances(global: Global): void {
 }
 
 /** Gives the host's objects in `value` the prototypes of `global`. */
-function adoptClone(global: Global, value: unknown): void {
-  if (typeof value !== "object" || value === null) return;
+export function adoptClone<Value>(global: Global, value: Value): Value {
+  if (typeof value !== "object" || value === null) return value;
   const name = CLONED_CLASSES.find(
     (name) => Object.getPrototypeOf(value) === globalThis[name].prototype,
   );
-  if (!name) return;
+  if (!name) return value;
   const children: unknown[] =
     value instanceof Map || value instanceof Set
       ? [...value.entries()].flat()
       : Object.values(value);
   Object.setPrototypeOf(value, global[name].prototype as object);
   for (const child of children) adoptClone(global, child);
+  return value;
 }
 
 /** Makes `owner[method]`, which returns new plain data, return objects of the calling node's realm. */
@@ -130,9 +131,7 @@ export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void 
     FinalizationRegistry: InertFinalizationRegistry,
     WebAssembly: createWebAssembly(),
     structuredClone(...parameters: Parameters<typeof structuredClone>): unknown {
-      const clone = structuredClone(...parameters);
-      adoptClone(global, clone);
-      return clone;
+      return adoptClone(global, structuredClone(...parameters));
     },
   });
 }

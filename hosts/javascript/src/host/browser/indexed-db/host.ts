@@ -11,7 +11,7 @@ import type { RealmServices } from "../../active-realm.js";
 import { encodeBase64 } from "../../bytes.js";
 import type { Call } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
-import { LockClient } from "../lock-table.js";
+import { getLockClient, type LockClient } from "../lock-table.js";
 
 const BUNDLE = "indexed-db.js";
 const KEY_PREFIX = `${RESERVED_PREFIX}idb/`;
@@ -47,7 +47,7 @@ export class IndexedDbHost {
   #isWritebackScheduled = false;
 
   constructor(readonly realm: RealmServices) {
-    this.locks = new LockClient(realm);
+    this.locks = getLockClient(realm);
     this.#peers = this.locks.tab.profile.getShared(createPeers);
   }
 
@@ -121,7 +121,11 @@ export class IndexedDbHost {
       this.#isWritebackScheduled = false;
       this.syncWrites();
     };
-    this.realm.timers.startNamedTimer("IndexedDB writeback", writeBack, WRITEBACK_DELAY_MILLIS);
+    this.realm.page.timers.startNamedTimer(
+      "IndexedDB writeback",
+      writeBack,
+      WRITEBACK_DELAY_MILLIS,
+    );
   }
 
   #makeCall(call: Call): unknown {

@@ -1,0 +1,72 @@
+/** The origin private file system. */
+
+import { captureOutcome, type Probes } from "./probe.js";
+import { callWorker, startWorker } from "./worker-client.js";
+
+const CREATE = { create: true };
+
+async function listEntries(directory: FileSystemDirectoryHandle): Promise<string[]> {
+  const entries: string[] = [];
+  for await (const [name, handle] of directory) entries.push(`${handle.kind} ${name}`);
+  return entries.sort();
+}
+
+export const OPFS_PROBES: Probes = {
+  async opfs_directories_report_errors_by_name() {
+    const root = await navigator.storage.getDirectory();
+    const directory = await root.getDirectoryHandle("directory", CREATE);
+    const file = await directory.getFileHandle("file", CREATE);
+    await directory.getDirectoryHandle("child", CREATE);
+    return [
+      [
+        root.name,
+        await listEntries(directory),
+        await root.resolve(file),
+        await directory.resolve(root),
+      ],
+      await file.isSameEntry(await directory.getFileHandle("file", CREATE)),
+      await captureOutcome(() => directory.getFileHandle("absent")),
+      await captureOutcome(() => directory.getFileHandle("child", CREATE)),
+      await captureOutcome(() => directory.getDirectoryHandle("file", CREATE)),
+      await captureOutcome(() => directory.getFileHandle("a/b", CREATE)),
+      await captureOutcome(() => root.removeEntry("directory")),
+      await captureOutcome(() => root.removeEntry("directory", { recursive: true })),
+      await captureOutcome(() => file.getFile()),
+      ["createSyncAccessHandle" in file, await navigator.storage.persisted()],
+    ];
+  },
+  async opfs_writable_stream_replaces_the_file_when_it_closes() {
+    const file = await (await navigator.storage.getDirectory()).getFileHandle("stream", CREATE);
+    const readText = async () => (await file.getFile()).text();
+    const first = await file.createWritable();
+    await first.write("first");
+    await first.write(new Blob([" text"]));
+    const texts = [await readText()];
+    await first.close();
+    const second = await file.createWritable({ keepExistingData: true });
+    await second.write({ type: "write", position: 1, data: "O" });
+    await second.truncate(7);
+    await second.seek(8);
+    await second.write(new Uint8Array([33]));
+    texts.push(await readText());
+    await second.close();
+    const aborted = await file.createWritable();
+    await aborted.write("discarded");
+    await aborted.abort();
+    return [texts, await readText()];
+  },
+  async opfs_access_handle_reads_and_writes_in_place() {
+    const results = await callWorker(startWorker(), "useAccessHandle", "in place");
+    const file = await (await navigator.storage.getDirectory()).getFileHandle("in place");
+    return [results, [...new Uint8Array(await (await file.getFile()).arrayBuffer())]];
+  },
+  async opfs_access_handle_is_exclusive() {
+    const root = await navigator.storage.getDirectory();
+    await callWorker(startWorker(), "holdAccessHandle", "held");
+    return [
+      await callWorker(startWorker(), "holdAccessHandle", "held"),
+      await captureOutcome(async () => (await root.getFileHandle("held")).createWritable()),
+      await captureOutcome(() => root.removeEntry("held")),
+    ];
+  },
+};

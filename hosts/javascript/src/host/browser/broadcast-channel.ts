@@ -1,0 +1,56 @@
+/** `BroadcastChannel` between the tabs and workers of one device. */
+
+import type { RealmServices } from "../active-realm.js";
+import { defineEventHandlers, MessageEvent } from "../network/events.js";
+import { BACKEND_ORIGIN } from "../network/network.js";
+import { adoptClone } from "../web/language.js";
+import { getTab, type Profile } from "./profile.js";
+
+/** Returns the open channels of a device with their realms, in the order of their creation. */
+function createChannelMap(profile: Profile) {
+  const channels = new Map<EventTarget & { name: string }, RealmServices>();
+  profile.events.on("tab_stopped", (tab) => {
+    for (const [channel, realm] of channels) if (realm.page === tab.page) channels.delete(channel);
+  });
+  return channels;
+}
+
+export function createBroadcastChannelClass(realm: RealmServices): object {
+  const tab = getTab(realm);
+  const channels = tab.profile.getShared(createChannelMap);
+
+  class BroadcastChannel extends EventTarget {
+    readonly name: string;
+    readonly #removeCleanup = realm.lifetime.addCleanup(() => channels.delete(this));
+
+    constructor(name: unknown) {
+      super();
+      this.name = String(name);
+      channels.set(this, realm);
+    }
+
+    postMessage(data: unknown): void {
+      if (realm.lifetime.hasEnded) return;
+      if (!channels.has(this)) throw new DOMException("the channel is closed", "InvalidStateError");
+      const message: unknown = structuredClone(data);
+      for (const [channel, receiver] of channels) {
+        if (channel === this || channel.name !== this.name) continue;
+        tab.postTask(getTab(receiver), `broadcast on ${this.name}`, () => {
+          if (!channels.has(channel)) return;
+          const copy = adoptClone(receiver.global, structuredClone(message));
+          channel.dispatchEvent(
+            new MessageEvent("message", { data: copy, origin: BACKEND_ORIGIN }),
+          );
+        });
+      }
+    }
+
+    close(): void {
+      channels.delete(this);
+      this.#removeCleanup();
+    }
+  }
+
+  defineEventHandlers(BroadcastChannel.prototype, ["message", "messageerror"]);
+  return BroadcastChannel;
+}

@@ -1,0 +1,21 @@
+/** The global object of a page or a worker as an event target. */
+
+import { defineEventHandlers } from "../network/events.js";
+
+/** Makes `global` stand for `events`. It gets `ononline` and the like, also for each of `types`. */
+export function installEventTarget(global: object, events: EventTarget, types: string[]): void {
+  Object.assign(global, {
+    addEventListener: events.addEventListener.bind(events),
+    removeEventListener: events.removeEventListener.bind(events),
+    dispatchEvent: events.dispatchEvent.bind(events),
+  });
+  const allTypes = ["online", "offline", "unhandledrejection", ...types];
+  defineEventHandlers(events, allTypes);
+  for (const name of allTypes.map((type) => `on${type}`)) {
+    Object.defineProperty(global, name, {
+      configurable: true,
+      get: (): unknown => Reflect.get(events, name),
+      set: (handler) => Reflect.set(events, name, handler),
+    });
+  }
+}

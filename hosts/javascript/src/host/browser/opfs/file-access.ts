@@ -1,0 +1,130 @@
+/** The two ways to write a file of the origin private file system. */
+
+import { toBuffer } from "../../bytes.js";
+import type { Metadata } from "../../protocol.js";
+import type { PrivateDisk } from "./disk.js";
+
+function checkOffset(name: string, value: unknown): number {
+  const offset = Math.trunc(Number(value));
+  if (offset >= 0 && Number.isSafeInteger(offset)) return offset;
+  throw new TypeError(`${name} must be a non-negative integer, but it is ${String(value)}`);
+}
+
+/** Its writes are unsynced until `flush`. */
+export class FileSystemSyncAccessHandle {
+  readonly mode = "readwrite";
+  readonly #disk: PrivateDisk;
+  readonly #handle: number;
+  readonly #releaseResources: () => void;
+  #isClosed = false;
+  #position = 0;
+
+  constructor(disk: PrivateDisk, path: string) {
+    this.#disk = disk;
+    disk.checkUnlocked(path);
+    this.#handle = disk.openFile(path, "existing");
+    const unlockFile = disk.lockFile(path, "exclusive");
+    const removeCleanup = disk.realm.lifetime.addCleanup(() => this.close());
+    this.#releaseResources = () => {
+      disk.closeFile(this.#handle);
+      unlockFile();
+      removeCleanup();
+    };
+  }
+
+  read(buffer: unknown, { at = this.#position } = {}): number {
+    const target = toBuffer(buffer);
+    const offset = checkOffset("at", at);
+    const length = this.#disk.readRange(this.#getHandle(), offset, target.length).copy(target);
+    this.#position = length > 0 ? offset + length : Math.min(offset, this.getSize());
+    return length;
+  }
+
+  write(buffer: unknown, { at = this.#position } = {}): number {
+    const source = toBuffer(buffer);
+    const offset = checkOffset("at", at);
+    const data = source.toString("base64");
+    this.#disk.makeCall({ type: "write_handle", handle: this.#getHandle(), offset, data });
+    this.#position = offset + source.length;
+    return source.length;
+  }
+
+  truncate(size: unknown): void {
+    const length = checkOffset("size", size);
+    this.#disk.makeCall({ type: "set_handle_length", handle: this.#getHandle(), length });
+    this.#position = Math.min(this.#position, length);
+  }
+
+  getSize(): number {
+    const handle = this.#getHandle();
+    return (this.#disk.makeCall({ type: "get_handle_metadata", handle }) as Metadata).length;
+  }
+
+  flush(): void {
+    this.#disk.makeCall({ type: "sync_handle_blocking", handle: this.#getHandle() });
+  }
+
+  close(): void {
+    if (!this.#isClosed) this.#releaseResources();
+    this.#isClosed = true;
+  }
+
+  #getHandle(): number {
+    if (this.#isClosed) throw new DOMException("the access handle is closed", "InvalidStateError");
+    return this.#handle;
+  }
+}
+
+interface WriteCommand {
+  type?: string;
+  data?: unknown;
+  position?: number | null;
+  size?: number;
+}
+
+/** Returns a `FileSystemWritableFileStream`. The file keeps its old content until the stream closes. */
+export function createWritableStream(disk: PrivateDisk, path: string, keepsData: boolean): object {
+  disk.checkUnlocked(path, "shared");
+  disk.getMetadata(path);
+  let content = keepsData ? disk.readFile(path) : Buffer.alloc(0);
+  let position = 0;
+  const unlockFile = disk.lockFile(path, "shared");
+  const resize = (length: number) => (content = Buffer.concat([content], length));
+
+  async function applyChunk(chunk: unknown): Promise<void> {
+    const isCommand =
+      !(chunk instanceof Blob) && (Object(chunk) as WriteCommand).type !== undefined;
+    const command = isCommand ? (chunk as WriteCommand) : { type: "write", data: chunk };
+    if (command.type === "truncate") {
+      position = Math.min(position, resize(checkOffset("size", command.size)).length);
+      return;
+    }
+    position = checkOffset("position", command.position ?? position);
+    if (command.type === "seek") return;
+    const { data } = command;
+    const bytes = toBuffer(data instanceof Blob ? await data.arrayBuffer() : data);
+    if (position + bytes.length > content.length) resize(position + bytes.length);
+    position += bytes.copy(content, position);
+  }
+
+  const stream = new WritableStream({
+    write: (chunk) =>
+      applyChunk(chunk).catch((error: unknown) => {
+        unlockFile();
+        throw error;
+      }),
+    close: () => disk.replaceFile(path, content).finally(unlockFile),
+    abort: unlockFile,
+  });
+  const write = (chunk: unknown): Promise<void> => {
+    const writer = stream.getWriter();
+    const completion = writer.write(chunk);
+    writer.releaseLock();
+    return completion;
+  };
+  return Object.assign(stream, {
+    write,
+    seek: (offset: number) => write({ type: "seek", position: offset }),
+    truncate: (size: number) => write({ type: "truncate", size }),
+  });
+}

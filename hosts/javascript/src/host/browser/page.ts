@@ -1,0 +1,133 @@
+/**
+ * `document`, `location` and the visibility of a tab. An edit shows its tab and hides the others of
+ * the device. Each is shown again a minute later, so an engine may sync only while it is visible.
+ */
+
+import type { RealmServices } from "../active-realm.js";
+import { watchMembers } from "../caught-missing-api.js";
+import { defineEventHandlers } from "../network/events.js";
+import { BACKEND_ORIGIN } from "../network/network.js";
+import type { Timeout } from "../timers.js";
+import { getTab } from "./profile.js";
+
+const HIDDEN_MILLIS = 60_000;
+/** Chromium throttles the timers of a hidden page after this time. */
+const THROTTLING_DELAY_MICROS = 10_000_000;
+
+class Visibility {
+  readonly documentEvents = new EventTarget();
+  /** It is pending while the page is hidden. */
+  #showTimer: Timeout | undefined;
+
+  constructor(readonly page: RealmServices) {}
+
+  get isHidden(): boolean {
+    return this.#showTimer !== undefined;
+  }
+
+  setHidden(isHidden: boolean): void {
+    if (isHidden === this.isHidden) return;
+    const { runtime, timers } = this.page;
+    this.#showTimer?.close();
+    this.#showTimer = isHidden
+      ? timers.startNamedTimer("return to a hidden tab", () => this.setHidden(false), HIDDEN_MILLIS)
+      : undefined;
+    timers.setThrottlingStart(
+      isHidden ? runtime.monotonicMicros + THROTTLING_DELAY_MICROS : Infinity,
+    );
+    if (isHidden) runtime.globalEvents.dispatchEvent(new Event("blur"));
+    for (const target of [this.documentEvents, runtime.globalEvents]) {
+      target.dispatchEvent(new Event("visibilitychange", { bubbles: true }));
+    }
+    if (!isHidden) runtime.globalEvents.dispatchEvent(new Event("focus"));
+  }
+}
+
+const visibilities = new WeakMap<RealmServices, Visibility>();
+
+function getVisibility(page: RealmServices): Visibility {
+  const visibility = visibilities.get(page) ?? new Visibility(page);
+  visibilities.set(page, visibility);
+  return visibility;
+}
+
+/** Call it before the user makes an edit in `page`. */
+export function focusTab(page: RealmServices): void {
+  const tab = getTab(page);
+  getVisibility(page).setHidden(false);
+  for (const other of tab.profile.tabs) {
+    const visibility = getVisibility(other.page);
+    if (other === tab || visibility.isHidden) continue;
+    tab.postTask(other, "loss of focus", () => visibility.setHidden(true));
+  }
+}
+
+export function createDocument(page: RealmServices): object {
+  const visibility = getVisibility(page);
+  const url = new URL(BACKEND_ORIGIN);
+  const properties = {
+    readyState: "complete",
+    baseURI: url.href,
+    currentScript: null,
+    wasDiscarded: false,
+    get location(): unknown {
+      return Reflect.get(page.global, "location") as unknown;
+    },
+    get hidden(): boolean {
+      return visibility.isHidden;
+    },
+    get visibilityState(): string {
+      return visibility.isHidden ? "hidden" : "visible";
+    },
+    hasFocus: (): boolean => !visibility.isHidden,
+    get cookie(): string {
+      return page.getCookieJar()?.formatHeader(url, true) ?? "";
+    },
+    set cookie(text: string) {
+      page.getCookieJar()?.storeCookies(page, url, [text]);
+    },
+  };
+  const document = visibility.documentEvents;
+  Object.defineProperties(document, Object.getOwnPropertyDescriptors(properties));
+  defineEventHandlers(document, ["visibilitychange"]);
+  watchMembers(page, document, "document");
+  return document;
+}
+
+export function createLocation({ runtime }: RealmServices): object {
+  const navigate = (): void => {
+    if (!runtime.contract.exitsOnStorageError || !runtime.hasMetStorageFault) {
+      runtime.rejectUnsupported(
+        "a navigation by the engine",
+        "reload only after a storage fault, with the contract's `exitsOnStorageError`",
+      );
+    }
+    runtime.fail(new Error("the page reloads"));
+  };
+  const url = new URL(BACKEND_ORIGIN);
+  const location = {
+    reload: navigate,
+    replace: navigate,
+    assign: navigate,
+    toString: () => url.href,
+  };
+  const parts = [
+    "href",
+    "origin",
+    "protocol",
+    "host",
+    "hostname",
+    "port",
+    "pathname",
+    "search",
+    "hash",
+  ] as const;
+  for (const part of parts) {
+    Object.defineProperty(location, part, {
+      enumerable: true,
+      get: () => url[part],
+      set: navigate,
+    });
+  }
+  return location;
+}
