@@ -54,6 +54,8 @@ function createLineTable(code, payload) {
 async function writeBundle(project, fileName, entry, platform, logLevel = "error") {
   // Node runs a CommonJS module in sloppy mode, which a function in strict code cannot be in.
   const directive = fileName === BACKEND_BUNDLE ? "" : '"use strict";';
+  const mayRunOnNode =
+    platform === "node" || (fileName === "engine.js" && !project.settings.backend);
   // Source map paths are relative to `outfile`, so it is in the project and is never written.
   const { outputFiles, metafile } = await esbuild.build({
     absWorkingDir: project.directory,
@@ -75,7 +77,7 @@ async function writeBundle(project, fileName, entry, platform, logLevel = "error
     sourcemap: "external",
     sourcesContent: false,
     logLevel,
-    plugins: [createPlugin(entry, project.outputDirectory)],
+    plugins: [createPlugin(entry, project.outputDirectory, mayRunOnNode)],
   });
   const findOutput = (/** @type {string} */ extension) =>
     outputFiles.find((file) => file.path.endsWith(extension))?.text ?? "";

@@ -20,7 +20,7 @@ export function writeContent(bytes, extension, outputDirectory) {
 
 /**
  * Returns the directory of the `ws` package that a module in `directory` would import, or that of the
- * SDK's own. Its variant for browsers only throws, so every bundle gets the one for Node.
+ * SDK's own. Its variant for browsers only throws, so a bundle with a server gets the one for Node.
  * @param {string} directory
  */
 function findWsDirectory(directory) {
@@ -73,8 +73,12 @@ function generateViteModule(file, suffix) {
   );
 }
 
-/** @param {string} entry @param {string} outputDirectory @returns {import("esbuild").Plugin} */
-export function createPlugin(entry, outputDirectory) {
+/**
+ * `mayRunOnNode` is false for a bundle that only a browser evaluates.
+ * @param {string} entry @param {string} outputDirectory @param {boolean} mayRunOnNode
+ * @returns {import("esbuild").Plugin}
+ */
+export function createPlugin(entry, outputDirectory, mayRunOnNode) {
   return {
     name: "syncsim",
     setup(build) {
@@ -82,7 +86,7 @@ export function createPlugin(entry, outputDirectory) {
       build.onResolve({ filter: /^[^./]/ }, ({ path: name, resolveDir: directory }) => {
         if (name === "syncsim") return { path: path.join(SDK_DIRECTORY, "src/index.ts") };
         if (name in (build.initialOptions.alias ?? {})) return undefined;
-        if (name === "ws") {
+        if (name === "ws" && mayRunOnNode) {
           const wsPath = path.relative(resolveDir, findWsDirectory(directory));
           return { path: `ws in ${wsPath}`, namespace: NAMESPACE };
         }

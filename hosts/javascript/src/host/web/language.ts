@@ -14,6 +14,7 @@ const CROSS_REALM_CLASSES = [
   "Promise",
   "Object",
   "Array",
+  "Function",
 ] as const;
 const CLONED_CLASSES = ["Object", "Array", "Map", "Set", "Date", "RegExp", "Error"] as const;
 
