@@ -20,3 +20,4 @@ run_mypy tests/conformance/storage-faults
 run_mypy examples/schema/python
 run_mypy tests/conformance/process/python
 run_mypy tests/conformance/process/differential
+run_mypy scripts/benchmark-problems

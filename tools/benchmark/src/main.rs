@@ -2,7 +2,6 @@
 
 mod detection;
 mod generation;
-mod grouping;
 mod runner;
 mod shrinking;
 mod statistics;
@@ -34,7 +33,7 @@ struct Arguments {
     failure_count: usize,
     #[arg(long, default_value_t = 8)]
     jobs: usize,
-    /// Also prints every shrunk plan, every group, or the totals of each cell of a detection table.
+    /// Also prints every shrunk plan, or the totals of each cell of a detection table.
     #[arg(long)]
     verbose: bool,
 }
@@ -47,8 +46,6 @@ enum Benchmark {
     Ablation,
     /// Size, cost and repeatability of shrunk plans.
     Shrinking,
-    /// One campaign with all of `--bugs`: the rank of each bug's first failure group.
-    Grouping,
     /// The time that generating one plan takes.
     Generation,
     /// The correct engine, which must pass every seed.
@@ -57,9 +54,6 @@ enum Benchmark {
 
 fn main() -> Result<ExitCode, Box<dyn Error>> {
     let mut arguments = Arguments::parse();
-    if matches!(arguments.benchmark, Benchmark::Grouping) {
-        arguments.failure_count = usize::MAX;
-    }
     if arguments.bugs.is_empty() {
         arguments.bugs = Bug::ALL.to_vec();
     }
@@ -74,7 +68,6 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         Benchmark::Detection => detection::print_detection_table(&arguments, &scenario, false),
         Benchmark::Ablation => detection::print_detection_table(&arguments, &scenario, true),
         Benchmark::Shrinking => shrinking::print_shrinking_table(&arguments, &scenario),
-        Benchmark::Grouping => grouping::print_groups(&arguments, &scenario),
         Benchmark::Generation => generation::print_generation_time(&arguments, &scenario),
         Benchmark::FalseAlarms => detection::print_false_alarms(&arguments, &scenario),
     };
