@@ -3,19 +3,13 @@
 # unless SYNCSIM_RELEASED_PROGRAM is the path of its `syncsim`.
 set -euo pipefail
 
-readonly released_commit=1b8e4d65b73d2d76f516d59e7b911511ab0a2c20
 readonly program_directory="$PWD/target/release-0.1.0"
 
 build_released_programs() {
-    if ! git cat-file -e "$released_commit^{commit}" 2>/dev/null; then
-        echo "The upgrade test needs commit $released_commit (release 0.1.0) in the git history." >&2
-        echo "Run 'git fetch --unshallow', or set SYNCSIM_RELEASED_PROGRAM to that release's syncsim." >&2
-        exit 1
-    fi
     local source_directory="$program_directory.source"
     rm -rf "$source_directory"
     mkdir -p "$source_directory/programs"
-    git archive "$released_commit" | tar -x -C "$source_directory"
+    scripts/extract-release "$source_directory"
     # Without optimization and debug information, the build takes a fraction of the time.
     CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 \
         cargo build --quiet --locked --package syncsim-cli \

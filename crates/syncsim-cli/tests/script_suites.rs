@@ -36,6 +36,7 @@ define_suites! {
     farm_load: "farm-load.sh",
     installation: "installation.sh",
     mutation: "mutation.sh",
+    released_engines: "released-engines.sh",
     report_browser: "report-browser.sh",
     sqlite_rows: "sqlite-rows.sh",
     upgrade: "upgrade.sh",

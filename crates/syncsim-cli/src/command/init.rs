@@ -7,6 +7,7 @@ use syncsim_executor::write_typescript_sdk;
 use crate::arguments::{InitArguments, Language};
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::input::check_directory_is_empty;
+use crate::output::remove_path;
 use crate::terminal::{print_line, quote_path};
 
 const RUST_FILES: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/rust_project.rs"));
@@ -97,13 +98,16 @@ fn write_sdk(directory: &Path, language: Language) -> CliResult<PathBuf> {
     if let Language::Typescript = language {
         return write_typescript_sdk(directory).map_err(CliError::from_io("write to", directory));
     }
+    let sdk_directory = directory.join(SDK_PATH_PREFIX).join("syncsim");
+    // A module that an earlier release had as one file would conflict with its directory.
+    remove_path(&sdk_directory.join("crates"))?;
     for (path, content) in RUST_FILES
         .iter()
         .filter(|(path, _)| path.starts_with(SDK_PATH_PREFIX))
     {
         write_project_file(&directory.join(path), content)?;
     }
-    Ok(directory.join(SDK_PATH_PREFIX).join("syncsim"))
+    Ok(sdk_directory)
 }
 
 fn write_project_file(path: &Path, content: &str) -> CliResult<()> {

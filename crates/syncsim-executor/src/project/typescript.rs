@@ -66,8 +66,13 @@ fn lock_sdk_directory(directory: &Path) -> io::Result<(PathBuf, File)> {
 
 fn write_sdk_files(sdk_directory: &Path) -> io::Result<()> {
     for (name, files) in [("src", &SOURCES), ("bundler", &BUNDLER)] {
-        fs::create_dir_all(sdk_directory.join(name))?;
-        files.extract(sdk_directory.join(name))?;
+        let directory = sdk_directory.join(name);
+        // A file of an earlier release could shadow a module of this one.
+        if directory.exists() {
+            fs::remove_dir_all(&directory)?;
+        }
+        fs::create_dir_all(&directory)?;
+        files.extract(directory)?;
     }
     fs::write(sdk_directory.join("package.json"), MANIFEST)?;
     fs::write(sdk_directory.join("package-lock.json"), LOCK_FILE)
