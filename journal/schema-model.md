@@ -39,6 +39,10 @@ neither creation knew the other deletion. The rule now needs one creation that f
 The reference engine counts generations: a creation of a known note empties it, and operations of older generations are ignored. Keeping
 the old content would have made deleted notes cost memory for good.
 
+`recreated_item_stays_deleted` failed 30 of 100 `release` seeds from 740000. They shrank to a median of 3 steps and at most 5, and all
+pass on the correct engine. Its first version hid every note that the client had deleted, and so also failed when an eviction lost the
+deletion; it now hides only a later generation.
+
 ## Interleaving
 
 Only runs with the same two neighbors are compared, and only before a text's first deletion. A tombstone between the neighbors gives

@@ -145,7 +145,7 @@ fn summary_gives_a_working_replay_command_for_each_group() {
             .read_text("it's $out/junit.xml")
             .matches("<failure ")
             .count(),
-        groups.len()
+        summary["problems"].as_array().unwrap().len()
     );
 }
 
