@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contract::{Check, Contract};
 use crate::id::{ClientId, EditId, ItemId, NotebookId, TraceHash};
+pub use crate::oracle::expectation::StateComparison;
 use crate::unknown_name::{UnknownName, implement_open_enum};
 
 /// The outcome and trace hash of one execution.
@@ -140,7 +141,7 @@ pub struct Violation {
     pub message: String,
     /// The edit, item and clients involved.
     pub witness: Witness,
-    /// Further lines for the reader: acknowledgement times, a diff of states, a backtrace.
+    /// Further lines for the reader: acknowledgement times, the expected and the actual state, a backtrace.
     pub details: Vec<String>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use syncsim_core::result::{Oracle, Violation};
+use syncsim_core::result::{Oracle, StateComparison, Violation};
 
 /// The oracle and the failure kind.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,9 +48,10 @@ impl Symptom {
 }
 
 /// Returns the words of the message and the details. They name the field, and who lacks what. Quoted text is the
-/// workload's, and is left out like numbers.
+/// workload's, and is left out like numbers and like the expected and the actual state.
 pub fn collect_words(violation: &Violation) -> BTreeSet<String> {
     (std::iter::once(&violation.message).chain(&violation.details))
+        .filter(|text| !StateComparison::is_state_line(text))
         .flat_map(|text| text.split('"').step_by(2))
         .flat_map(|text| text.split(|character: char| !character.is_ascii_lowercase()))
         .filter(|word| !word.is_empty())

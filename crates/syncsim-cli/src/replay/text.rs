@@ -136,9 +136,10 @@ pub fn format_finding(outcome: &Outcome, engine: &EngineDescription) -> String {
         Outcome::Fail(violation) => {
             lines.push(escape_lines(&violation.message, "  "));
             lines.extend(violation.details.iter().map(|detail| {
+                // The first side of a diff is the expected one.
                 match detail.trim_start().as_bytes().first() {
-                    Some(b'-') => apply_style(RED, escape_lines(detail, "  ")),
-                    Some(b'+') => apply_style(GREEN, escape_lines(detail, "  ")),
+                    Some(b'-') => apply_style(GREEN, escape_lines(detail, "  ")),
+                    Some(b'+') => apply_style(RED, escape_lines(detail, "  ")),
                     _ => escape_lines(detail, "  "),
                 }
             }));

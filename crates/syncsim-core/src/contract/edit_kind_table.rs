@@ -40,7 +40,7 @@ pub struct EditKindProperties<'a> {
     /// What its `size_bytes` measures.
     pub size: SizeMeaning,
     /// What its author does. `{item}` is a created item, and `{encoding}` is empty or ` non-ASCII`.
-    /// `{target}`, `{size}`, `{collection}`, `{field}` and `{name}` are those of the edit.
+    /// `{target}`, `{collection}`, `{field}` and `{name}` are those of the edit.
     pub description: &'a str,
 }
 
@@ -60,8 +60,8 @@ impl EditKind {
             Self::SetTitle => ("set_title", Some("title"), Update, Ignored, "sets a{encoding} title on {target}"),
             Self::SetTag => ("set_tag", Some("tags"), Update, Ignored, "changes a tag of {target}"),
             Self::IncrementCounter => ("increment_counter", Some("counter"), Update, Ignored, "increments the counter of {target}"),
-            Self::InsertText => ("insert_text", Some("body"), Update, InsertedBytes, "inserts{encoding} text (size {size}) into {target}"),
-            Self::DeleteText => ("delete_text", Some("body"), Update, DeletedBytes, "deletes text (size {size}) from {target}"),
+            Self::InsertText => ("insert_text", Some("body"), Update, InsertedBytes, "inserts{encoding} text into {target}"),
+            Self::DeleteText => ("delete_text", Some("body"), Update, DeletedBytes, "deletes text from {target}"),
             Self::InsertRow => ("insert_row", None, Create, InsertedBytes, "inserts a row ({item})"),
             Self::UpdateRow => ("update_row", Some("columns"), Update, InsertedBytes, "updates {target}"),
             Self::DeleteRow => ("delete_row", None, Delete, Ignored, "deletes {target}"),

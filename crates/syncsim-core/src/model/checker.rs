@@ -85,6 +85,7 @@ impl<I: Record> Model for Checker<I> {
     ) -> Result<(), Box<Violation>> {
         self.history
             .check_durability(notebook, state, ledger, coverage)
+            .map_err(|violation| attach_item(violation, state))
     }
 
     fn check_state(
@@ -93,7 +94,8 @@ impl<I: Record> Model for Checker<I> {
         state: &NotebookState<Self>,
         ledger: &Ledger,
     ) -> Result<(), Box<Violation>> {
-        self.history.check_state(notebook, state, ledger)
+        (self.history.check_state(notebook, state, ledger))
+            .map_err(|violation| attach_item(violation, state))
     }
 
     fn describe_difference(
@@ -107,4 +109,13 @@ impl<I: Record> Model for Checker<I> {
                 field::describe_items(&self.kinds.collections, fields, first, second)
             })
     }
+}
+
+fn attach_item<I: Record>(
+    mut violation: Box<Violation>,
+    state: &NotebookState<Checker<I>>,
+) -> Box<Violation> {
+    let item = violation.witness.item.and_then(|id| state.get(&id));
+    violation.add_actual_item(item);
+    violation
 }

@@ -12,7 +12,7 @@ pub(crate) fn create_violation(
     kind: &str,
     message: &str,
 ) -> Box<Violation> {
-    let mut lines = message.lines();
+    let mut lines = message.lines().skip_while(|line| line.trim().is_empty());
     let summary = format!(
         "{process_name} at {time}: {}",
         lines.next().unwrap_or_default()

@@ -7,6 +7,7 @@ mod difference;
 pub(crate) mod digest;
 pub(crate) mod engine_error;
 pub(crate) mod exemption;
+pub(crate) mod expectation;
 pub(crate) mod isolation;
 pub(crate) mod recovery;
 pub(crate) mod settlement;

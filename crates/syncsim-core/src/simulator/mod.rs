@@ -111,8 +111,11 @@ fn execute_and_dispose<'a, E: Engine>(
     let mut simulation = Simulation::new(engine, plan, observer);
     let outcome = match simulation.execute() {
         Ok(()) => Outcome::Pass,
-        Err(Abort::Violation(violation)) => match &simulation.world.missing_api {
-            None => Outcome::Fail(violation),
+        Err(Abort::Violation(mut violation)) => match &simulation.world.missing_api {
+            None => {
+                violation.complete_details();
+                Outcome::Fail(violation)
+            }
             Some(message) => Outcome::HarnessError(HarnessError {
                 reason: HarnessErrorReason::Unsupported,
                 message: format!(

@@ -214,7 +214,8 @@ fn list_busiest(event_counts: impl Iterator<Item = (String, u64)>) -> String {
     let mut text = String::new();
     for (name, count) in event_counts.iter().take(3) {
         let separator = if text.is_empty() { "" } else { ", " };
-        _ = write!(text, "{separator}{name} ({count} events)");
+        let noun = if *count == 1 { "event" } else { "events" };
+        _ = write!(text, "{separator}{name} ({count} {noun})");
     }
     if text.is_empty() {
         "none".to_owned()

@@ -129,7 +129,7 @@ impl SetHistory {
         let reason = self.shared_tag.policy.describe_order();
         match WriteOrder::new(&self.shared_tag).resolve_value(&(count > 0), report) {
             Resolution::Valid if count > 1 => report.add(FailureKind::DuplicatedValue, &[], || {
-                format!("it has {} {count} times", tag())
+                format!("it has {count} copies of {}", tag())
             }),
             Resolution::Valid => {}
             Resolution::Stale { .. } if count == 1 && self.shared_tag.may_lack_removal(report) => {}

@@ -148,13 +148,19 @@ impl TextHistory {
         let origins = [first, second].map(|element| self.atoms.get_origin(element).0);
         let mut edits = vec![edit];
         edits.extend(origins.into_iter().filter(|&origin| origin != edit));
-        report.add(FailureKind::MisorderedText, &edits, || {
-            format!(
-                "its {name} has {} before {}, but the author of {edit} had them in the other order",
-                self.quote_atom(second),
-                self.quote_atom(first)
-            )
-        });
+        let quote_atoms =
+            |atoms: [ElementIndex; 2]| atoms.map(|atom| self.quote_atom(atom)).join(" before ");
+        report.add_with_expected_state(
+            FailureKind::MisorderedText,
+            &edits,
+            || {
+                let atoms = quote_atoms([second, first]);
+                format!(
+                    "its {name} has {atoms}, but the author of {edit} had them in the other order"
+                )
+            },
+            || format!("its {name} has {}", quote_atoms([first, second])),
+        );
     }
 
     /// Records the order after replacing `range` of `body` with `inserted`, and returns the atoms

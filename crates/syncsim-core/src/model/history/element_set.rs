@@ -125,7 +125,7 @@ impl ElementSet {
         if let Some((element, count)) = (0..).zip(occurrence_counts).find(|entry| *entry.1 > 1) {
             let edit = self.get_origin(element).0;
             report.add(FailureKind::DuplicatedValue, &[edit], || {
-                format!("it has {} of {edit} {count} times", describe(element))
+                format!("it has {count} copies of {} of {edit}", describe(element))
             });
         }
         let statuses = self.classify_insertions(occurrence_counts, report);

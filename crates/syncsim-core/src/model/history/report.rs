@@ -183,13 +183,36 @@ impl<'a> Report<'a> {
         self.checked_edit_count += u64::from(self.is_required(edit));
     }
 
+    /// Like [`Self::add`], with the expected state.
+    pub fn add_with_expected_state(
+        &mut self,
+        kind: FailureKind,
+        edits: &[EditId],
+        describe: impl FnOnce() -> String,
+        describe_expected: impl FnOnce() -> String,
+    ) {
+        if self.get_violation(kind).is_none() {
+            self.add(kind, edits, describe);
+            if let Some(violation) = self.get_violation(kind) {
+                violation.add_expected_state(&describe_expected());
+            }
+        }
+    }
+
+    fn get_violation(&mut self, kind: FailureKind) -> &mut Option<Box<Violation>> {
+        match kind {
+            FailureKind::MissingEdit => &mut self.durability_violation,
+            _ => &mut self.model_violation,
+        }
+    }
+
     /// Records a violation, unless its oracle has one. The first of `edits` is the witness.
     pub fn add(&mut self, kind: FailureKind, edits: &[EditId], describe: impl FnOnce() -> String) {
-        let (oracle, violation) = match kind {
-            FailureKind::MissingEdit => (Oracle::Durability, &mut self.durability_violation),
-            _ => (Oracle::Model, &mut self.model_violation),
+        let oracle = match kind {
+            FailureKind::MissingEdit => Oracle::Durability,
+            _ => Oracle::Model,
         };
-        if violation.is_some() {
+        if self.get_violation(kind).is_some() {
             return;
         }
         let records = || edits.iter().filter_map(|&id| self.ledger.get_record(id));
@@ -198,7 +221,7 @@ impl<'a> Report<'a> {
         clients.dedup();
         let mut details: Vec<_> = records().map(|record| record.describe_history()).collect();
         details.dedup();
-        *violation = Some(Box::new(Violation {
+        *self.get_violation(kind) = Some(Box::new(Violation {
             oracle,
             kind: kind.get_name().into(),
             message: format!(

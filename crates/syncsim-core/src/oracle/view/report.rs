@@ -177,11 +177,14 @@ impl ReadContext<'_> {
                 shown.time, self.evidence.contract.persistence_delay
             ),
         };
-        self.report_write(
+        let mut violation = self.report_write(
             &check.to_string(),
             &format!("{actual}, although {reason}"),
             write,
-        )
+        );
+        violation.add_expected_state(&format!("a read of {} reflects {expected}", self.id));
+        violation.add_actual_state(&actual);
+        violation
     }
 
     pub(super) fn report_rejected_write(&self, cell: &Cell, write: &Write) -> Box<Violation> {

@@ -65,7 +65,6 @@ impl ActionKind for EditIntent {
             .replace("{item}", &ItemId(id.0).to_string())
             .replace("{target}", &target)
             .replace("{encoding}", encoding)
-            .replace("{size}", &self.size_bytes.to_string())
             .replace("{collection}", properties.collection.unwrap_or_default())
             .replace("{field}", properties.field.unwrap_or_default())
             .replace("{name}", &format!("{:?}", properties.name));
