@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use syncsim_generator::scenario::{MAX_SCENARIO_BYTES, Scenario};
 use syncsim_runner::failure::Failure;
 
@@ -12,6 +13,8 @@ use crate::terminal::print_warning;
 
 /// The subdirectory of an output directory that has its failure files.
 pub const FAILURES_DIRECTORY_NAME: &str = "failures";
+/// How many failure files are in memory at once.
+const BATCH_FILE_COUNT: usize = 1_024;
 const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
 
 /// Returns the preset `name`, or else parses the file `name`.
@@ -39,6 +42,17 @@ pub fn load_failure(path: &Path) -> CliResult<Failure> {
     Failure::from_json(&read_text(path, MAX_FAILURE_FILE_BYTES)?).map_err(|error| {
         CliError::InvalidInput(format!("invalid failure file {}: {error}", path.display()))
     })
+}
+
+/// Calls `visit` with each failure file of `paths`, in order.
+pub fn visit_failure_files(paths: &[PathBuf], mut visit: impl FnMut(Failure)) -> CliResult<()> {
+    for batch in paths.chunks(BATCH_FILE_COUNT) {
+        let failures = batch.par_iter().map(|path| load_failure(path));
+        for failure in failures.collect::<Vec<_>>() {
+            visit(failure?);
+        }
+    }
+    Ok(())
 }
 
 fn read_text(path: &Path, max_size_bytes: usize) -> CliResult<String> {

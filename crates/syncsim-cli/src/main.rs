@@ -3,6 +3,7 @@
 mod arguments;
 mod campaign;
 mod command;
+mod compare;
 mod confinement;
 mod engine;
 mod error;

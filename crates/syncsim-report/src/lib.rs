@@ -4,6 +4,7 @@
 //! Every string that comes from an engine is untrusted. It passes through
 //! [`text::escape_control_characters`] and then through the escaping of the output format.
 
+pub mod comparison;
 pub mod diagram;
 pub mod explanation;
 pub mod group;

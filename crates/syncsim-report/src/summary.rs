@@ -43,6 +43,15 @@ pub struct Summary {
     pub total_seconds: f64,
     pub execution_cpu_seconds: f64,
     pub campaign_id: String,
+    /// The campaign's label. Like `submitted_at`, it is `None` in the summary of an earlier release.
+    #[serde(default)]
+    pub name: Option<String>,
+    /// In RFC 3339 format, in UTC.
+    #[serde(default)]
+    pub submitted_at: Option<String>,
+    /// The name of the preset that equals the scenario, if there is one.
+    #[serde(default)]
+    pub scenario_preset: Option<String>,
     pub first_seed: Seed,
     pub execution_count: u8,
     /// The hexadecimal digest of the build, which is also its file name in `builds/`.
@@ -169,6 +178,22 @@ impl Summary {
             .is_some_and(|known| known.has_tested_enough(self.pass_count, self.seed_count))
             && self.shrunk_count == self.fail_count
             && self.problems.iter().all(|problem| problem.is_known)
+    }
+
+    /// Returns the campaign's label, or else the engine's name.
+    pub fn get_name(&self) -> &str {
+        self.name.as_deref().unwrap_or(&self.engine.engine_name)
+    }
+
+    pub(crate) fn describe_engine_options(&self) -> String {
+        join_items((self.engine_options.iter()).map(|(key, value)| format!("{key}={value}")))
+    }
+
+    /// Returns the first check of `problem`'s groups in which a plan passed under some hash seed.
+    pub fn find_unreliable_plan(&self, problem: &Problem) -> Option<HashSeedSensitivity> {
+        (problem.groups.iter())
+            .filter_map(|&index| self.failure_groups.get(index)?.hash_seed_sensitivity)
+            .find(|check| check.failure_count < check.hash_seed_count)
     }
 
     /// Returns the notes on the files of `--known-failures`.

@@ -109,6 +109,11 @@ pub fn format_timestamp(microseconds: u64) -> String {
     }
 }
 
+/// Formats a time of the form `2025-01-31T23:59:00Z` for a reader.
+pub(crate) fn format_date(time: &str) -> String {
+    escape_control_characters(&time.replacen('T', " ", 1).replacen('Z', " UTC", 1)).into_owned()
+}
+
 /// Quotes `argument` so that a POSIX shell passes it unchanged.
 pub fn quote_argument(argument: &str) -> Cow<'_, str> {
     // Quoting fails only for a NUL byte, which no path or argument can contain.

@@ -1,40 +1,38 @@
-//! Opens a report with 16,000 failures and hostile engine text in headless Chromium.
+//! Opens both pages, with hostile engine text, in headless Chromium and Firefox.
 
 mod fixture;
 
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::fixture::{HOSTILE_TEXT, create_detail, create_summary, render_html};
+use crate::fixture::*;
 
-/// Appended to the report. It replaces the page with what it observed.
-const PROBE_SCRIPT: &str = r#"<script>
-addEventListener("load", () => {
-  const group = document.querySelector(".group");
-  group.querySelector(".command button").click();
-  const isVisible = (element) => element.checkVisibility();
-  const getBrightness = (color) => Number(color.match(/\d+/)[0]);
-  const style = getComputedStyle(document.body);
-  const observations = {
-    is_injected: window.isInjected === true || document.images.length > 0,
-    resource_count: performance.getEntriesByType("resource").length,
-    is_dark: getBrightness(style.backgroundColor) < getBrightness(style.color),
-    scrolls_sideways: document.documentElement.scrollWidth > innerWidth,
-    group_count: document.querySelectorAll('#failure-groups .group').length,
-    visible_diagram_count: [...document.querySelectorAll(".diagram")].filter(isVisible).length,
-    shows_markup_as_text: group.querySelector(".finding").textContent.startsWith("</pre></title></svg>"),
-    selection: getSelection().toString().trim(),
-  };
-  document.documentElement.textContent = JSON.stringify(observations);
-});
-</script>"#;
+const PROBE_SCRIPT: &str = include_str!("probe.js");
+/// The color scheme and the width of a desktop and of a phone.
+const SCREENS: [Screen; 2] = [
+    Screen {
+        is_dark: false,
+        width: 1_280,
+    },
+    Screen {
+        is_dark: true,
+        width: 390,
+    },
+];
 
-fn observe_page(page: &str, is_dark: bool, width: u32) -> Value {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("report.html");
-    std::fs::write(&path, format!("{page}{PROBE_SCRIPT}")).unwrap();
+#[derive(Clone, Copy)]
+struct Screen {
+    is_dark: bool,
+    width: u32,
+}
+
+/// Returns a command that opens the page in its next argument, logs its console and exits.
+type BrowserLauncher = fn(&Path, Screen) -> Command;
+
+fn create_chromium_command(profile: &Path, screen: Screen) -> Command {
     let mut command = Command::new(std::env::var_os("CHROMIUM").unwrap_or("chromium".into()));
     command.args([
         "--headless",
@@ -42,51 +40,158 @@ fn observe_page(page: &str, is_dark: bool, width: u32) -> Value {
         "--no-first-run",
         "--disable-background-networking",
         "--disable-component-update",
+        "--enable-logging=stderr",
+        "--window-size=1400,1000",
         "--dump-dom",
     ]);
     // Chromium refuses to start its sandbox as root.
-    if path.metadata().unwrap().uid() == 0 {
+    if profile.metadata().unwrap().uid() == 0 {
         command.arg("--no-sandbox");
     }
-    let output = command
-        .arg(format!(
-            "--user-data-dir={}",
-            directory.path().join("profile").display()
-        ))
-        .arg(format!(
-            "--blink-settings=preferredColorScheme={}",
-            u8::from(!is_dark)
-        ))
-        .arg(format!("--window-size={width},900"))
-        .arg(path)
-        .output()
-        .expect("Chromium is on PATH, or CHROMIUM names it");
-    let dom = String::from_utf8(output.stdout).unwrap();
-    let text = dom
-        .find("{\"")
-        .zip(dom.rfind('}'))
-        .map(|(start, end)| &dom[start..=end]);
-    serde_json::from_str(
-        text.unwrap_or_else(|| panic!("{}", String::from_utf8_lossy(&output.stderr))),
+    command.arg(format!("--user-data-dir={}", profile.display()));
+    command.arg(format!(
+        "--blink-settings=preferredColorScheme={}",
+        u8::from(!screen.is_dark)
+    ));
+    command
+}
+
+fn create_firefox_command(profile: &Path, screen: Screen) -> Command {
+    let preferences = [
+        ("devtools.console.stdout.content", json!(true)),
+        (
+            "layout.css.prefers-color-scheme.content-override",
+            json!(u8::from(!screen.is_dark)),
+        ),
+        ("ui.systemUsesDarkTheme", json!(u8::from(screen.is_dark))),
+        ("network.dns.disabled", json!(true)),
+        ("network.captive-portal-service.enabled", json!(false)),
+        ("network.connectivity-service.enabled", json!(false)),
+    ];
+    let lines = preferences.map(|(name, value)| format!("user_pref(\"{name}\", {value});\n"));
+    std::fs::write(profile.join("user.js"), lines.concat()).unwrap();
+    let mut command = Command::new(std::env::var_os("FIREFOX").unwrap_or("firefox-esr".into()));
+    command
+        .env("HOME", profile)
+        .args(["--headless", "--no-remote", "--window-size=1400,1000"]);
+    command.arg("--profile").arg(profile);
+    command
+        .arg("--screenshot")
+        .arg(profile.join("screenshot.png"));
+    command
+}
+
+/// Opens `page` at `fragment`. It is in a frame, because no browser's window is as narrow as a phone.
+fn observe_page(
+    launch: BrowserLauncher,
+    directory: &Path,
+    page: &str,
+    fragment: &str,
+    screen: Screen,
+) -> Value {
+    let profile = tempfile::tempdir().unwrap();
+    std::fs::write(
+        directory.join("page.html"),
+        format!("{page}<script>{PROBE_SCRIPT}</script>"),
     )
-    .unwrap()
+    .unwrap();
+    let frame = format!(
+        "<!doctype html><meta name=color-scheme content='light dark'>\
+         <iframe src='page.html#{fragment}' width={} height=800></iframe>",
+        screen.width
+    );
+    std::fs::write(directory.join("frame.html"), frame).unwrap();
+    let output = launch(profile.path(), screen)
+        .arg(format!("file://{}/frame.html", directory.display()))
+        .output()
+        .expect("chromium and firefox-esr are on PATH, or CHROMIUM and FIREFOX name them");
+    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    let (_, rest) = log
+        .split_once("observations:")
+        .unwrap_or_else(|| panic!("{log}"));
+    let (observations, load_milliseconds): (Value, f64) =
+        serde_json::from_str(&decode_percent_escapes(rest.split(';').next().unwrap())).unwrap();
+    println!("{} bytes loaded in {load_milliseconds:.0} ms", page.len());
+    observations
+}
+
+fn decode_percent_escapes(text: &str) -> String {
+    let mut parts = text.split('%');
+    let mut bytes = parts.next().unwrap().as_bytes().to_vec();
+    for part in parts {
+        bytes.extend(hex::decode(&part[..2]).unwrap());
+        bytes.extend(part[2..].bytes());
+    }
+    String::from_utf8(bytes).unwrap()
+}
+
+fn create_expected_observations(screen: Screen, command: &str) -> Value {
+    json!({
+        "width": screen.width,
+        "is_dark": screen.is_dark,
+        "is_link_target_open": true,
+        "open_card_count": 1,
+        "command": command,
+        "shows_markup_as_text": true,
+        "shows_one_whole_diagram": true,
+        "keeps_lane_names": true,
+        "scrolls_sideways": false,
+        "is_operable_by_keyboard": true,
+        "filtered_problem_count": 0,
+        "is_injected": false,
+        "resource_count": 0,
+    })
+}
+
+/// The campaign has 50,000 seeds, 500 groups and 50 problems.
+fn check_report(launch: BrowserLauncher) {
+    let mut summary = create_summary(HOSTILE_TEXT, 500);
+    summary.seed_count = 50_000;
+    summary.problems.truncate(50);
+    add_known_failures(&mut summary, HOSTILE_TEXT);
+    let page = render_html(&summary, &create_details(&summary, HOSTILE_TEXT));
+    let directory = tempfile::Builder::new().prefix("it's ").tempdir().unwrap();
+    let quoted_directory = directory.path().to_str().unwrap().replace('\'', r"'\''");
+    let command = format!("syncsim replay '{quoted_directory}/'failures/0.json");
+    for screen in SCREENS {
+        let mut expected = create_expected_observations(screen, &command);
+        expected["seed_lookup"] = json!(["49999", "#problem-00000031"]);
+        expected["passing_seeds"] = json!(["1"]);
+        assert_eq!(
+            observe_page(launch, directory.path(), &page, "group-405", screen),
+            expected
+        );
+    }
+}
+
+fn check_comparison(launch: BrowserLauncher) {
+    let page = render_comparison(HOSTILE_TEXT);
+    let directory = tempfile::tempdir().unwrap();
+    for screen in SCREENS {
+        let expected = create_expected_observations(screen, "syncsim replay out/failures/0.json");
+        assert_eq!(
+            observe_page(launch, directory.path(), &page, "problem-5", screen),
+            expected
+        );
+    }
 }
 
 #[test]
-fn large_report_works_offline_in_both_color_schemes() {
-    let details: Vec<_> = (0..200).map(|_| create_detail(HOSTILE_TEXT)).collect();
-    let page = render_html(&create_summary(HOSTILE_TEXT, 1_000), &details);
-    for (is_dark, width) in [(false, 1_280), (true, 500)] {
-        let expected = json!({
-            "is_injected": false,
-            "resource_count": 0,
-            "is_dark": is_dark,
-            "scrolls_sideways": false,
-            "group_count": 1_000,
-            "visible_diagram_count": 1,
-            "shows_markup_as_text": true,
-            "selection": "syncsim replay out/failures/0.json",
-        });
-        assert_eq!(observe_page(&page, is_dark, width), expected);
-    }
+fn large_report_works_in_chromium() {
+    check_report(create_chromium_command);
+}
+
+#[test]
+fn large_report_works_in_firefox() {
+    check_report(create_firefox_command);
+}
+
+#[test]
+fn comparison_works_in_chromium() {
+    check_comparison(create_chromium_command);
+}
+
+#[test]
+fn comparison_works_in_firefox() {
+    check_comparison(create_firefox_command);
 }

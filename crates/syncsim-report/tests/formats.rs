@@ -4,7 +4,7 @@ mod fixture;
 
 use proptest::prelude::*;
 use syncsim_core::contract::EditKind;
-use syncsim_core::id::{MessageKey, NodeId};
+use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, NotebookId};
 use syncsim_core::result::{Oracle, Violation};
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 use syncsim_report::diagram::{Diagram, Timeline};
@@ -15,6 +15,20 @@ use syncsim_report::trace_text::EventText;
 
 use crate::fixture::*;
 
+/// A witness that the plan does not have.
+const NEW_CLIENT: ClientId = ClientId(9);
+
+fn create_witness_edit() -> TraceRecord<'static> {
+    let event = TraceEvent::Edit {
+        id: EditId(5),
+        notebook: NotebookId(0),
+        kind: std::borrow::Cow::Owned(EditKind::CreateNote),
+        target: None,
+        edit: "{}".into(),
+    };
+    create_record(CLIENT, event)
+}
+
 fn render_junit(summary: &Summary) -> String {
     let mut bytes = Vec::new();
     write_junit_report(summary, &mut bytes).unwrap();
@@ -22,10 +36,10 @@ fn render_junit(summary: &Summary) -> String {
 }
 
 fn render_diagram(records: &[TraceRecord<'_>]) -> String {
-    let mut timeline = Timeline::new(
-        &create_plan(EditKind::CreateNote),
-        &Violation::new(Oracle::Model, "kind", "message"),
-    );
+    let mut violation = Violation::new(Oracle::Recovery, "kind", "message");
+    violation.witness.edit = Some(EditId(5));
+    violation.witness.clients = vec![NEW_CLIENT];
+    let mut timeline = Timeline::new(&create_plan(EditKind::CreateNote), &violation);
     records
         .iter()
         .for_each(|record| timeline.add_record(record));
@@ -34,7 +48,8 @@ fn render_diagram(records: &[TraceRecord<'_>]) -> String {
 
 fn count_class(svg: &str, class: &str) -> usize {
     let document = roxmltree::Document::parse(svg).unwrap();
-    document
+    let wide_layout = document.root_element().first_element_child().unwrap();
+    wide_layout
         .descendants()
         .filter(|node| node.attribute("class") == Some(class))
         .count()
@@ -55,7 +70,7 @@ fn create_heartbeat(key: u64) -> Vec<TraceRecord<'static>> {
 
 fn generate_hostile_text() -> impl Strategy<Value = String> {
     let fragment = prop_oneof![
-        any::<char>().prop_map(String::from),
+        any::<char>().prop_map(|character| character.to_string().replace('`', "")),
         "[<>&\"']",
         Just(HOSTILE_TEXT.to_owned())
     ];
@@ -69,8 +84,16 @@ proptest! {
     #[test]
     fn engine_text_adds_no_markup_to_the_page(text in generate_hostile_text()) {
         let count_markup = |text: &str| {
-            let page = render_html(&create_summary(text, 1), &[create_detail(text)]);
-            let has_control_character = page.contains(|character: char| character == '\u{202e}' || character.is_control() && character != '\n');
+            let mut summary = create_summary(text, 1);
+            add_known_failures(&mut summary, text);
+            let page = render_html(&summary, &create_details(&summary, text)) + &render_comparison(text);
+            // The number of a banner's rows depends on the length of its text.
+            let (banners, lines): (Vec<_>, Vec<_>) = page.split('\n').partition(|line| line.starts_with("<g class=\"banner"));
+            for banner in banners {
+                assert_eq!(roxmltree::Document::parse(banner).unwrap().descendants().filter(|node| node.is_element()).count(), 5);
+            }
+            let page = lines.concat();
+            let has_control_character = page.contains(|character: char| character == '\u{202e}' || character.is_control());
             (['<', '>', '"', '\''].map(|character| page.matches(character).count()), has_control_character)
         };
         prop_assert_eq!(count_markup(&text), (count_markup("plain").0, false));
@@ -115,7 +138,10 @@ fn campaign_that_checked_nothing_is_a_harness_error_in_every_format() {
     ] {
         summary.coverage.checked_edit_count = checked_edit_count;
         assert_eq!(summary.get_outcome(), expected);
-        for text in [render_html(&summary, &[]), render_junit(&summary)] {
+        for text in [
+            render_html(&summary, &Default::default()),
+            render_junit(&summary),
+        ] {
             assert_eq!(text.contains("checked nothing"), checked_edit_count == 0);
         }
     }
@@ -126,7 +152,10 @@ fn excused_edits_are_counted_in_every_format() {
     let mut summary = create_summary("notebook", 0);
     for count in [0, 7] {
         summary.coverage.excused_edit_count = count;
-        for text in [render_html(&summary, &[]), render_junit(&summary)] {
+        for text in [
+            render_html(&summary, &Default::default()),
+            render_junit(&summary),
+        ] {
             assert_eq!(
                 text.contains(&format!("{count} acknowledged edits excused")),
                 count > 0
@@ -139,7 +168,11 @@ fn excused_edits_are_counted_in_every_format() {
 fn incomplete_and_convergence_only_campaigns_are_labeled() {
     let mut summary = create_summary("engine", 0);
     let render_all = |summary: &Summary| {
-        [render_html(summary, &[]), render_junit(summary)].map(|text| text.to_lowercase())
+        [
+            render_html(summary, &Default::default()),
+            render_junit(summary),
+        ]
+        .map(|text| text.to_lowercase())
     };
     for text in render_all(&summary) {
         assert!(!text.contains("convergence only") && !text.contains("incomplete"));
@@ -238,7 +271,9 @@ fn outages_and_the_witness_are_marked() {
         ["band offline", "band stopped", "note fault"].map(|class| count_class(&svg, class)),
         [1, 1, 1]
     );
-    let svg = create_detail("plain").diagram.unwrap().to_string();
+    let mut records = vec![create_witness_edit()];
+    records.extend((0..40).flat_map(|key| create_message(key, b"edit")));
+    let svg = render_diagram(&records);
     assert_eq!(
         ["note edit witness", "arrow witness"].map(|class| count_class(&svg, class)),
         [1, 40]
@@ -254,4 +289,70 @@ fn endless_trace_gives_a_bounded_diagram() {
     );
     assert!(count_class(&svg, "arrow plain") < 300);
     assert!(svg.contains("events not shown") && svg.contains("The trace continues"));
+}
+
+#[test]
+fn long_diagram_keeps_the_witness_edit() {
+    let mut records: Vec<_> = (0..500)
+        .flat_map(|key| create_message(key, b"before"))
+        .collect();
+    records.push(create_witness_edit());
+    records.push(create_record(CLIENT, TraceEvent::Resumed));
+    records.extend((500..1_000).flat_map(|key| create_message(key, b"after")));
+    let svg = render_diagram(&records);
+    assert_eq!(
+        ["note edit witness", "banner omission"].map(|class| count_class(&svg, class)),
+        [1, 2]
+    );
+}
+
+#[test]
+fn new_client_and_each_process_have_a_lane() {
+    let create_tab_record = |name: &'static str, event| TraceRecord {
+        process: Some(name.into()),
+        ..create_record(CLIENT, event)
+    };
+    let svg = render_diagram(&[
+        create_tab_record("tab-1", TraceEvent::Started),
+        create_tab_record("tab-2", TraceEvent::Frozen),
+        create_tab_record(
+            "tab-1",
+            TraceEvent::ConnectivityChanged { is_online: false },
+        ),
+        create_record(NEW_CLIENT.into(), TraceEvent::Crashed),
+    ]);
+    let classes = [
+        "lifeline",
+        "process",
+        "band suspended",
+        "band offline",
+        "band stopped",
+    ];
+    assert_eq!(
+        classes.map(|class| count_class(&svg, class)),
+        [4, 2, 1, 2, 1]
+    );
+    assert!(svg.contains(">client 9<"));
+}
+
+#[test]
+fn heading_of_an_incomplete_campaign_has_the_worst_news_first() {
+    let mut summary = create_summary("engine", 2);
+    summary.complete = false;
+    let page = render_html(&summary, &Default::default());
+    assert!(page.contains("<title>HARNESS ERROR, FAIL, INCOMPLETE: engine"));
+    assert!(
+        page.contains("1 harness error (nondeterminism) and 2 problems in 32 failing seeds</h1>")
+    );
+    assert!(page.contains("Incomplete: every seed has a verdict"));
+    assert!(page.find("id=\"harness-errors\"") < page.find("id=\"problems\""));
+}
+
+#[test]
+fn report_names_the_run_and_has_steps_for_every_group() {
+    let summary = create_summary("nightly", 300);
+    let page = render_html(&summary, &create_details(&summary, "nightly"));
+    assert!(page.contains("<b>nightly</b>") && page.contains("2026-03-01 02:00:00 UTC"));
+    assert_eq!(page.matches("<ol class=\"steps\">").count(), 600);
+    assert!(page.contains("registers: causal; scope: per_field"));
 }

@@ -50,6 +50,11 @@ pub enum Command {
     /// Print the events of an execution, with the engine's log
     #[command(after_help = TRACE_EXAMPLES)]
     Trace(TraceArguments),
+    /// Compare two output directories: which problems are new, persisting or fixed
+    #[command(
+        after_help = "Examples:\n  syncsim compare nightly/monday nightly/tuesday\n  syncsim compare old new --json --output compare.html\n\nThe exit status is 1 if a problem is new, 3 if a campaign has a harness error, and 4 if one is incomplete."
+    )]
+    Compare(CompareArguments),
     /// Create a project with a working engine, scenario and test
     #[command(
         after_help = "Examples:\n  syncsim init my-engine\n  syncsim init my-engine --language typescript"
@@ -78,6 +83,20 @@ pub enum Command {
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(syncsim completions bash)")]
     Completions { shell: clap_complete::Shell },
+}
+
+#[derive(Args)]
+pub struct CompareArguments {
+    /// The output directory of the earlier campaign
+    pub old: PathBuf,
+    /// The output directory of the later campaign, whose build executes the earlier one's plans
+    pub new: PathBuf,
+    /// The page to write [default: compare.html in NEW]
+    #[arg(long, value_name = "FILE")]
+    pub output: Option<PathBuf>,
+    /// Print the comparison as JSON
+    #[arg(long)]
+    pub json: bool,
 }
 
 #[derive(Args)]

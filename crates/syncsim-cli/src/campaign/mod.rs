@@ -3,6 +3,7 @@
 mod connection;
 mod identity;
 mod input;
+mod problems;
 mod progress;
 mod signal;
 mod status;
@@ -10,8 +11,12 @@ mod status;
 pub use self::connection::{FarmConnection, WAITING_RETRY_TIMEOUT, renew_local_farm};
 pub use self::identity::{check_identity, find_campaign};
 pub use self::input::{CampaignInput, parse_document};
+pub use self::problems::{
+    EstimatedProblem, ProblemEstimator, fetch_failure_entry, parse_shrunk_failure,
+};
 pub use self::progress::{CampaignWatcher, describe_group};
 pub use self::signal::SignalListener;
 pub use self::status::{
-    OverviewJson, StatusJson, format_status, get_elapsed_seconds, get_exit_status, get_state_name,
+    OverviewJson, StatusJson, format_status, format_submission_time, get_elapsed_seconds,
+    get_exit_status, get_state_name,
 };

@@ -19,12 +19,13 @@ use syncsim_report::untested::{
 };
 use syncsim_runner::EngineDescription;
 
+use super::EstimatedProblem;
 use super::progress::{describe_group, describe_workers};
 use crate::error::ExitStatus;
 use crate::terminal::{apply_style, get_status_style};
 
 const STATUS_VERSION: u32 = 1;
-const MAX_PRINTED_GROUP_COUNT: usize = 10;
+const MAX_PRINTED_PROBLEM_COUNT: usize = 10;
 
 #[derive(Serialize)]
 pub struct OverviewJson<'a> {
@@ -51,8 +52,7 @@ impl<'a> From<&'a CampaignOverview> for OverviewJson<'a> {
             complete: overview.state == CampaignState::Complete,
             revision: overview.revision,
             counts: overview.counts,
-            submitted_at: humantime::format_rfc3339_seconds(get_submission_time(overview))
-                .to_string(),
+            submitted_at: format_submission_time(overview),
         }
     }
 }
@@ -69,14 +69,15 @@ pub struct StatusJson<'a> {
     verdict_seconds: Option<f64>,
     total_seconds: f64,
     execution_cpu_seconds: f64,
+    problems: &'a [EstimatedProblem],
     failure_groups: Vec<&'a FailureGroup>,
     harness_error_groups: &'a [HarnessErrorGroup],
     coverage: &'a Coverage,
     scheduling: Option<&'a SchedulingStatus>,
 }
 
-impl<'a> From<&'a CampaignStatus> for StatusJson<'a> {
-    fn from(status: &'a CampaignStatus) -> Self {
+impl<'a> StatusJson<'a> {
+    pub fn new(status: &'a CampaignStatus, problems: &'a [EstimatedProblem]) -> Self {
         Self {
             overview: (&status.overview).into(),
             build: status.spec.build.to_string(),
@@ -88,6 +89,7 @@ impl<'a> From<&'a CampaignStatus> for StatusJson<'a> {
             verdict_seconds: status.verdict_seconds,
             total_seconds: get_elapsed_seconds(status),
             execution_cpu_seconds: status.execution_cpu_seconds,
+            problems,
             failure_groups: list_ordered_groups(status),
             harness_error_groups: &status.harness_error_groups,
             coverage: &status.coverage,
@@ -96,7 +98,7 @@ impl<'a> From<&'a CampaignStatus> for StatusJson<'a> {
     }
 }
 
-pub fn format_status(status: &CampaignStatus) -> String {
+pub fn format_status(status: &CampaignStatus, problems: &[EstimatedProblem]) -> String {
     let CampaignOverview {
         id,
         name,
@@ -135,26 +137,7 @@ pub fn format_status(status: &CampaignStatus) -> String {
     if !state.has_ended() {
         lines.push(format!("  {}", describe_workers(status)));
     }
-    for group in list_ordered_groups(status)
-        .into_iter()
-        .take(MAX_PRINTED_GROUP_COUNT)
-    {
-        lines.push(format!(
-            "  {} like {}",
-            format_quantity(group.failure_count, "failure"),
-            describe_group(group)
-        ));
-    }
-    if let Some(count @ 1..) = status
-        .failure_groups
-        .len()
-        .checked_sub(MAX_PRINTED_GROUP_COUNT)
-    {
-        lines.push(format!(
-            "  {}",
-            format_quantity(count as u64, "more failure group")
-        ));
-    }
+    lines.extend(format_problems(status, problems));
     for group in &status.harness_error_groups {
         let errors = format_quantity(group.seed_count, "harness error");
         lines.push(format!(
@@ -169,6 +152,44 @@ pub fn format_status(status: &CampaignStatus) -> String {
         lines.push(format!("  {}", escape_control_characters(&line)));
     }
     lines.join("\n")
+}
+
+/// Returns a line for each of the first problems, and then for the groups that belong to none.
+fn format_problems(status: &CampaignStatus, problems: &[EstimatedProblem]) -> Vec<String> {
+    let format_problem = |(problem, number): (&EstimatedProblem, usize)| {
+        format!(
+            "  Problem {number}: {} ({}, like seed {})",
+            escape_control_characters(&problem.title),
+            format_quantity(problem.failure_count, "seed"),
+            problem.seed
+        )
+    };
+    let format_group = |(index, group): (usize, &FailureGroup)| {
+        let failures = format_quantity(group.failure_count, "failure");
+        (!problems
+            .iter()
+            .any(|problem| problem.groups.contains(&index)))
+        .then(|| format!("  {failures} like {}", describe_group(group)))
+    };
+    let groups = list_ordered_groups(status).into_iter().enumerate();
+    let sections = [
+        (
+            Vec::from_iter(problems.iter().zip(1..).map(format_problem)),
+            "more problem",
+        ),
+        (
+            Vec::from_iter(groups.filter_map(format_group)),
+            "more failure group",
+        ),
+    ];
+    let truncate_section = |(mut lines, noun): (Vec<String>, &str)| {
+        if let Some(count @ 1..) = lines.len().checked_sub(MAX_PRINTED_PROBLEM_COUNT) {
+            lines.truncate(MAX_PRINTED_PROBLEM_COUNT);
+            lines.push(format!("  {}", format_quantity(count as u64, noun)));
+        }
+        lines
+    };
+    sections.into_iter().flat_map(truncate_section).collect()
 }
 
 pub fn get_state_name(state: CampaignState) -> &'static str {
@@ -206,6 +227,10 @@ pub fn get_elapsed_seconds(status: &CampaignStatus) -> f64 {
     status.total_seconds.unwrap_or_else(get_age)
 }
 
+pub fn format_submission_time(overview: &CampaignOverview) -> String {
+    humantime::format_rfc3339_seconds(get_submission_time(overview)).to_string()
+}
+
 fn get_submission_time(overview: &CampaignOverview) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(overview.submitted_at_unix_millis)
 }
@@ -224,7 +249,7 @@ fn list_untested(status: &CampaignStatus) -> Vec<UntestedFeature> {
     }
 }
 
-fn list_ordered_groups(status: &CampaignStatus) -> Vec<&FailureGroup> {
+pub(super) fn list_ordered_groups(status: &CampaignStatus) -> Vec<&FailureGroup> {
     order_groups(status.failure_groups.iter().collect(), |group| {
         (&group.key, group.failure_count)
     })

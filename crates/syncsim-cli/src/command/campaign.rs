@@ -4,14 +4,16 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
+use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::message::CampaignStatus;
 use syncsim_report::text::{escape_control_characters, format_count};
 
 use crate::arguments::{CampaignArguments, CampaignCommand, ClientArguments, SpecArguments};
 use crate::campaign::{
-    CampaignInput, CampaignWatcher, FarmConnection, OverviewJson, SignalListener, StatusJson,
-    WAITING_RETRY_TIMEOUT, describe_group, format_status, get_exit_status, get_state_name,
+    CampaignInput, CampaignWatcher, FarmConnection, OverviewJson, ProblemEstimator, SignalListener,
+    StatusJson, WAITING_RETRY_TIMEOUT, describe_group, format_status, get_exit_status,
+    get_state_name,
 };
 use crate::error::{CliResult, ExitStatus};
 use crate::known_failures::KnownFailureFiles;
@@ -20,6 +22,9 @@ use crate::output::{
     print_summary,
 };
 use crate::terminal::{print_result, print_warning};
+
+/// A status that has arrived is printed without problems if the farm then stops answering.
+const PROBLEMS_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitStatus> {
     match command {
@@ -32,11 +37,9 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
             target,
             watch: false,
         } => {
-            let status = connect(&target.client)?
-                .client
-                .get_campaign(target.campaign)
-                .await?;
-            print_status(&status, target.client.json)
+            let client = connect(&target.client)?.client;
+            let status = client.get_campaign(target.campaign).await?;
+            print_status(client, &status, target.client.json).await
         }
         CampaignCommand::Status {
             target,
@@ -63,11 +66,11 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
             .await
         }
         CampaignCommand::Cancel(target) => {
-            let status = connect(&target.client)?
-                .client
-                .cancel_campaign(target.campaign)
-                .await?;
-            print_status(&status, target.client.json).map(|_| ExitStatus::Success)
+            let client = connect(&target.client)?.client;
+            let status = client.cancel_campaign(target.campaign).await?;
+            print_status(client, &status, target.client.json)
+                .await
+                .map(|_| ExitStatus::Success)
         }
         CampaignCommand::Delete(CampaignArguments { campaign, client }) => {
             connect(&client)?.client.delete_campaign(campaign).await?;
@@ -85,8 +88,22 @@ fn connect(arguments: &ClientArguments) -> CliResult<FarmConnection> {
     FarmConnection::open(&arguments.farm, arguments.retry_timeout)
 }
 
-fn print_status(status: &CampaignStatus, is_json: bool) -> CliResult<ExitStatus> {
-    print_result(is_json, &StatusJson::from(status), || format_status(status))?;
+async fn print_status(
+    client: FarmClient,
+    status: &CampaignStatus,
+    is_json: bool,
+) -> CliResult<ExitStatus> {
+    let client = client.with_retry_timeout(PROBLEMS_RETRY_TIMEOUT);
+    let result = ProblemEstimator::default()
+        .estimate_problems(&client, status)
+        .await;
+    let problems = result.unwrap_or_else(|error| {
+        print_warning(format_args!("the problems are not listed: {error}"));
+        Vec::new()
+    });
+    print_result(is_json, &StatusJson::new(status, &problems), || {
+        format_status(status, &problems)
+    })?;
     Ok(get_exit_status(status))
 }
 
@@ -101,7 +118,7 @@ async fn submit_campaign(
     let status = CampaignInput::from_arguments(spec)?
         .submit(&client, &idempotency_key)
         .await?;
-    print_result(arguments.json, &StatusJson::from(&status), || {
+    print_result(arguments.json, &StatusJson::new(&status, &[]), || {
         status.overview.id.to_string()
     })?;
     Ok(ExitStatus::Success)
@@ -117,8 +134,9 @@ async fn wait_for_campaign(
     let mut latest_status = None;
     let follow_campaign = async {
         let status = latest_status.insert(client.get_campaign(target.campaign).await?);
-        let client =
-            client.with_retry_timeout(target.client.retry_timeout.unwrap_or(WAITING_RETRY_TIMEOUT));
+        let client = client
+            .clone()
+            .with_retry_timeout(target.client.retry_timeout.unwrap_or(WAITING_RETRY_TIMEOUT));
         let mut watcher = CampaignWatcher::new(client, status);
         while !status.overview.state.has_ended() {
             for group in watcher.take_new_groups(status) {
@@ -132,9 +150,10 @@ async fn wait_for_campaign(
         result = follow_campaign => result?,
         reason = signals.wait_for_interruption(start, timeout) => print_warning(format_args!("{reason}; the campaign continues")),
     }
-    latest_status.map_or(Ok(ExitStatus::Incomplete), |status| {
-        print_status(&status, target.client.json)
-    })
+    match latest_status {
+        Some(status) => print_status(client, &status, target.client.json).await,
+        None => Ok(ExitStatus::Incomplete),
+    }
 }
 
 async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {

@@ -3,6 +3,7 @@
 mod build;
 mod campaign;
 mod check;
+mod compare;
 mod farm;
 mod farm_authority;
 mod farm_processes;
@@ -29,6 +30,7 @@ pub fn run_command(command: Command) -> CliResult<ExitStatus> {
         Command::Replay(arguments) => replay::run_replay(&arguments),
         Command::Shrink(arguments) => shrink::run_shrink(&arguments),
         Command::Trace(arguments) => trace::run_trace(&arguments),
+        Command::Compare(arguments) => compare::run_compare(&arguments),
         Command::Init(arguments) => init::run_init(&arguments),
         Command::Build(arguments) => build::run_build(&arguments),
         Command::Check(arguments) => check::run_check(&arguments),

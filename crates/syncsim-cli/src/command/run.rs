@@ -17,8 +17,9 @@ use crate::error::{CliError, CliResult, ExitStatus};
 use crate::known_failures::KnownFailureFiles;
 use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
-    CampaignRecord, FARM_DIRECTORY_NAME, IntegrityError, KnownFailureCheck, OutputDirectory,
-    ResultWriter, SavedResults, export_campaign, export_single_failure, print_summary,
+    CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, KnownFailureCheck,
+    LiveReport, OutputDirectory, ResultWriter, SavedResults, export_campaign,
+    export_single_failure, print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
@@ -231,12 +232,19 @@ impl CampaignRun<'_> {
         Ok(status)
     }
 
-    /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind.
+    /// Returns when the campaign has ended. Meanwhile it saves the first failure of each kind, and
+    /// rewrites the report.
     async fn follow_campaign(&self, mut status: CampaignStatus) -> CliResult<()> {
         let client = &self.client;
         let campaign = status.overview.id;
         let mut watcher = CampaignWatcher::new(client.clone(), &status);
+        let mut live_report = LiveReport::new(&self.input, &self.directory);
         while !status.overview.state.has_ended() {
+            if let Err(error) = live_report.update_page(client, &status).await {
+                let reason = error.to_string();
+                let reason = escape_control_characters(&reason);
+                watcher.print_message(&format!("{HTML_REPORT_FILE_NAME} is not updated: {reason}"));
+            }
             for group in watcher.take_new_groups(&status) {
                 let seed = group.example_seed;
                 export_single_failure(client, campaign, seed, &self.input, &self.directory).await?;

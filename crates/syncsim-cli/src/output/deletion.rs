@@ -38,6 +38,7 @@ pub fn delete_results(
         remove_path(&directory.join(LINE_COVERAGE_FILE_NAME))?;
     }
     delete_masked_failures(directory)?;
+    remove_files(&[directory.join(COMPARISON_FILE_NAME)])?;
     remove_files(&saved_failure_paths)?;
     remove_files(&[directory
         .join(BUILDS_DIRECTORY_NAME)

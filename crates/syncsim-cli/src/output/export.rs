@@ -10,12 +10,10 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::{CampaignState, FailureEntry, Request, Response, ShrinkState};
-use syncsim_farm::record::ShrinkResult;
+use syncsim_farm::message::{CampaignState, FailureEntry};
 use syncsim_farm::verdict::Verdict;
 use syncsim_problems::CoverageSampler;
-use syncsim_report::summary::{SUMMARY_VERSION, Summary, list_contract_exclusions};
-use syncsim_report::untested::list_untested_features;
+use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
 
 use super::directory::OutputDirectory;
@@ -25,8 +23,9 @@ use super::hangs::write_hang_file;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::paths::*;
 use super::results::{FailureCollector, ResultWriter};
+use super::summary::create_summary;
 use super::verdicts::{VerdictTally, write_verdicts};
-use crate::campaign::{CampaignInput, check_identity, get_elapsed_seconds, parse_document};
+use crate::campaign::{CampaignInput, check_identity, fetch_failure_entry, parse_shrunk_failure};
 use crate::error::{CliError, CliResult};
 
 /// How often the export starts again because a verdict was revised while it was read.
@@ -75,41 +74,20 @@ pub async fn export_campaign(
         }
         let analyzer = GroupAnalyzer::new(input, directory);
         let summary = Summary {
-            version: SUMMARY_VERSION,
             complete: status.overview.state == CampaignState::Complete
                 && verdicts.pending_count == 0,
-            revision: status.overview.revision,
-            seed_count: input.spec.seeds.count,
             pass_count: verdicts.pass_count,
             fail_count: verdicts.fail_count,
             harness_error_count: verdicts.harness_error_count,
             pending_count: verdicts.pending_count,
             verified_count: verdicts.verified_count,
-            shrunk_count: 0,
-            verdict_seconds: status.verdict_seconds,
-            total_seconds: get_elapsed_seconds(&status),
-            execution_cpu_seconds: status.execution_cpu_seconds,
-            campaign_id: campaign.to_string(),
-            first_seed: input.spec.seeds.first,
-            execution_count: input.spec.execution_count,
-            build: input.spec.build.to_string(),
-            engine_options: input.build.get_options().clone(),
-            engine: input.description.clone(),
-            contract_exclusions: list_contract_exclusions(
-                &input.scenario,
-                &input.description.contract,
-            ),
-            untested: list_untested_features(&input.scenario, &input.description, &status.coverage),
-            problems: Vec::new(),
-            known_failures: None,
-            failure_groups: Vec::new(),
             harness_error_groups: tally
                 .harness_errors
                 .into_groups()
                 .map(|group| analyzer.analyze_harness_error_group(group))
                 .collect(),
-            coverage: status.coverage,
             line_coverage: coverage_sampler.and_then(CoverageSampler::finish),
+            ..create_summary(input, &status)
         };
         spool.rewind().map_err(spool_error())?;
         let verdicts = BufReader::new(spool.get_ref());
@@ -163,15 +141,8 @@ pub async fn export_single_failure(
     input: &CampaignInput,
     directory: &OutputDirectory,
 ) -> CliResult<()> {
-    let request = Request::ListFailures {
-        campaign,
-        first: seed,
-        max_count: 1,
-    };
-    if let Response::Failures(page) = client.call_leader(&request).await? {
-        write_failure_files(&page.entries, input, directory)?;
-    }
-    Ok(())
+    let entry = fetch_failure_entry(client, campaign, seed).await?;
+    write_failure_files(entry.as_slice(), input, directory).map(drop)
 }
 
 /// Returns the failures among `entries`, in order.
@@ -209,12 +180,6 @@ fn stage_failure_file(
     let (violation, trace_hash) = result.ok_or_else(|| {
         ClientError::InvalidResponse(format!("failing seed {} has no failing result", entry.seed))
     })?;
-    let shrunk_failure = match &entry.shrink {
-        ShrinkState::Ended(ShrinkResult::Shrunk { shrunk_failure, .. }) => {
-            Some(parse_document(shrunk_failure, "shrunk failure")?)
-        }
-        _ => None,
-    };
     let failure = Failure {
         seed: entry.seed,
         build: input.spec.build,
@@ -222,7 +187,7 @@ fn stage_failure_file(
         scenario: input.scenario.clone(),
         violation: (**violation).clone(),
         trace_hash,
-        shrunk_failure,
+        shrunk_failure: parse_shrunk_failure(entry)?,
     };
     let mut file = AtomicFile::create(&path)?;
     file.write_bytes(failure.to_json().as_bytes())?;

@@ -1,4 +1,4 @@
-//! Executes one failure of each group on this machine, for the diagrams and checks of the report.
+//! Executes one failure of each group on this machine, under other hash seeds, and traces nondeterminism.
 //!
 //! None of this changes a verdict. If the build does not run here, the report says so instead.
 
@@ -6,15 +6,15 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
+use syncsim_core::result::HarnessErrorReason;
 use syncsim_core::trace::Checkpoints;
 use syncsim_executor::{PlanSource, locate_divergence};
-use syncsim_report::explanation::StepExplainer;
+use syncsim_farm::message::CampaignSpec;
 use syncsim_report::group::CollectedGroup;
-use syncsim_report::html::DiagramError;
-use syncsim_report::html::FailureGroupDetail;
+use syncsim_report::html::{DiagramError, PlanDetail};
 use syncsim_report::summary::{FailureGroup, HarnessErrorGroup};
 use syncsim_report::text::format_quantity;
-use syncsim_runner::failure::{Failure, ShrinkStatus};
+use syncsim_runner::failure::Failure;
 use syncsim_runner::{ContainmentLevel, ExecutionLimits, HashSeedSensitivity};
 
 use super::directory::OutputDirectory;
@@ -23,11 +23,12 @@ use super::paths::get_relative_hang_path;
 use super::paths::{SCENARIO_FILE_NAME, get_relative_failure_path};
 use crate::campaign::CampaignInput;
 use crate::engine::Engine;
-use crate::replay::{DIVERGENCE_ATTEMPT_COUNT, MAX_EXPLAINED_STEP_COUNT, draw_failure};
+use crate::error::{CliError, CliResult};
+use crate::replay::DIVERGENCE_ATTEMPT_COUNT;
 use crate::terminal::quote_path;
 
-/// Bounds the size of the page and the time of the export. Later groups have only a replay command.
-const MAX_DETAILED_GROUP_COUNT: usize = 200;
+/// Bounds the time of the export.
+const MAX_CHECKED_GROUP_COUNT: usize = 200;
 /// After this time no further group is executed, so that a slow engine cannot hold back its results.
 const ANALYSIS_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -46,32 +47,29 @@ impl<'a> GroupAnalyzer<'a> {
         }
     }
 
-    fn get_engine(&self) -> Result<&Engine, DiagramError> {
+    fn get_engine(&self) -> CliResult<&Engine> {
         if self.start.elapsed() > ANALYSIS_TIMEOUT {
-            return Err(DiagramError::Timeout(ANALYSIS_TIMEOUT));
+            let message = format!("the groups before it took more than {ANALYSIS_TIMEOUT:?}");
+            return Err(CliError::Incomplete(message));
         }
-        (self.input.get_engine()).map_err(|error| DiagramError::Execution {
-            message: error.to_string(),
-        })
+        Ok(self.input.get_engine()?)
     }
 
     pub fn analyze_failure_groups(
         &self,
         groups: Vec<CollectedGroup>,
-    ) -> (Vec<FailureGroup>, Vec<FailureGroupDetail>) {
+    ) -> (Vec<FailureGroup>, Vec<PlanDetail>) {
         // Unlike `par_iter`, the bridge starts the groups in order, so a timeout spares the first ones.
-        let detailed_groups = groups
-            .iter()
-            .take(MAX_DETAILED_GROUP_COUNT)
-            .enumerate()
-            .par_bridge();
-        let analyze_failure =
-            |failure| (self.create_detail(failure), self.check_hash_seeds(failure));
-        let analyses: BTreeMap<usize, _> = detailed_groups
-            .map(|(index, group)| (index, analyze_failure(&group.smallest_failure)))
+        let checks: BTreeMap<usize, _> = (groups.iter().take(MAX_CHECKED_GROUP_COUNT).enumerate())
+            .par_bridge()
+            .map(|(index, group)| (index, self.check_hash_seeds(&group.smallest_failure)))
             .collect();
-        let (details, checks): (Vec<_>, Vec<_>) = analyses.into_values().unzip();
-        let checks = checks.into_iter().chain(std::iter::repeat(None));
+        let checks = checks.into_values().chain(std::iter::repeat(None));
+        let details = (groups.iter())
+            .map(|group| {
+                PlanDetail::from_failure(&group.smallest_failure, DiagramError::NotRequested)
+            })
+            .collect();
         let groups = groups
             .into_iter()
             .zip(checks)
@@ -110,35 +108,6 @@ impl<'a> GroupAnalyzer<'a> {
         }
     }
 
-    fn create_detail(&self, failure: &Failure) -> FailureGroupDetail {
-        let Some(shrunk) = &failure.shrunk_failure else {
-            return FailureGroupDetail {
-                violation: failure.violation.clone(),
-                is_partially_shrunk: false,
-                steps: Vec::new(),
-                diagram: Err(DiagramError::NotShrunk),
-            };
-        };
-        let mut explainer = StepExplainer::default();
-        let diagram = self.get_engine().and_then(|engine| {
-            draw_failure(engine, shrunk, self.input.spec.limits, &mut explainer).map_err(|error| {
-                DiagramError::Execution {
-                    message: error.to_string(),
-                }
-            })
-        });
-        let mut steps = explainer.explain_steps(&shrunk.plan, shrunk.violation.witness.edit);
-        if steps.len() > MAX_EXPLAINED_STEP_COUNT {
-            steps.clear();
-        }
-        FailureGroupDetail {
-            violation: shrunk.violation.clone(),
-            is_partially_shrunk: shrunk.status == ShrinkStatus::Partial,
-            steps,
-            diagram,
-        }
-    }
-
     fn check_hash_seeds(&self, failure: &Failure) -> Option<HashSeedSensitivity> {
         let shrunk = failure.shrunk_failure.as_ref()?;
         let source = PlanSource::Plan(&shrunk.plan);
@@ -154,11 +123,9 @@ impl<'a> GroupAnalyzer<'a> {
         &self,
         group: &mut HarnessErrorGroup,
         checkpoints: Option<[Checkpoints; 2]>,
-    ) {
-        let (Ok(engine), CampaignInput { spec, scenario, .. }) = (self.get_engine(), self.input)
-        else {
-            return;
-        };
+    ) -> CliResult<()> {
+        let engine = self.get_engine()?;
+        let CampaignInput { spec, scenario, .. } = self.input;
         if let Some([first, second]) = checkpoints
             && let Ok(plan) =
                 engine.use_executor(|executor| executor.generate_plan(scenario, group.seed))
@@ -177,13 +144,37 @@ impl<'a> GroupAnalyzer<'a> {
             spec.limits,
             DIVERGENCE_ATTEMPT_COUNT,
         );
-        group.divergence = divergence.ok().flatten();
+        group.divergence = divergence?;
+        Ok(())
+    }
+
+    /// Adds the first differing event of nondeterminism, or else the reason why there is none.
+    fn explain_nondeterminism(
+        &self,
+        group: &mut HarnessErrorGroup,
+        cause: HarnessErrorCause,
+        checkpoints: Option<[Checkpoints; 2]>,
+    ) {
+        let reason = match self.locate_mismatch(group, checkpoints) {
+            Ok(()) if group.divergence.is_some() => return,
+            Ok(()) if cause == HarnessErrorCause::MismatchWhileShrinking => format!(
+                "the difference was in a reduced plan, and the seed's own plan had one trace in {DIVERGENCE_ATTEMPT_COUNT} attempts"
+            ),
+            Ok(()) => format!(
+                "the difference did not recur in {DIVERGENCE_ATTEMPT_COUNT} traced attempts on this machine"
+            ),
+            Err(error) => format!("the seed was not traced, because {error}"),
+        };
+        group.message += &format!(
+            "\nNo first differing event is known: {reason}. A replay may therefore print an ordinary result; \
+             repeat it, on the machines of the workers if they differ."
+        );
     }
 
     pub fn analyze_harness_error_group(&self, errors: CollectedHarnessErrors) -> HarnessErrorGroup {
         let mut group = errors.group;
-        if errors.cause == HarnessErrorCause::Mismatch {
-            self.locate_mismatch(&mut group, errors.checkpoints);
+        if group.reason == HarnessErrorReason::Nondeterminism {
+            self.explain_nondeterminism(&mut group, errors.cause, errors.checkpoints);
         }
         if let Some(step_count) = group.step_count {
             let failure_file = get_relative_hang_path(group.seed);
@@ -206,21 +197,27 @@ impl<'a> GroupAnalyzer<'a> {
             quote_path(&self.directory.get_build_path(spec.build)),
             quote_path(&self.directory.path.join(SCENARIO_FILE_NAME)),
         );
-        match spec.environment.containment_level {
-            ContainmentLevel::Off => group.replay_command += " --containment off",
-            ContainmentLevel::Reduced => group.replay_command += " --containment reduced",
-            _ => {}
-        }
-        if spec.limits != ExecutionLimits::default() {
-            let timeout_millis = spec.limits.cpu_timeout_millis;
-            let mebibytes = spec.limits.memory_limit_bytes >> 20;
-            group.replay_command +=
-                &format!(" --cpu-timeout {timeout_millis}ms --memory-limit {mebibytes}");
-            group.replay_command += &format!(
-                " --handler-timeout {}ms",
-                spec.limits.handler_timeout_millis
-            );
-        }
+        group.replay_command += &format_replay_options(spec);
         group
     }
+}
+
+/// Returns the options that replay a seed under the conditions of `spec`, each with a leading space.
+pub(super) fn format_replay_options(spec: &CampaignSpec) -> String {
+    let mut options = String::new();
+    match spec.environment.containment_level {
+        ContainmentLevel::Off => options += " --containment off",
+        ContainmentLevel::Reduced => options += " --containment reduced",
+        _ => {}
+    }
+    if spec.limits != ExecutionLimits::default() {
+        let timeout_millis = spec.limits.cpu_timeout_millis;
+        let mebibytes = spec.limits.memory_limit_bytes >> 20;
+        options += &format!(" --cpu-timeout {timeout_millis}ms --memory-limit {mebibytes}");
+        options += &format!(
+            " --handler-timeout {}ms",
+            spec.limits.handler_timeout_millis
+        );
+    }
+    options
 }

@@ -8,11 +8,14 @@ mod groups;
 mod hangs;
 mod harness_error;
 mod integrity;
+mod live_report;
 mod paths;
+mod plan_details;
 mod problems;
 mod record;
 mod results;
 mod saved_verdict;
+mod summary;
 mod summary_text;
 mod verdicts;
 
@@ -23,11 +26,13 @@ pub use self::file::{
     write_file_atomically,
 };
 pub use self::integrity::{IntegrityError, SavedResults};
+pub use self::live_report::LiveReport;
 pub use self::paths::{
-    BUILDS_DIRECTORY_NAME, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME, HARNESS_ERRORS_FILE_NAME,
-    VERDICTS_FILE_NAME,
+    BUILDS_DIRECTORY_NAME, COMPARISON_FILE_NAME, FAILURES_DIRECTORY_NAME, FARM_DIRECTORY_NAME,
+    HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, VERDICTS_FILE_NAME,
 };
-pub use self::problems::KnownFailureCheck;
+pub use self::plan_details::create_plan_details;
+pub use self::problems::{KnownFailureCheck, ProblemAnalyzer};
 pub use self::record::CampaignRecord;
 pub use self::results::ResultWriter;
 pub use self::saved_verdict::{SavedVerdict, find_saved_verdict};

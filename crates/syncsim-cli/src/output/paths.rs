@@ -16,6 +16,9 @@ pub const SCENARIO_FILE_NAME: &str = "scenario.toml";
 
 pub const HTML_REPORT_FILE_NAME: &str = "report.html";
 
+/// The default page of `compare`, in the later campaign's directory.
+pub const COMPARISON_FILE_NAME: &str = "compare.html";
+
 pub const JUNIT_REPORT_FILE_NAME: &str = "junit.xml";
 
 /// Only a campaign with line coverage has it.

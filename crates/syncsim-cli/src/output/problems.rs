@@ -1,22 +1,24 @@
 //! Finds the problems of an output directory's failures, and which of them are known.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::Violation;
+use syncsim_executor::ExecutorError;
 use syncsim_problems::{
     FailureSet, FoundProblem, Investigator, Origin, create_problem_id, create_title,
     find_masked_failures, find_problems,
 };
 use syncsim_report::problem::{KnownFailureFile, KnownFailures, Problem};
 use syncsim_report::summary::FailureGroup;
+use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::{Failure, FailureGroupKey};
 
-use super::directory::OutputDirectory;
 use super::file::AtomicFile;
 use super::paths::{get_relative_failure_path, get_relative_masked_path};
-use crate::campaign::CampaignInput;
+use crate::engine::Engine;
 use crate::error::{CliError, CliResult};
 use crate::input::load_failure;
 use crate::known_failures::KnownFailureFiles;
@@ -46,8 +48,11 @@ pub struct ProblemAnalysis {
 }
 
 pub struct ProblemAnalyzer<'a> {
-    pub input: &'a CampaignInput,
-    pub directory: &'a OutputDirectory,
+    pub get_engine: &'a dyn Fn() -> Result<&'a Engine, ExecutorError>,
+    pub limits: ExecutionLimits,
+    pub seed_count: u64,
+    /// The output directory.
+    pub directory: &'a Path,
     pub groups: &'a [FailureGroup],
 }
 
@@ -81,11 +86,11 @@ impl ProblemAnalyzer<'_> {
     }
 
     fn find_problems(&self, failures: &FailureSet) -> Vec<FoundProblem> {
-        let engine = (!failures.is_empty()).then(|| self.input.get_engine().ok());
+        let engine = (!failures.is_empty()).then(|| (self.get_engine)().ok());
         let investigator = engine.flatten().map(|engine| {
-            let mut investigator = Investigator::new(engine, self.input.spec.limits);
-            let sample_count = (self.input.spec.seeds.count / SEEDS_PER_SAMPLE)
-                .clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+            let mut investigator = Investigator::new(engine, self.limits);
+            let sample_count =
+                (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
             let deadline = Instant::now() + EVIDENCE_TIMEOUT;
             investigator.gather_evidence(failures, sample_count as usize, Some(deadline));
             investigator
@@ -98,8 +103,8 @@ impl ProblemAnalyzer<'_> {
         failures: &mut FailureSet,
         check: KnownFailureCheck<'_>,
     ) -> CliResult<(Vec<FoundProblem>, Option<KnownFailures>)> {
-        let engine = self.input.get_engine()?;
-        let mut investigator = Investigator::new(engine, self.input.spec.limits);
+        let engine = (self.get_engine)()?;
+        let mut investigator = Investigator::new(engine, self.limits);
         if !failures.is_empty() {
             print_diagnostic("Looking for failures that the known ones mask");
         }
@@ -117,7 +122,7 @@ impl ProblemAnalyzer<'_> {
                 problem: None,
             });
         }
-        let load_seed = |seed| load_failure(&self.directory.get_failure_path(seed));
+        let load_seed = |seed| load_failure(&self.directory.join(get_relative_failure_path(seed)));
         let result = find_masked_failures(failures, &mut investigator, load_seed, check.deadline)?;
         for problem in result.problems.iter().filter(|it| it.count_seeds() > 0) {
             for origin in &problem.origins {
@@ -141,11 +146,10 @@ impl ProblemAnalyzer<'_> {
         if let Origin::Remainder(_, trigger_count) = origin {
             let failure = Failure {
                 shrunk_failure: Some(example.clone()),
-                ..load_failure(&self.directory.get_failure_path(seed))?
+                ..load_failure(&self.directory.join(get_relative_failure_path(seed)))?
             };
             failure_file = get_relative_masked_path(seed, *trigger_count);
-            let mut file =
-                AtomicFile::create_with_parents(&self.directory.path.join(&failure_file))?;
+            let mut file = AtomicFile::create_with_parents(&self.directory.join(&failure_file))?;
             file.write_bytes(failure.to_json().as_bytes())?;
             file.commit()?;
         }
@@ -166,29 +170,8 @@ impl ProblemAnalyzer<'_> {
                 .collect(),
             suspects: problem.suspects.clone(),
             step_count: Some(example.plan.steps.len()),
-            ..self.create_problem(seed, &example.violation, failure_file)
+            ..create_problem(self.directory, seed, &example.violation, failure_file)
         })
-    }
-
-    /// Returns a problem of one failure, without a plan.
-    fn create_problem(&self, seed: Seed, violation: &Violation, failure_file: String) -> Problem {
-        let path = quote_path(&self.directory.path.join(&failure_file));
-        Problem {
-            id: create_problem_id(violation, &Default::default()) + "-unshrunk",
-            title: create_title(violation, &Default::default()),
-            failure_count: 1,
-            is_known: false,
-            groups: Vec::new(),
-            suspects: Vec::new(),
-            seed,
-            oracle: violation.oracle,
-            kind: violation.kind.clone(),
-            message: violation.message.clone(),
-            details: violation.details.clone(),
-            step_count: None,
-            replay_command: format!("syncsim replay {path}"),
-            failure_file,
-        }
     }
 
     /// Failures that were not shrunk join the largest new problem with their symptom. They are never known.
@@ -204,13 +187,45 @@ impl ProblemAnalyzer<'_> {
                 problem.groups.push(index);
                 continue;
             }
-            let failure = load_failure(&self.directory.get_failure_path(group.seed))?;
+            let failure =
+                load_failure(&self.directory.join(get_relative_failure_path(group.seed)))?;
             problems.push(Problem {
                 failure_count: group.failure_count,
                 groups: vec![index],
-                ..self.create_problem(group.seed, &failure.violation, group.failure_file.clone())
+                ..create_problem(
+                    self.directory,
+                    group.seed,
+                    &failure.violation,
+                    group.failure_file.clone(),
+                )
             });
         }
         Ok(())
+    }
+}
+
+/// Returns a problem of one failure, without a plan.
+pub(super) fn create_problem(
+    directory: &Path,
+    seed: Seed,
+    violation: &Violation,
+    failure_file: String,
+) -> Problem {
+    let path = quote_path(&directory.join(&failure_file));
+    Problem {
+        id: create_problem_id(violation, &Default::default()) + "-unshrunk",
+        title: create_title(violation, &Default::default()),
+        failure_count: 1,
+        is_known: false,
+        groups: Vec::new(),
+        suspects: Vec::new(),
+        seed,
+        oracle: violation.oracle,
+        kind: violation.kind.clone(),
+        message: violation.message.clone(),
+        details: violation.details.clone(),
+        step_count: None,
+        replay_command: format!("syncsim replay {path}"),
+        failure_file,
     }
 }

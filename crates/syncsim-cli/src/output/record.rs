@@ -101,6 +101,10 @@ impl CampaignRecord {
             && self.execution_count == summary.execution_count
     }
 
+    pub fn has_same_scenario(&self, other: &Self) -> bool {
+        self.scenario == other.scenario
+    }
+
     pub fn get_seeds(&self) -> SeedRange {
         SeedRange {
             first: self.first_seed,

@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use rayon::prelude::*;
 use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::group::FailureGrouper;
-use syncsim_report::html::write_html_report;
+use syncsim_report::html::{ReportDetails, VerdictIndex, write_html_report};
 use syncsim_report::junit::write_junit_report;
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
@@ -14,17 +14,15 @@ use syncsim_runner::failure::Failure;
 use super::deletion::delete_masked_failures;
 use super::directory::OutputDirectory;
 use super::file::{AtomicFile, remove_path};
-use super::groups::GroupAnalyzer;
+use super::groups::{GroupAnalyzer, format_replay_options};
 use super::integrity::SavedResults;
 use super::paths::*;
+use super::plan_details::create_plan_details;
 use super::problems::{KnownFailureCheck, ProblemAnalyzer};
 use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::CampaignInput;
 use crate::error::{CliError, CliResult};
-use crate::input::load_failure;
-
-/// How many failure files are in memory at once.
-const BATCH_FILE_COUNT: usize = 1_024;
+use crate::input::visit_failure_files;
 
 /// What the analysis keeps of a stream of failures.
 #[derive(Default)]
@@ -57,15 +55,7 @@ impl ResultWriter<'_> {
     pub fn rewrite_results(&self, results: SavedResults<'_>) -> CliResult<Summary> {
         let mut collector = FailureCollector::default();
         let paths = results.list_failure_paths();
-        for batch in paths.chunks(BATCH_FILE_COUNT) {
-            for failure in batch
-                .par_iter()
-                .map(|path| load_failure(path))
-                .collect::<Vec<_>>()
-            {
-                collector.add_failure(&failure?);
-            }
-        }
+        visit_failure_files(&paths, |failure| collector.add_failure(&failure))?;
         let path = self.directory.path.join(VERDICTS_FILE_NAME);
         let verdicts = File::open(&path).map_err(CliError::from_io("read", &path))?;
         self.write_results(
@@ -87,20 +77,33 @@ impl ResultWriter<'_> {
         let Self {
             input, directory, ..
         } = *self;
-        let (groups, details) = GroupAnalyzer::new(input, directory)
+        let (groups, group_details) = GroupAnalyzer::new(input, directory)
             .analyze_failure_groups(collector.groups.into_ordered_groups());
         delete_masked_failures(&directory.path)?;
         let check = self.known_failure_check.filter(|_| summary.complete);
         let analyzer = ProblemAnalyzer {
-            input,
-            directory,
+            get_engine: &|| input.get_engine(),
+            limits: input.spec.limits,
+            seed_count: input.spec.seeds.count,
+            directory: &directory.path,
             groups: &groups,
         };
         let analysis = analyzer.analyze_failures(collector.failures, check)?;
         let create_file = |name| AtomicFile::create(&directory.path.join(name));
         let mut verdicts_file = create_file(VERDICTS_FILE_NAME)?;
-        verdicts_file
-            .write_with(|writer| copy_verdicts_with_problems(verdicts, &analysis, writer))?;
+        let mut verdict_index = VerdictIndex::default();
+        verdicts_file.write_with(|writer| {
+            copy_verdicts_with_problems(verdicts, &analysis, &mut verdict_index, writer)
+        })?;
+        let problem_files = analysis.problems.iter().map(|it| &it.failure_file);
+        let paths = Vec::from_iter(problem_files.map(|file| directory.path.join(file)));
+        let details = ReportDetails {
+            problems: create_plan_details(&paths, || input.get_engine(), input.spec.limits)?,
+            groups: group_details,
+            verdicts: verdict_index,
+            replay_options: format_replay_options(&input.spec),
+            update_time: None,
+        };
         summary.shrunk_count = collector.shrunk_count;
         summary.failure_groups = groups;
         summary.problems = analysis.problems;

@@ -127,9 +127,7 @@ fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String 
     lines.push(apply_style(DIM, escape_lines(&signature, "  ")));
     let describe_suspect = |suspect| escape_lines(&format!("Suspect: {suspect}"), "  ");
     lines.extend(problem.suspects.iter().map(describe_suspect));
-    let unreliable_check = (problem.groups.iter())
-        .filter_map(|&index| summary.failure_groups.get(index)?.hash_seed_sensitivity)
-        .find(|check| check.failure_count < check.hash_seed_count);
+    let unreliable_check = summary.find_unreliable_plan(problem);
     lines.extend(unreliable_check.map(|check| format!("  A shrunk plan {check}.")));
     lines.push(format!("  {command}\n"));
     lines.join("\n")

@@ -9,6 +9,7 @@ use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::message::VerdictEntry;
 use syncsim_farm::verdict::Verdict;
+use syncsim_report::html::{VerdictClass, VerdictIndex};
 
 use super::problems::ProblemAnalysis;
 use crate::error::CliResult;
@@ -126,23 +127,30 @@ fn encode_line(verdict: &VerdictLine<'_>, line: &mut Vec<u8>) {
 }
 
 /// Copies the lines of `verdicts.jsonl`, and gives each failure the problem that `analysis` has for it.
+/// It adds each line to `verdict_index`.
 pub fn copy_verdicts_with_problems(
     mut reader: impl BufRead,
     analysis: &ProblemAnalysis,
+    verdict_index: &mut VerdictIndex,
     mut writer: impl Write,
 ) -> io::Result<()> {
     let mut line = String::new();
     let mut new_line = Vec::new();
     while reader.read_line(&mut line)? > 0 {
         // Most lines are passes, which need not be parsed.
-        if line.contains(r#""verdict":"fail""#) {
+        if line.contains(r#""verdict":"pass""#) {
+            verdict_index.add_verdict(VerdictClass::Pass);
+            writer.write_all(line.as_bytes())?;
+        } else {
             let mut verdict: VerdictLine<'_> = serde_json::from_str(&line)?;
-            let index = analysis.problem_indexes.get(&verdict.seed);
-            verdict.problem = index.map(|&index| analysis.problems[index].id.as_str());
+            let index = analysis.problem_indexes.get(&verdict.seed).copied();
+            verdict.problem = index.map(|index| analysis.problems[index].id.as_str());
+            let class = (index.map(VerdictClass::Problem))
+                .or(verdict.oracle.map(VerdictClass::Unshrunk))
+                .or(verdict.reason.map(VerdictClass::HarnessError));
+            verdict_index.add_verdict(class.unwrap_or(VerdictClass::Pending));
             encode_line(&verdict, &mut new_line);
             writer.write_all(&new_line)?;
-        } else {
-            writer.write_all(line.as_bytes())?;
         }
         line.clear();
     }

@@ -55,6 +55,18 @@ fn campaign_survives_a_restart_of_the_farm_and_exports_like_a_run() {
         "complete",
     );
 
+    let status_command = format!("campaign status {campaign} --farm farm");
+    let status = workspace.run_json_command(&status_command, 1);
+    let problems = status["problems"].as_array().unwrap();
+    let counts = problems
+        .iter()
+        .map(|it| it["failure_count"].as_u64().unwrap());
+    assert_eq!(status["fail_count"], counts.sum::<u64>());
+    assert_contains(
+        &workspace.run_command(&status_command, 1).stdout,
+        &format!("Problem 1: {}", problems[0]["title"].as_str().unwrap()),
+    );
+
     workspace.run_command(&format!("campaign export {campaign} --farm farm/clients/default/client.toml --output-directory exported"), 1);
     workspace.run_command(
         &format!("run --farm farm {SPEC} --output-directory remote"),

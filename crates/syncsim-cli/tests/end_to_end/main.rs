@@ -3,6 +3,7 @@
 mod bad_input;
 mod campaign_identity;
 mod certificates;
+mod compare;
 #[cfg(target_os = "linux")]
 mod composition;
 #[cfg(target_os = "linux")]
@@ -20,6 +21,7 @@ mod problems;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod released_data;
 mod replay;
+mod report;
 mod run;
 mod trace;
 mod upgrade;

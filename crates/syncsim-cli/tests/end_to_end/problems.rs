@@ -7,11 +7,11 @@ use serde_json::Value;
 use crate::workspace::{Workspace, assert_contains};
 
 /// It needs a crash of the client.
-const KNOWN_BUG: &str = "ack_before_sync";
+pub const KNOWN_BUG: &str = "ack_before_sync";
 /// It needs a message that is lost or late.
-const NEW_BUG: &str = "retry_loop";
+pub const NEW_BUG: &str = "retry_loop";
 
-fn format_run(bugs: &str, output_directory: &str) -> String {
+pub fn format_run(bugs: &str, output_directory: &str) -> String {
     let option = match bugs {
         "" => String::new(),
         _ => format!("--engine-option bug={bugs}"),

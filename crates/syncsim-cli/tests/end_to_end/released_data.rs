@@ -2,13 +2,14 @@
 //!
 //! The build is the stripped reference engine with two injected bugs, for `x86_64-linux`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 
 use serde_json::{Value, json};
 use syncsim_generator::scenario::Scenario;
 
-use crate::workspace::{Workspace, assert_contains, parse_json_lines};
+use crate::workspace::{RUN, Workspace, assert_contains, parse_json_lines};
 
 const BUILD: &str = "out/builds/87166aa263000389e6cc5cab205de0b4691c587d6685e8d27f5aeb2d7ab68c87";
 const SEED_COUNT: usize = 8;
@@ -147,4 +148,27 @@ fn released_scenario_keeps_its_digest() {
         workspace.read_json("out/campaign.json")["scenario"],
         digest.concat()
     );
+}
+
+#[test]
+fn released_directory_is_either_side_of_a_comparison() {
+    let workspace = create_released_workspace();
+    let list_statuses = |command: &str| {
+        let comparison = workspace.run_json_command(command, 0);
+        let problems = comparison["problems"].as_array().unwrap().iter();
+        BTreeSet::from_iter(problems.map(|it| it["status"].as_str().unwrap().to_owned()))
+    };
+    assert_eq!(
+        list_statuses("compare out out"),
+        ["persisting".to_owned()].into()
+    );
+    workspace.run_command(
+        &format!("{RUN} --seed-count 4 --output-directory correct"),
+        0,
+    );
+    assert_eq!(
+        list_statuses("compare out correct"),
+        ["fixed".to_owned()].into()
+    );
+    workspace.run_command("compare correct out", 1);
 }

@@ -137,8 +137,8 @@ fn summary_gives_a_working_replay_command_for_each_group() {
     }
     let report = workspace.read_text("it's $out/report.html");
     assert_eq!(
-        report.matches("<svg class=\"diagram\"").count(),
-        groups.len()
+        report.matches("<div class=\"layout wide\"").count(),
+        summary["problems"].as_array().unwrap().len()
     );
     assert_eq!(
         workspace

@@ -1,44 +1,74 @@
 //! Assigns coordinates to the entries of a timeline. Time runs downwards and is not to scale.
+//!
+//! Each row has one label, which may therefore use the whole width. No diagram scrolls sideways.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use askama::Template;
-use syncsim_core::id::{MessageKey, NodeId};
+use syncsim_core::id::MessageKey;
 use syncsim_core::time::VirtualTime;
 
+use super::lanes::LaneIndex;
+use super::selection::find_omitted_entries;
 use super::timeline::{Entry, EntryKind, Outage, Timeline};
 use crate::text::{
     escape_control_characters, format_quantity, format_timestamp, join_items, truncate_text,
 };
 
-const GUTTER_WIDTH: i32 = 120;
-const MIN_LANE_WIDTH: i32 = 300;
-/// Few lanes are widened to this total, which a step's description needs.
-const MIN_TOTAL_LANE_WIDTH: i32 = 860;
+const WIDE_GEOMETRY: Geometry = Geometry {
+    class: "wide",
+    width: 1_140,
+    gutter_width: 120,
+};
+/// For phones. It has no timestamps; the steps above the diagram do.
+const NARROW_GEOMETRY: Geometry = Geometry {
+    class: "narrow",
+    width: 350,
+    gutter_width: 0,
+};
 const ROW_HEIGHT: i32 = 24;
 /// How far below the center of a row its box ends.
 const NOTE_HALF_HEIGHT: i32 = 10;
-const HEADER_HEIGHT: i32 = 30;
+const LABEL_PADDING: i32 = 14;
 /// The advance of one character of the diagram's monospace font, rounded up.
 const CHARACTER_WIDTH: i32 = 7;
-const MAX_NOTE_CHARACTER_COUNT: usize = 40;
+const MAX_NOTE_CHARACTER_COUNT: usize = 60;
+/// With less room beside its arrow, a longer label gets a row of its own.
+const MIN_SIDE_CHARACTER_COUNT: usize = 20;
+const MAX_BANNER_ROW_COUNT: usize = 3;
 const MAX_TOOLTIP_CHARACTER_COUNT: usize = 400;
-/// A longer diagram shows this many rows of its start and `TAIL_ENTRY_COUNT` entries of its end.
-const HEAD_ROW_COUNT: i32 = 200;
-const TAIL_ENTRY_COUNT: usize = 40;
 
-/// A laid-out sequence diagram. It displays as an inline SVG element.
-#[derive(Default, Template)]
+#[derive(Clone, Copy, Default)]
+struct Geometry {
+    /// The style sheet shows one class, by the width of the screen.
+    class: &'static str,
+    width: i32,
+    /// The width of the column of timestamps.
+    gutter_width: i32,
+}
+
+/// A sequence diagram, laid out for wide and for narrow screens. It displays as inline SVG elements.
+#[derive(Template)]
 #[template(path = "diagram.svg", escape = "html")]
 pub struct Diagram {
-    width: i32,
+    layouts: [Layout; 2],
+}
+
+#[derive(Default)]
+struct Layout {
+    geometry: Geometry,
     height: i32,
-    lanes: Vec<Label>,
+    lanes: Vec<LaneHeader>,
     timestamps: Vec<Label>,
     banners: Vec<Label>,
     notes: Vec<Label>,
     arrows: Vec<Arrow>,
     bands: Vec<Band>,
+}
+
+struct LaneHeader {
+    node: Label,
+    process: Option<Label>,
 }
 
 /// Text that is centered on (`x`, `y`).
@@ -65,27 +95,30 @@ struct Band {
     class: &'static str,
 }
 
-/// The idle traffic since the previous row.
+/// The idle traffic and the omitted rows since the previous row.
 #[derive(Default)]
 struct IdlePeriod<'a> {
     message_count: u64,
+    omitted_count: u64,
     timer_names: BTreeSet<&'a str>,
 }
 
 struct LayoutBuilder<'a> {
     timeline: &'a Timeline,
-    diagram: Diagram,
+    layout: Layout,
+    /// From left to right.
+    lanes: Vec<LaneIndex>,
     /// The center of the latest row.
     y: i32,
     latest_timestamp: String,
     lane_width: i32,
     /// The lane and time of the latest row, unless that is a banner.
-    latest_row: Option<(NodeId, VirtualTime)>,
+    latest_row: Option<(LaneIndex, VirtualTime)>,
     /// The messages sent since `latest_row` last changed.
     latest_messages: Vec<MessageKey>,
     /// Where each message left its lane, and whether it has been delivered.
     sent_messages: BTreeMap<MessageKey, (i32, bool)>,
-    outage_starts: BTreeMap<(NodeId, Outage), i32>,
+    outage_starts: BTreeMap<(LaneIndex, Outage), i32>,
     idle_period: IdlePeriod<'a>,
 }
 
@@ -94,7 +127,7 @@ impl Label {
         let tooltip = escape_control_characters(&truncate_text(text, MAX_TOOLTIP_CHARACTER_COUNT))
             .into_owned();
         let text = truncate_text(&tooltip, max_character_count).into_owned();
-        let width = text.chars().count() as i32 * CHARACTER_WIDTH + 14;
+        let width = text.chars().count() as i32 * CHARACTER_WIDTH + LABEL_PADDING;
         Self {
             x,
             y,
@@ -110,51 +143,51 @@ impl Label {
     }
 }
 
+/// Returns how many characters a label of `width` has room for.
+fn count_characters(width: i32) -> usize {
+    ((width - LABEL_PADDING) / CHARACTER_WIDTH).max(1) as usize
+}
+
+/// Breaks `text` at spaces into at most `MAX_BANNER_ROW_COUNT` lines. The last may be too long.
+fn wrap_text(text: &str, max_character_count: usize) -> Vec<String> {
+    let mut lines: Vec<String> = Vec::new();
+    for word in text.split(' ') {
+        let is_full = lines.len() == MAX_BANNER_ROW_COUNT;
+        match lines.last_mut() {
+            Some(line)
+                if is_full || line.chars().count() + word.chars().count() < max_character_count =>
+            {
+                line.extend([" ", word]);
+            }
+            _ => lines.push(word.to_owned()),
+        }
+    }
+    lines
+}
+
 impl Diagram {
     pub fn from_timeline(timeline: &Timeline) -> Self {
-        let mut builder = LayoutBuilder::new(timeline);
-        if timeline.omitted_client_count > 0 {
-            let clients = format_quantity(timeline.omitted_client_count as u64, "more client");
-            builder.add_banner("omission", &format!("{clients} not shown"));
+        let is_omitted = find_omitted_entries(timeline);
+        let create_layout =
+            |geometry| LayoutBuilder::new(timeline, geometry).build_layout(&is_omitted);
+        Self {
+            layouts: [WIDE_GEOMETRY, NARROW_GEOMETRY].map(create_layout),
         }
-        let tail_start = timeline.entries.len().saturating_sub(TAIL_ENTRY_COUNT);
-        let mut omitted_count = 0;
-        for (index, entry) in timeline.entries.iter().enumerate() {
-            let is_omitted = builder.y > HEAD_ROW_COUNT * ROW_HEIGHT && index < tail_start;
-            if is_omitted && !matches!(entry.kind, EntryKind::OutageChange { .. }) {
-                omitted_count += 1;
-                continue;
-            }
-            if index == tail_start && omitted_count > 0 {
-                let events = format_quantity(omitted_count, "event");
-                builder.add_banner(
-                    "omission",
-                    &format!("{events} not shown; see syncsim trace"),
-                );
-            }
-            builder.add_entry(entry);
-        }
-        builder.flush_idle_period();
-        if timeline.is_truncated() {
-            builder.add_banner("omission", "The trace continues; see syncsim trace");
-        }
-        builder.add_banner("fault", &timeline.finding);
-        builder.into_diagram()
     }
 }
 
 impl<'a> LayoutBuilder<'a> {
-    fn new(timeline: &'a Timeline) -> Self {
-        let lane_count = timeline.lanes.len() as i32;
-        let lane_width = MIN_LANE_WIDTH.max(MIN_TOTAL_LANE_WIDTH / lane_count);
-        let width = GUTTER_WIDTH + lane_width * lane_count;
+    fn new(timeline: &'a Timeline, geometry: Geometry) -> Self {
+        let lanes = timeline.lanes.list_ordered_lanes();
+        let lane_width = (geometry.width - geometry.gutter_width) / lanes.len() as i32;
         Self {
             timeline,
-            diagram: Diagram {
-                width,
-                ..Diagram::default()
+            layout: Layout {
+                geometry,
+                ..Layout::default()
             },
-            y: HEADER_HEIGHT,
+            lanes,
+            y: 0,
             latest_timestamp: String::new(),
             lane_width,
             latest_row: None,
@@ -165,14 +198,78 @@ impl<'a> LayoutBuilder<'a> {
         }
     }
 
-    fn get_lane_x(&self, node: NodeId) -> i32 {
-        let index = self
-            .timeline
+    /// `is_omitted` has an element for each entry of the timeline.
+    fn build_layout(mut self, is_omitted: &[bool]) -> Layout {
+        let timeline = self.timeline;
+        if let count @ 1.. = timeline.lanes.omitted_client_count {
+            let clients = format_quantity(count as u64, "more client");
+            self.add_banner("omission", &format!("{clients} not shown"));
+        }
+        for (entry, &is_omitted) in timeline.entries.iter().zip(is_omitted) {
+            if is_omitted {
+                self.idle_period.omitted_count += 1;
+            } else {
+                self.add_entry(entry);
+            }
+        }
+        self.flush_idle_period();
+        if timeline.is_truncated() {
+            self.add_banner("omission", "The trace continues; see syncsim trace");
+        }
+        self.add_banner("fault", &timeline.finding);
+        self.y += ROW_HEIGHT;
+        for (lane, outage) in self.outage_starts.clone().into_keys() {
+            self.end_outage(lane, outage);
+        }
+        self.layout.lanes = self
             .lanes
             .iter()
-            .position(|&lane| lane == node)
-            .unwrap_or(0);
-        GUTTER_WIDTH + self.lane_width * index as i32 + self.lane_width / 2
+            .map(|&lane| self.create_header(lane))
+            .collect();
+        self.layout.height = self.y;
+        self.layout
+    }
+
+    fn create_header(&self, index: LaneIndex) -> LaneHeader {
+        let lane = self.timeline.lanes.get_lane(index);
+        let x = self.get_lane_x(index);
+        let max_character_count = count_characters(self.lane_width + LABEL_PADDING - 4);
+        let mut name = lane.node.to_string();
+        if name.len() > max_character_count {
+            name = name.replace("client ", "c");
+        }
+        let y = if lane.process.is_some() { 11 } else { 18 };
+        let create_label = |y, text: &str| Label::new(x, y, "", text, max_character_count);
+        LaneHeader {
+            node: create_label(y, &name),
+            process: lane.process.as_deref().map(|name| create_label(26, name)),
+        }
+    }
+
+    fn get_lane_x(&self, lane: LaneIndex) -> i32 {
+        let index = self.lanes.iter().position(|&other| other == lane);
+        let offset = self.lane_width * index.unwrap_or(0) as i32 + self.lane_width / 2;
+        self.layout.geometry.gutter_width + offset
+    }
+
+    /// Returns a label that is as near to `x` as the edges allow.
+    fn create_label(&self, x: i32, y: i32, class: &'static str, text: &str) -> Label {
+        let Geometry {
+            width,
+            gutter_width,
+            ..
+        } = self.layout.geometry;
+        let max_character_count = count_characters(width - gutter_width - 4);
+        let mut label = Label::new(
+            x,
+            y,
+            class,
+            text,
+            max_character_count.min(MAX_NOTE_CHARACTER_COUNT),
+        );
+        let margin = label.width / 2 + 1;
+        label.x = x.clamp(gutter_width + margin, width - margin);
+        label
     }
 
     fn add_entry(&mut self, entry: &Entry) {
@@ -200,13 +297,13 @@ impl<'a> LayoutBuilder<'a> {
                 is_active: true,
             } => {
                 self.outage_starts
-                    .entry((entry.node, *outage))
+                    .entry((entry.lane, *outage))
                     .or_insert(self.y);
             }
             EntryKind::OutageChange {
                 outage,
                 is_active: false,
-            } => self.end_outage(entry.node, *outage),
+            } => self.end_outage(entry.lane, *outage),
             EntryKind::Send { message } => self.add_sent_message(entry, *message),
             EntryKind::Delivery {
                 message,
@@ -221,20 +318,20 @@ impl<'a> LayoutBuilder<'a> {
                     (false, true) => ("witness", label.clone()),
                     (false, false) => ("plain", label.clone()),
                 };
-                self.add_arrow(entry, *message, (*from, entry.node), class, &text);
+                self.add_arrow(entry, *message, (*from, entry.lane), class, &text);
             }
             EntryKind::Drop { message, to, label } => {
-                self.add_arrow(entry, *message, (entry.node, *to), "dropped", label);
+                self.add_arrow(entry, *message, (entry.lane, *to), "dropped", label);
             }
         }
     }
 
     fn add_note(&mut self, entry: &Entry, class: &'static str, text: &str, tooltip: &str) {
-        let x = self.get_lane_x(entry.node);
+        let x = self.get_lane_x(entry.lane);
         let y = self.add_row(entry);
-        let mut label = Label::new(x, y, class, text, MAX_NOTE_CHARACTER_COUNT);
+        let mut label = self.create_label(x, y, class, text);
         label.tooltip = truncate_text(tooltip, MAX_TOOLTIP_CHARACTER_COUNT).into_owned();
-        self.diagram.notes.push(label);
+        self.layout.notes.push(label);
         // Arrows leave below the last box of their instant, which would otherwise cover them.
         for message in &self.latest_messages {
             self.sent_messages
@@ -243,8 +340,11 @@ impl<'a> LayoutBuilder<'a> {
     }
 
     fn add_sent_message(&mut self, entry: &Entry, message: MessageKey) {
+        if self.idle_period.omitted_count > 0 {
+            return;
+        }
         self.flush_idle_period();
-        let is_in_latest_row = self.latest_row == Some((entry.node, entry.time));
+        let is_in_latest_row = self.latest_row == Some((entry.lane, entry.time));
         if is_in_latest_row {
             self.latest_messages.push(message);
         }
@@ -261,7 +361,7 @@ impl<'a> LayoutBuilder<'a> {
         &mut self,
         entry: &Entry,
         message: MessageKey,
-        (from, to): (NodeId, NodeId),
+        (from, to): (LaneIndex, LaneIndex),
         class: &'static str,
         text: &str,
     ) {
@@ -276,16 +376,26 @@ impl<'a> LayoutBuilder<'a> {
         let direction = (lane_x - start_x).signum();
         let is_dropped = class == "dropped";
         let end_x = lane_x - direction * if is_dropped { self.lane_width / 2 } else { 0 };
-        // The label continues the arrow in its own row, where it can cover no other label.
+        let Geometry {
+            width,
+            gutter_width,
+            ..
+        } = self.layout.geometry;
         let free_width = if direction < 0 {
-            end_x - GUTTER_WIDTH
+            end_x - gutter_width
         } else {
-            self.diagram.width - end_x
+            width - end_x
         };
-        let character_count = (free_width.min(self.lane_width) - 20) / CHARACTER_WIDTH;
-        let mut label = Label::new(0, end_y, class, text, character_count as usize);
-        label.x = end_x + direction * (label.width / 2 + 6);
-        self.diagram.arrows.push(Arrow {
+        let character_count = count_characters(free_width - 6).min(MAX_NOTE_CHARACTER_COUNT);
+        let label = if character_count >= text.chars().count().min(MIN_SIDE_CHARACTER_COUNT) {
+            let mut label = Label::new(0, end_y, class, text, character_count);
+            label.x = end_x + direction * (label.width / 2 + 6);
+            label
+        } else {
+            self.y += ROW_HEIGHT * 2 / 3;
+            self.create_label(end_x, self.y, class, text)
+        };
+        self.layout.arrows.push(Arrow {
             start: (start_x, start_y),
             end: (end_x, end_y),
             is_dropped,
@@ -295,7 +405,7 @@ impl<'a> LayoutBuilder<'a> {
 
     fn add_row(&mut self, entry: &Entry) -> i32 {
         self.flush_idle_period();
-        if self.latest_row.replace((entry.node, entry.time)) != self.latest_row {
+        if self.latest_row.replace((entry.lane, entry.time)) != self.latest_row {
             self.latest_messages.clear();
         }
         self.y += ROW_HEIGHT;
@@ -305,31 +415,40 @@ impl<'a> LayoutBuilder<'a> {
 
     fn add_timestamp(&mut self, time: VirtualTime) {
         let timestamp = format_timestamp(time.0);
-        if timestamp != self.latest_timestamp {
-            self.diagram
+        let gutter_width = self.layout.geometry.gutter_width;
+        if gutter_width > 0 && timestamp != self.latest_timestamp {
+            self.layout
                 .timestamps
-                .push(Label::new(GUTTER_WIDTH - 6, self.y, "", &timestamp, 20));
+                .push(Label::new(gutter_width - 6, self.y, "", &timestamp, 20));
             self.latest_timestamp = timestamp;
         }
     }
 
     fn add_banner(&mut self, class: &'static str, text: &str) {
-        self.y += ROW_HEIGHT;
         self.latest_row = None;
-        let max_character_count = (self.diagram.width - GUTTER_WIDTH - 20) / CHARACTER_WIDTH;
-        let x = (GUTTER_WIDTH + self.diagram.width) / 2;
-        self.diagram.banners.push(Label::new(
-            x,
-            self.y,
-            class,
-            text,
-            max_character_count as usize,
-        ));
+        let Geometry {
+            width,
+            gutter_width,
+            ..
+        } = self.layout.geometry;
+        let max_character_count = count_characters(width - gutter_width);
+        for line in wrap_text(text, max_character_count) {
+            self.y += ROW_HEIGHT;
+            let x = (gutter_width + width) / 2;
+            let label = Label::new(x, self.y, class, &line, max_character_count);
+            self.layout.banners.push(label);
+        }
     }
 
     fn flush_idle_period(&mut self) {
         let period = std::mem::take(&mut self.idle_period);
-        if period.message_count > 0 {
+        if period.omitted_count > 0 {
+            let events = format_quantity(period.omitted_count, "event");
+            self.add_banner(
+                "omission",
+                &format!("{events} not shown; see syncsim trace"),
+            );
+        } else if period.message_count > 0 {
             let messages = format_quantity(period.message_count, "message");
             let timer_names = join_items(period.timer_names);
             self.add_banner(
@@ -339,38 +458,19 @@ impl<'a> LayoutBuilder<'a> {
         }
     }
 
-    fn end_outage(&mut self, node: NodeId, outage: Outage) {
-        if let Some(y) = self.outage_starts.remove(&(node, outage)) {
+    fn end_outage(&mut self, lane: LaneIndex, outage: Outage) {
+        if let Some(y) = self.outage_starts.remove(&(lane, outage)) {
             let class = match outage {
-                Outage::Offline => "offline",
-                Outage::Suspended => "suspended",
+                Outage::Offline | Outage::Partitioned => "offline",
+                Outage::Suspended | Outage::Frozen => "suspended",
                 Outage::Stopped => "stopped",
             };
-            self.diagram.bands.push(Band {
-                x: self.get_lane_x(node),
+            self.layout.bands.push(Band {
+                x: self.get_lane_x(lane),
                 y,
                 height: self.y - y,
                 class,
             });
         }
-    }
-
-    fn into_diagram(mut self) -> Diagram {
-        self.y += ROW_HEIGHT;
-        for (node, outage) in self.outage_starts.clone().into_keys() {
-            self.end_outage(node, outage);
-        }
-        for &node in &self.timeline.lanes {
-            let label = Label::new(
-                self.get_lane_x(node),
-                HEADER_HEIGHT / 2,
-                "",
-                &node.to_string(),
-                20,
-            );
-            self.diagram.lanes.push(label);
-        }
-        self.diagram.height = self.y;
-        self.diagram
     }
 }

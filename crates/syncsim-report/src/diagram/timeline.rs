@@ -7,19 +7,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::engine::{CloseReason, ConnectionId};
-use syncsim_core::id::{ClientId, EditId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
+use syncsim_core::id::{EditId, MessageKey, NodeId, NotebookId, StepId, TraceHash};
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::Violation;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{DropCause, TraceEvent, TraceRecord};
 
+use super::lanes::{LaneIndex, Lanes};
 use crate::explanation::NumberedSteps;
 use crate::stream_text::StreamDecoder;
 use crate::text::get_level_name;
 use crate::text::{format_quantity, truncate_text};
 use crate::trace_text::{EventText, decode_text_payload, describe_close_reason, describe_drop};
 
-const MAX_CLIENT_LANE_COUNT: usize = 7;
 /// Bounds memory for an engine that never stops sending.
 const MAX_ENTRY_COUNT: usize = 200_000;
 const MAX_PAYLOAD_TEXT_BYTES: usize = 400;
@@ -32,12 +32,14 @@ const MAX_TOTAL_TEXT_BYTES: usize = 16 << 20;
 pub(super) enum Outage {
     Offline,
     Suspended,
+    Frozen,
+    Partitioned,
     Stopped,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum EntryKind {
-    /// A box on the node's lane. `class` is its CSS class.
+    /// A box on the lane. `class` is its CSS class.
     Note {
         class: &'static str,
         text: String,
@@ -57,19 +59,19 @@ pub(super) enum EntryKind {
     },
     Delivery {
         message: MessageKey,
-        from: NodeId,
+        from: LaneIndex,
         label: String,
     },
     Drop {
         message: MessageKey,
-        to: NodeId,
+        to: LaneIndex,
         label: &'static str,
     },
 }
 
 pub(super) struct Entry {
     pub time: VirtualTime,
-    pub node: NodeId,
+    pub lane: LaneIndex,
     pub chain_index: usize,
     pub kind: EntryKind,
 }
@@ -83,36 +85,30 @@ pub(super) struct Chain {
 
 /// The entries of one execution. Pass it every trace record in order.
 pub struct Timeline {
-    pub(super) lanes: Vec<NodeId>,
-    pub(super) omitted_client_count: usize,
+    pub(super) lanes: Lanes,
     pub(super) entries: Vec<Entry>,
     pub(super) chains: Vec<Chain>,
     /// The last line of the diagram.
     pub(super) finding: String,
     text_bytes: usize,
     numbered_steps: NumberedSteps,
-    latest_digests: BTreeMap<(NodeId, NotebookId), TraceHash>,
+    latest_digests: BTreeMap<(Option<LaneIndex>, NotebookId), TraceHash>,
     witness_edit: Option<EditId>,
     current_chains: BTreeMap<NodeId, usize>,
     message_chains: BTreeMap<MessageKey, usize>,
     connection_chains: BTreeMap<ConnectionId, usize>,
-    /// The names of the running processes of each node that has several.
-    running_processes: BTreeMap<NodeId, BTreeSet<String>>,
+    /// The lane from which each message was sent.
+    message_lanes: BTreeMap<MessageKey, LaneIndex>,
+    /// The lanes whose process has stopped at least once.
+    stopped_lanes: BTreeSet<LaneIndex>,
     stream_decoder: StreamDecoder,
 }
 
 impl Timeline {
     pub fn new(plan: &Plan, violation: &Violation) -> Self {
         let witness = &violation.witness;
-        let mut clients: Vec<ClientId> = plan.clients.iter().map(|client| client.id).collect();
-        clients.sort_by_key(|client| !witness.clients.contains(client));
-        clients.truncate(MAX_CLIENT_LANE_COUNT);
-        clients.sort();
-        let mut lanes: Vec<NodeId> = clients.iter().map(|&client| client.into()).collect();
-        lanes.insert(clients.len().div_ceil(2), NodeId::Backend);
         Self {
-            lanes,
-            omitted_client_count: plan.clients.len() - clients.len(),
+            lanes: Lanes::new(plan, witness),
             entries: Vec::new(),
             chains: vec![Chain::default()],
             text_bytes: 0,
@@ -123,18 +119,22 @@ impl Timeline {
             current_chains: BTreeMap::new(),
             message_chains: BTreeMap::new(),
             connection_chains: BTreeMap::new(),
-            running_processes: BTreeMap::new(),
+            message_lanes: BTreeMap::new(),
+            stopped_lanes: BTreeSet::new(),
             stream_decoder: StreamDecoder::default(),
         }
     }
 
     pub fn add_record(&mut self, record: &TraceRecord<'_>) {
-        if self.is_truncated() {
+        let is_witness_edit =
+            matches!(record.event, TraceEvent::Edit { id, .. } if self.witness_edit == Some(id));
+        if self.is_truncated() && !is_witness_edit {
             return;
         }
         let node = record.node.unwrap_or(NodeId::Backend);
+        let lane = self.lanes.assign_lane(node, record.process.as_deref());
         if let TraceEvent::Digest { notebook, digest } = record.event
-            && self.latest_digests.insert((node, notebook), digest) == Some(digest)
+            && self.latest_digests.insert((lane, notebook), digest) == Some(digest)
         {
             return;
         }
@@ -143,26 +143,27 @@ impl Timeline {
             record.event,
             TraceEvent::Step { .. } | TraceEvent::Phase { .. }
         );
-        if !is_banner && !self.lanes.contains(&node) {
+        let banner_lane = || self.lanes.list_node_lanes(NodeId::Backend).next();
+        let Some(lane) = lane.or_else(|| banner_lane().filter(|_| is_banner)) else {
             return;
+        };
+        if let TraceEvent::MessageSent { message, .. } = record.event {
+            self.message_lanes.insert(message, lane);
         }
-        let time = record.time;
-        let chain_index = if is_banner { 0 } else { chain_index };
-        let outage_changes = self.list_lane_changes(node, record).iter();
-        let outage_changes = outage_changes
-            .map(|&(outage, is_active)| EntryKind::OutageChange { outage, is_active });
+        let create_entry = |(lane, kind)| Entry {
+            time: record.time,
+            lane,
+            chain_index: if is_banner { 0 } else { chain_index },
+            kind,
+        };
         let decoded_payload = self.stream_decoder.decode_record(record);
-        let kind = self.convert_event(node, record, decoded_payload.as_deref());
+        let kind = self.convert_event(lane, record, decoded_payload.as_deref());
         if let Some(EntryKind::Note { text, tooltip, .. }) = &kind {
             self.text_bytes += text.len() + tooltip.len();
         }
-        let kinds = kind.into_iter().chain(outage_changes);
-        self.entries.extend(kinds.map(|kind| Entry {
-            time,
-            node,
-            chain_index,
-            kind,
-        }));
+        let outage_changes = self.list_lane_changes(lane, &record.event);
+        let kinds = (kind.map(|kind| (lane, kind)).into_iter()).chain(outage_changes);
+        self.entries.extend(kinds.map(create_entry));
     }
 
     /// Returns true once further records are ignored, which bounds memory.
@@ -175,29 +176,28 @@ impl Timeline {
             || self.text_bytes >= MAX_TOTAL_TEXT_BYTES
     }
 
-    /// Returns the changes of the outages of `node`, which is stopped only if all its processes are.
+    /// Returns the changes of outages that `event` on `lane` causes. The processes of a client share a
+    /// device, and each service has its own.
     fn list_lane_changes(
         &mut self,
-        node: NodeId,
-        record: &TraceRecord<'_>,
-    ) -> &'static [(Outage, bool)] {
-        let changes = list_outage_changes(&record.event);
-        let (Some(name), [(Outage::Stopped, is_stopped)]) = (&record.process, changes) else {
-            return changes;
+        lane: LaneIndex,
+        event: &TraceEvent<'_>,
+    ) -> Vec<(LaneIndex, EntryKind)> {
+        let Some((outage, is_active)) = find_outage_change(event) else {
+            return Vec::new();
         };
-        let names = self.running_processes.entry(node).or_default();
-        if !is_stopped {
-            names.insert(name.to_string());
-        } else if matches!(record.event, TraceEvent::Wiped | TraceEvent::Restored) {
-            names.clear();
-        } else {
-            names.remove(name.as_ref());
+        let node = self.lanes.get_lane(lane).node;
+        let is_device_event = matches!(outage, Outage::Offline | Outage::Suspended)
+            || matches!(event, TraceEvent::Wiped | TraceEvent::Restored);
+        let mut lanes = vec![lane];
+        if is_device_event && node != NodeId::Backend {
+            lanes = self.lanes.list_node_lanes(node).collect();
         }
-        if *is_stopped && !names.is_empty() {
-            &[]
-        } else {
-            changes
+        if (outage, is_active) == (Outage::Stopped, true) {
+            self.stopped_lanes.extend(&lanes);
         }
+        let create_change = |lane| (lane, EntryKind::OutageChange { outage, is_active });
+        lanes.into_iter().map(create_change).collect()
     }
 
     /// Returns the chain of `event`, and ends its idleness if the event changes something.
@@ -238,8 +238,8 @@ impl Timeline {
             }
             TraceEvent::Digest { .. } | TraceEvent::Read { .. } => return 0,
             TraceEvent::AccessChanged { .. } | TraceEvent::ErrorResponse { .. } => 0,
-            TraceEvent::Evicted | TraceEvent::Frozen | TraceEvent::Unfrozen => 0,
-            event if !list_outage_changes(event).is_empty() => 0,
+            TraceEvent::Evicted | TraceEvent::Upgraded { .. } => 0,
+            event if find_outage_change(event).is_some() => 0,
             TraceEvent::ConnectionClosed {
                 reason: Some(CloseReason::Reset | CloseReason::TimedOut),
                 ..
@@ -260,14 +260,18 @@ impl Timeline {
 
     fn convert_event(
         &self,
-        node: NodeId,
+        lane: LaneIndex,
         record: &TraceRecord<'_>,
         decoded_payload: Option<&[u8]>,
     ) -> Option<EntryKind> {
         let note = |class, text: String| {
             let text = match &record.process {
-                Some(name) => format!("[{name}] {text}"),
-                None => text,
+                Some(name)
+                    if Some(name.as_ref()) != self.lanes.get_lane(lane).process.as_deref() =>
+                {
+                    format!("[{name}] {text}")
+                }
+                _ => text,
             };
             let tooltip = EventText(&record.event).to_string();
             Some(EntryKind::Note {
@@ -276,7 +280,7 @@ impl Timeline {
                 tooltip: truncate_text(&tooltip, MAX_NOTE_CHARACTER_COUNT).into_owned(),
             })
         };
-        let is_client = node != NodeId::Backend;
+        let is_client = self.lanes.get_lane(lane).node != NodeId::Backend;
         match &record.event {
             TraceEvent::Step { step } => {
                 let (number, step) = self.numbered_steps.find_step(*step)?;
@@ -313,7 +317,9 @@ impl Timeline {
                     format!("{edit} acknowledged: {}", get_level_name(*level)),
                 )
             }
-            TraceEvent::Started if record.time == VirtualTime(0) && self.is_first_start(node) => {
+            TraceEvent::Started
+                if record.time == VirtualTime(0) && !self.stopped_lanes.contains(&lane) =>
+            {
                 None
             }
             TraceEvent::Upgraded { .. } => note("fault", format!("▲ {}", EventText(&record.event))),
@@ -362,63 +368,46 @@ impl Timeline {
             ),
             TraceEvent::MessageSent { message, .. } => Some(EntryKind::Send { message: *message }),
             TraceEvent::MessageDelivered {
-                message,
-                from,
-                payload,
-                ..
-            } if self.lanes.contains(from) => Some(EntryKind::Delivery {
+                message, payload, ..
+            } => Some(EntryKind::Delivery {
                 message: *message,
-                from: *from,
+                from: *self.message_lanes.get(message)?,
                 label: describe_payload(decoded_payload.unwrap_or(payload)),
             }),
-            TraceEvent::MessageDropped { message, to, cause } if self.lanes.contains(to) => {
-                Some(EntryKind::Drop {
-                    message: *message,
-                    to: *to,
-                    label: describe_drop(*cause),
-                })
-            }
+            TraceEvent::MessageDropped { message, to, cause } => Some(EntryKind::Drop {
+                message: *message,
+                to: self.lanes.list_node_lanes(*to).next()?,
+                label: describe_drop(*cause),
+            }),
             _ => None,
         }
     }
-
-    fn is_first_start(&self, node: NodeId) -> bool {
-        let is_outage = |entry: &Entry| {
-            matches!(
-                entry.kind,
-                EntryKind::OutageChange {
-                    outage: Outage::Stopped,
-                    ..
-                }
-            )
-        };
-        !self
-            .entries
-            .iter()
-            .any(|entry| entry.node == node && is_outage(entry))
-    }
 }
 
-fn list_outage_changes(event: &TraceEvent<'_>) -> &'static [(Outage, bool)] {
-    match event {
-        TraceEvent::Started => &[(Outage::Stopped, false)],
+/// Returns the outage that `event` begins (true) or ends (false).
+fn find_outage_change(event: &TraceEvent<'_>) -> Option<(Outage, bool)> {
+    Some(match event {
+        TraceEvent::Started => (Outage::Stopped, false),
         TraceEvent::Exited
         | TraceEvent::Closed
         | TraceEvent::Crashed
         | TraceEvent::Wiped
-        | TraceEvent::Restored => &[(Outage::Stopped, true)],
-        TraceEvent::Suspended => &[(Outage::Suspended, true)],
-        TraceEvent::Resumed => &[(Outage::Suspended, false)],
-        TraceEvent::ConnectivityChanged { is_online: false } => &[(Outage::Offline, true)],
-        TraceEvent::ConnectivityChanged { is_online: true } => &[(Outage::Offline, false)],
-        _ => &[],
-    }
+        | TraceEvent::Restored => (Outage::Stopped, true),
+        TraceEvent::Suspended => (Outage::Suspended, true),
+        TraceEvent::Resumed => (Outage::Suspended, false),
+        TraceEvent::Frozen => (Outage::Frozen, true),
+        TraceEvent::Unfrozen => (Outage::Frozen, false),
+        TraceEvent::PartitionChanged { is_partitioned } => (Outage::Partitioned, *is_partitioned),
+        TraceEvent::ConnectivityChanged { is_online } => (Outage::Offline, !is_online),
+        _ => return None,
+    })
 }
 
 fn describe_phase(name: &str) -> Option<&'static str> {
     match name {
         "barrier" => Some("Barrier: faults stop and the system settles"),
         "quiescence" => Some("Settlement timeout: the visible state must not change any more"),
+        "fresh_start" => Some("Nodes restart with empty disks"),
         "idle_probe" => Some("Idle probe: faults stop and later steps wait"),
         "leak_check" => Some("Leak check: the system runs on without edits"),
         "plan" => Some("The plan continues"),

@@ -1,0 +1,96 @@
+//! A complete campaign, read from its output directory.
+
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use syncsim_executor::{Build, ExecutorError};
+use syncsim_problems::{FailureSet, Origin};
+use syncsim_report::summary::Summary;
+
+use crate::engine::Engine;
+use crate::error::{CliError, CliResult, ExitStatus};
+use crate::input::visit_failure_files;
+use crate::output::{
+    BUILDS_DIRECTORY_NAME, CampaignRecord, IntegrityError, ProblemAnalyzer, SavedResults,
+};
+
+pub struct SavedCampaign {
+    /// Absolute, so that the commands of the page work in any directory.
+    pub directory: PathBuf,
+    pub record: CampaignRecord,
+    pub summary: Summary,
+    failure_paths: Vec<PathBuf>,
+    engine: OnceLock<Result<Engine, ExecutorError>>,
+}
+
+impl SavedCampaign {
+    /// Checks the integrity of every file.
+    pub fn load(path: &Path) -> CliResult<Self> {
+        let record = CampaignRecord::load(path)?.ok_or_else(|| {
+            CliError::InvalidInput(format!(
+                "{} is not an output directory: it has no campaign.json",
+                path.display()
+            ))
+        })?;
+        let directory = path
+            .canonicalize()
+            .map_err(CliError::from_io("open", path))?;
+        let convert_error = |error: IntegrityError| {
+            let message = format!("cannot compare {}: {error}", path.display());
+            match error.get_exit_status() {
+                ExitStatus::Incomplete => CliError::Incomplete(message),
+                _ => CliError::Harness(message),
+            }
+        };
+        let results = SavedResults::load(&directory, &record).map_err(convert_error)?;
+        results.check_other_files().map_err(convert_error)?;
+        Ok(Self {
+            failure_paths: results.list_failure_paths(),
+            summary: results.summary,
+            directory,
+            record,
+            engine: OnceLock::new(),
+        })
+    }
+
+    /// Finds the problems of a summary that an earlier release wrote without them.
+    pub fn add_missing_problems(&mut self) -> CliResult<()> {
+        if self.summary.problems.is_empty() && self.summary.fail_count > 0 {
+            let mut failures = FailureSet::default();
+            self.add_shrunk_failures(&mut failures, |_| true)?;
+            let analyzer = ProblemAnalyzer {
+                get_engine: &|| self.get_engine(),
+                limits: self.record.limits,
+                seed_count: self.summary.seed_count,
+                directory: &self.directory,
+                groups: &self.summary.failure_groups,
+            };
+            self.summary.problems = analyzer.analyze_failures(failures, None)?.problems;
+        }
+        Ok(())
+    }
+
+    /// Adds the shrunk failures whose origin `is_selected` accepts, by ascending seed.
+    pub fn add_shrunk_failures(
+        &self,
+        failures: &mut FailureSet,
+        is_selected: impl Fn(Origin) -> bool,
+    ) -> CliResult<()> {
+        visit_failure_files(&self.failure_paths, |failure| {
+            let origin = Origin::Seed(failure.seed);
+            if let Some(shrunk) = failure.shrunk_failure.filter(|_| is_selected(origin)) {
+                failures.add_failure(origin, &shrunk);
+            }
+        })
+    }
+
+    /// Returns the campaign's build as it runs on this machine, which may be unable to start it.
+    pub fn get_engine(&self) -> Result<&Engine, ExecutorError> {
+        let start_engine = || {
+            let builds = self.directory.join(BUILDS_DIRECTORY_NAME);
+            let build = Build::open(&builds.join(self.record.get_build_name()))?;
+            Engine::start(build, Some(self.record.environment.containment_level))
+        };
+        (self.engine.get_or_init(start_engine).as_ref()).map_err(Clone::clone)
+    }
+}

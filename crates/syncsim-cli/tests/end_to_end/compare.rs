@@ -1,0 +1,90 @@
+//! `syncsim compare`.
+
+use serde_json::Value;
+
+use crate::problems::{KNOWN_BUG, NEW_BUG, format_run};
+use crate::workspace::{FAILING_RUN, RUN, Workspace, assert_contains};
+
+fn list_problems<'a>(comparison: &'a Value, status: &str) -> Vec<&'a Value> {
+    let problems = comparison["problems"].as_array().unwrap().iter();
+    problems.filter(|it| it["status"] == status).collect()
+}
+
+/// Asserts that there are `problems`, and that each one's plan fails on the engine with only `bug`.
+fn assert_caused_by(workspace: &Workspace, problems: &[&Value], bug: &str) {
+    assert!(!problems.is_empty());
+    for problem in problems {
+        let command = problem["replay_command"].as_str().unwrap();
+        let command = command.strip_prefix("syncsim ").unwrap();
+        workspace.run_command(
+            &format!("{command} --engine reference --engine-option bug={bug}"),
+            1,
+        );
+    }
+}
+
+#[test]
+fn added_bug_is_new_and_removed_bug_is_fixed() {
+    let workspace = Workspace::new();
+    workspace.run_command(&format_run(KNOWN_BUG, "one"), 1);
+    workspace.run_command(&format_run(&format!("{KNOWN_BUG},{NEW_BUG}"), "two"), 1);
+
+    let comparison = workspace.run_json_command("compare one two", 1);
+    assert_eq!(comparison["outcome"], "new_problem");
+    assert_caused_by(&workspace, &list_problems(&comparison, "new"), NEW_BUG);
+    assert_caused_by(
+        &workspace,
+        &list_problems(&comparison, "persisting"),
+        KNOWN_BUG,
+    );
+    assert!(list_problems(&comparison, "fixed").is_empty());
+    assert_contains(
+        &workspace.read_text("two/compare.html"),
+        "<title>NEW PROBLEM",
+    );
+
+    let comparison = workspace.run_json_command("compare two one --output pages/back.html", 0);
+    assert_caused_by(&workspace, &list_problems(&comparison, "fixed"), NEW_BUG);
+    assert_contains(
+        &workspace.read_text("pages/back.html"),
+        "<title>NO NEW PROBLEM",
+    );
+    assert_contains(&workspace.run_command("compare two two", 0).stdout, "0 new");
+}
+
+#[test]
+fn damaged_incomplete_or_undecided_campaign_never_succeeds() {
+    let workspace = Workspace::new();
+    let run_passing = format!("{RUN} --seed-count 4 --output-directory");
+    workspace.run_command(&format!("{run_passing} pass"), 0);
+    workspace.run_command(
+        &format!("{run_passing} error --engine-option leak=entropy --containment off"),
+        3,
+    );
+    workspace.run_command(
+        &format!("{RUN} --seed-count 1000000 --timeout 1ms --output-directory stopped"),
+        4,
+    );
+    workspace.run_command(&format!("{FAILING_RUN} --max-shrink-count 0"), 1);
+    workspace.run_command("compare pass pass", 0);
+    let assert_status = |other: &str, expected_status| {
+        workspace.run_command(&format!("compare pass {other}"), expected_status);
+        workspace.run_command(&format!("compare {other} pass"), expected_status);
+    };
+    assert_status("missing", 2);
+    assert_status("error", 3);
+    assert_status("stopped", 4);
+
+    // Failures without a shrunk plan match nothing, and are never reported as fixed.
+    workspace.run_command("compare out out", 1);
+    let comparison = workspace.run_json_command("compare out pass", 0);
+    assert!(!list_problems(&comparison, "unresolved").is_empty());
+    assert!(list_problems(&comparison, "fixed").is_empty());
+
+    let summary = workspace.read_text("out/summary.json");
+    workspace.write_file(
+        "out/summary.json",
+        summary.replace("\"is_known\": false", "\"is_known\": true"),
+    );
+    assert_status("out", 3);
+}

@@ -1,0 +1,12 @@
+//! `report.html` and `compare.html`. Each is one page that needs no network and no other file.
+
+mod campaign;
+mod comparison;
+mod plan_detail;
+mod prose;
+mod verdict_index;
+
+pub use self::campaign::{ReportDetails, describe_containment, write_html_report};
+pub use self::comparison::write_html_comparison;
+pub use self::plan_detail::{DiagramError, PlanDetail};
+pub use self::verdict_index::{VerdictClass, VerdictIndex};
