@@ -95,7 +95,8 @@ impl ReportPage<'_> {
             (is_stopped, "pending", CampaignOutcome::Incomplete),
         ];
         (candidates.into_iter())
-            .filter_map(|(applies, class, outcome)| applies.then(|| (class, outcome.get_label())))
+            .filter(|(applies, ..)| *applies)
+            .map(|(_, class, outcome)| (class, outcome.get_label()))
             .chain(self.is_running().then_some(("pending", "RUNNING")))
             .collect()
     }
