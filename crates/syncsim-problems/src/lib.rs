@@ -12,6 +12,7 @@ mod features;
 mod line_coverage;
 mod masking;
 mod problem;
+mod remainder;
 mod suspects;
 mod symptom;
 mod title;

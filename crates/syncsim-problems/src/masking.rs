@@ -3,27 +3,26 @@
 //! An execution ends at its first violation, and shrinking can slip from one bug to another. So each seed of a known
 //! problem runs again without that problem's trigger, until it passes or shows a failure that is not known.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use rayon::prelude::*;
 use syncsim_core::id::Seed;
-use syncsim_core::plan::Plan;
-use syncsim_core::result::Outcome;
-use syncsim_executor::{Executor, ExecutorError, PlanSource};
-use syncsim_generator::scenario::Scenario;
-use syncsim_runner::failure::{Failure, ShrunkFailure};
-use syncsim_runner::{Attempt, ExecutionLimits};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_executor::ExecutorError;
+use syncsim_runner::failure::Failure;
 
 use crate::evidence::Investigator;
 use crate::failure_set::{FailureSet, Origin};
 use crate::problem::{FoundProblem, find_problems};
-use crate::trigger::{Trigger, remove_triggers};
+use crate::remainder::{KnownPatterns, Remainder, execute_remainder};
+use crate::symptom::Symptom;
+use crate::trigger::Trigger;
 
-const MAX_TRIGGER_COUNT: usize = 12;
-/// A plan that passes with less than this share of its edits has shown too little.
-const MIN_REMAINING_EDIT_PERCENT: usize = 25;
+/// This many remainders are shrunk even if they have a known symptom, because another bug may share it.
+const FULLY_EXAMINED_COUNT: usize = 200;
+/// The variants of known problems whose steps are removed from the other remainders.
+const FREQUENT_VARIANT_COUNT: usize = 8;
 /// A release gate is worth more evidence than a report.
 const MAX_SAMPLE_COUNT: usize = 1_000;
 
@@ -34,13 +33,6 @@ pub struct MaskingResult {
     pub cleared_seed_count: u64,
     /// False if the deadline came first.
     pub is_complete: bool,
-}
-
-enum Remainder {
-    Passes,
-    Fails(Box<ShrunkFailure>, Trigger),
-    /// It has too few edits, no verdict or no shrunk plan.
-    Inconclusive,
 }
 
 /// Adds the masked failures to `failures`, whose saved members are the known ones. `load_failure` returns the failure of
@@ -54,6 +46,7 @@ pub fn find_masked_failures<E: From<ExecutorError> + Send>(
     let mut triggers = BTreeMap::<Seed, Vec<Trigger>>::new();
     let mut examined_origins = BTreeSet::new();
     let mut cleared_seed_count = 0;
+    let mut shrunk_count = 0;
     let is_late = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
     loop {
         investigator.gather_evidence(failures, MAX_SAMPLE_COUNT, deadline);
@@ -70,20 +63,30 @@ pub fn find_masked_failures<E: From<ExecutorError> + Send>(
                 cleared_seed_count,
             });
         }
-        let examine_seed = |seed: &Seed| {
+        let patterns = collect_patterns(failures, &problems);
+        // Half of the rest is kept for later rounds.
+        let full_count = FULLY_EXAMINED_COUNT
+            .saturating_sub(shrunk_count)
+            .div_ceil(2);
+        let examine_seed = |(index, seed): (usize, &Seed)| {
             if is_late() {
                 return Ok((Vec::new(), Remainder::Inconclusive));
             }
             let failure = load_failure(*seed)?;
-            let first_trigger = (failure.shrunk_failure.iter())
-                .map(|shrunk| Trigger::new(shrunk, failure.violation.witness.edit));
-            let triggers = (triggers.get(seed).cloned()).unwrap_or_else(|| first_trigger.collect());
+            let mut triggers = triggers.get(seed).cloned().unwrap_or_else(|| {
+                vec![
+                    Trigger::new(&failure.shrunk_failure)
+                        .with_witness(failure.violation.witness.edit),
+                ]
+            });
+            let patterns = (index >= full_count).then_some(&patterns);
             let remainder = investigator.pool.use_executor(|executor| {
+                let plan = executor.generate_plan(&failure.scenario, *seed)?;
                 execute_remainder(
                     executor,
-                    &failure.scenario,
-                    *seed,
-                    &triggers,
+                    &plan,
+                    &mut triggers,
+                    patterns,
                     investigator.limits,
                 )
             })?;
@@ -91,6 +94,8 @@ pub fn find_masked_failures<E: From<ExecutorError> + Send>(
         };
         let results: Vec<_> = seeds
             .par_iter()
+            .enumerate()
+            .with_max_len(1)
             .map(examine_seed)
             .collect::<Result<_, E>>()?;
         for (seed, (mut seed_triggers, remainder)) in std::iter::zip(seeds, results) {
@@ -100,9 +105,7 @@ pub fn find_masked_failures<E: From<ExecutorError> + Send>(
                 Remainder::Fails(failure, trigger) => {
                     let origin = Origin::Remainder(seed, seed_triggers.len());
                     failures.add_failure(origin, &failure);
-                    if seed_triggers.len() == MAX_TRIGGER_COUNT {
-                        examined_origins.insert(origin);
-                    }
+                    shrunk_count += 1;
                     seed_triggers.push(trigger);
                     triggers.insert(seed, seed_triggers);
                 }
@@ -111,47 +114,24 @@ pub fn find_masked_failures<E: From<ExecutorError> + Send>(
     }
 }
 
-fn count_edits(plan: &Plan) -> usize {
-    (plan.steps.iter().filter_map(|step| step.action.get_edit())).count()
-}
-
-fn execute_remainder(
-    executor: &mut Executor,
-    scenario: &Scenario,
-    seed: Seed,
-    triggers: &[Trigger],
-    limits: ExecutionLimits,
-) -> Result<Remainder, ExecutorError> {
-    let mut plan = executor.generate_plan(scenario, seed)?;
-    let original_edit_count = count_edits(&plan);
-    remove_triggers(&mut plan, triggers);
-    let source = PlanSource::Plan(&plan);
-    let Attempt::Completed(report) = executor.execute(source, limits)? else {
-        return Ok(Remainder::Inconclusive);
-    };
-    let has_enough_edits =
-        count_edits(&plan) * 100 >= original_edit_count * MIN_REMAINING_EDIT_PERCENT;
-    Ok(match report.result.outcome {
-        Outcome::Pass if has_enough_edits => Remainder::Passes,
-        Outcome::Pass | Outcome::HarnessError(_) => Remainder::Inconclusive,
-        Outcome::Fail(violation) => {
-            match executor.shrink(source, limits, ShrinkOptions::default())? {
-                Ok(ShrinkOutcome::Shrunk(failure)) => {
-                    let trigger = Trigger::new(&failure, violation.witness.edit);
-                    Remainder::Fails(failure, trigger)
-                }
-                Ok(ShrinkOutcome::Nondeterministic { message }) => {
-                    return Err(ExecutorError::Host(format!(
-                        "seed {seed} is nondeterministic without the trigger of its known failure: {message}"
-                    )));
-                }
-                Err(attempt) => {
-                    return Err(ExecutorError::Host(format!(
-                        "seed {seed} has another failure than its known one, which cannot be shrunk: {}",
-                        attempt.message
-                    )));
-                }
-            }
-        }
-    })
+fn collect_patterns(failures: &FailureSet, problems: &[FoundProblem]) -> KnownPatterns {
+    let known_problems = problems.iter().filter(|problem| problem.is_known());
+    let origins: BTreeSet<_> = known_problems
+        .flat_map(|problem| &problem.origins)
+        .collect();
+    let mut examples = Vec::new();
+    for variant in failures.variants.values() {
+        let example = (variant.samples.iter()).find(|(origin, _)| origins.contains(origin));
+        let failure_count = variant.samples.len() + variant.other_origins.len();
+        examples.extend(example.map(|(_, failure)| (failure_count, failure)));
+    }
+    let symptoms = (examples.iter())
+        .map(|(_, failure)| Symptom::from(&failure.violation))
+        .collect();
+    examples.sort_by_key(|(failure_count, _)| Reverse(*failure_count));
+    let frequent_examples = examples.into_iter().take(FREQUENT_VARIANT_COUNT);
+    KnownPatterns {
+        symptoms,
+        trigger: Trigger::new(frequent_examples.map(|(_, failure)| failure)),
+    }
 }

@@ -2,21 +2,31 @@
 //!
 //! The shrinker renumbers, weakens and adds steps, so they are matched by kind and not by ID.
 
+use std::sync::Arc;
+
 use syncsim_core::id::EditId;
 use syncsim_core::plan::{Action, EditIntent, Plan, Step};
 use syncsim_runner::failure::ShrunkFailure;
 
-/// The actions of a shrunk plan, and the edit that the violation of the plan before shrinking named.
+/// The actions of shrunk plans, and the edit that the violation of the plan before shrinking named.
 #[derive(Clone, Debug)]
 pub struct Trigger {
-    actions: Vec<Action>,
+    actions: Arc<[Action]>,
     witness: Option<EditId>,
 }
 
 impl Trigger {
-    pub fn new(failure: &ShrunkFailure, witness: Option<EditId>) -> Self {
+    pub fn new<'a>(failures: impl IntoIterator<Item = &'a ShrunkFailure>) -> Self {
+        let steps = failures.into_iter().flat_map(|failure| &failure.plan.steps);
         Self {
-            actions: (failure.plan.steps.iter().map(|step| step.action.clone())).collect(),
+            actions: steps.map(|step| step.action.clone()).collect(),
+            witness: None,
+        }
+    }
+
+    pub fn with_witness(&self, witness: Option<EditId>) -> Self {
+        Self {
+            actions: self.actions.clone(),
             witness,
         }
     }
