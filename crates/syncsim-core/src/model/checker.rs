@@ -2,8 +2,9 @@
 
 use super::field::{self, Fields};
 use super::history::History;
+use super::kind_table::KindTable;
 use super::record::{Operation, Record};
-use super::workload::{EditBuilder, KindTable};
+use super::workload::EditBuilder;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::Contract;
 use crate::contract::schema::SchemaError;

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::kind_table::KindTable;
 use super::schema::edit::Change;
 use super::schema::item::Element;
-use super::workload::KindTable;
 use crate::contract::Contract;
 use crate::contract::schema::{Collection, Field};
 use crate::id::ItemId;

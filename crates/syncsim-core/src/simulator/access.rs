@@ -3,8 +3,9 @@
 //! The backend learns of a change at once, and a client's device when it is next online. A running
 //! process then gets an input, and any other finds the result in the configuration of its next start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use super::access_state::update_set;
 use super::context::Context;
 use super::pending::{Cause, Input};
 use super::simulation::{Abort, Simulation};
@@ -12,55 +13,7 @@ use super::world::World;
 use crate::engine::{AccessChange, Engine};
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
-use crate::membership::Memberships;
 use crate::trace::{Handler, TraceEvent};
-
-#[derive(Default)]
-pub(super) struct AccessState {
-    pub(super) memberships: Memberships,
-    /// The changes of each offline client, in their order.
-    undelivered_changes: BTreeMap<ClientId, Vec<AccessChange>>,
-    /// The exclusions that the device of each client has learned of.
-    device_exclusions: BTreeSet<(ClientId, NotebookId)>,
-    /// The exclusions that the engine of each process has learned of since its start.
-    process_exclusions: BTreeSet<(ProcessIndex, NotebookId)>,
-    /// The changes that an [`Input::AccessChanged`] refers to.
-    delivered_changes: Vec<AccessChange>,
-}
-
-impl AccessState {
-    /// Returns false if the engine of `process` knows that it is no member of `notebook`.
-    #[inline]
-    pub(super) fn is_accessible(&self, process: ProcessIndex, notebook: NotebookId) -> bool {
-        !self.process_exclusions.contains(&(process, notebook))
-    }
-
-    /// Excludes `client` before any process has started.
-    pub(super) fn withhold_access(&mut self, client: ClientId, notebook: NotebookId) {
-        self.memberships.begin_exclusion(client, notebook, 0);
-        self.device_exclusions.insert((client, notebook));
-    }
-
-    /// Gives `process`, which is starting, the knowledge of its device about `notebooks`.
-    fn record_start(&mut self, process: ProcessIndex, client: ClientId, notebooks: &[NotebookId]) {
-        for &notebook in notebooks {
-            let is_excluded = self.device_exclusions.contains(&(client, notebook));
-            update_set(
-                &mut self.process_exclusions,
-                (process, notebook),
-                is_excluded,
-            );
-        }
-    }
-}
-
-fn update_set<T: Ord>(set: &mut BTreeSet<T>, element: T, is_contained: bool) {
-    if is_contained {
-        set.insert(element);
-    } else {
-        set.remove(&element);
-    }
-}
 
 impl World {
     /// Begins or ends one exclusion. Returns true if that changes the members.

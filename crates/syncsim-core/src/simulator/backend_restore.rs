@@ -1,7 +1,6 @@
 //! Backing up and restoring all devices of the backend at once.
 
-use std::collections::BTreeMap;
-
+use super::backend_backups::Backup;
 use super::context::Context;
 use super::pending::Cause;
 use super::remote::link::forward_call;
@@ -12,22 +11,8 @@ use crate::id::{NodeId, StepId};
 use crate::index::ProcessIndex;
 use crate::oracle::exemption::BackendRestore;
 use crate::plan::UnsyncedWrites;
-use crate::time::{VirtualDuration, VirtualTime};
+use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
-
-struct Backup {
-    time: VirtualTime,
-    /// In the order of [`World::list_backend_devices`].
-    disks: Vec<Disk>,
-}
-
-#[derive(Default)]
-pub(super) struct BackendBackups {
-    /// By the step that will restore them.
-    backups: BTreeMap<StepId, Backup>,
-    /// In their order.
-    pub(super) restores: Vec<BackendRestore>,
-}
 
 impl World {
     /// Returns the first process of each device of the backend.

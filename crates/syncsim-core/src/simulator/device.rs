@@ -6,11 +6,18 @@ use super::clock::WallClock;
 use super::pending::Cause;
 use super::storage::Disk;
 use super::storage_errors::StorageErrors;
-use super::versions::DeviceVersion;
 use crate::id::StepId;
 use crate::index::ProcessIndex;
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
+
+/// The version of one device.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DeviceVersion {
+    pub(super) age: u32,
+    /// The device's `Upgrade` steps that have not been applied. `age` is at most this.
+    pub(super) pending_upgrade_count: u32,
+}
 
 #[repr(C, align(64))]
 pub(super) struct Device {

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::client_reader::ClientReader;
 use super::context::Context;
-use super::operation::Continuation;
+use super::operation::state::Continuation;
 use super::pending::Cause;
 use super::simulation::{Abort, Simulation};
 use super::world::World;

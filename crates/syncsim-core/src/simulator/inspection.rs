@@ -1,9 +1,8 @@
 //! What sees a message or a segment just before its receiver does: the proxy, and the `isolation`
 //! oracle.
 
-use std::collections::BTreeMap;
-
 use super::context::Context;
+use super::isolation_state::IsolationState;
 use super::network::EndState;
 use super::payloads::PayloadId;
 use super::pending::Cause;
@@ -14,24 +13,9 @@ use crate::engine::stream::{StreamEvent, StreamId};
 use crate::engine::{ConnectionId, Engine, ErrorResponse, ErrorStatus};
 use crate::id::{MessageKey, NodeId};
 use crate::index::ProcessIndex;
-use crate::oracle::isolation::{Delivery, IsolationOracle, MAX_VALUE_BYTES};
+use crate::oracle::isolation::{Delivery, MAX_VALUE_BYTES};
 use crate::result::{Coverage, Violation};
 use crate::trace::{DropCause, Handler, TraceEvent};
-
-pub(super) struct IsolationState {
-    pub(super) oracle: IsolationOracle,
-    /// The last bytes that each end of a stream has received, because a segment may end within a value.
-    stream_tails: BTreeMap<(ConnectionId, ProcessIndex), Vec<u8>>,
-}
-
-impl From<IsolationOracle> for IsolationState {
-    fn from(oracle: IsolationOracle) -> Self {
-        Self {
-            oracle,
-            stream_tails: BTreeMap::new(),
-        }
-    }
-}
 
 impl World {
     /// Returns false if `payload` has been dropped.

@@ -8,6 +8,8 @@
 #![warn(missing_docs)]
 
 mod access;
+mod access_state;
+mod backend_backups;
 mod backend_pause;
 mod backend_restore;
 mod client_reader;
@@ -30,6 +32,7 @@ mod idle;
 mod inspection;
 mod instance;
 mod invariants;
+mod isolation_state;
 mod lifecycle;
 mod network;
 mod operation;

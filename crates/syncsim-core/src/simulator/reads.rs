@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::operation::Continuation;
+use super::operation::state::Continuation;
 use super::pending::{Cause, Input};
 use super::simulation::{Abort, Simulation};
 use super::world::World;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::context::Context;
-use super::idle::IdleState;
+use super::idle::state::IdleState;
 use super::instance::Instance;
 use super::network::EndState;
 use super::payloads::PayloadId;

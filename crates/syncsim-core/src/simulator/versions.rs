@@ -15,14 +15,6 @@ use crate::plan::{EditIntent, Plan, UnsyncedWrites};
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 
-/// The version of one device.
-#[derive(Clone, Copy, Default)]
-pub(super) struct DeviceVersion {
-    age: u32,
-    /// The device's `Upgrade` steps that have not been applied. `age` is at most this.
-    pub(super) pending_upgrade_count: u32,
-}
-
 /// Versions.
 impl Context<'_> {
     /// Returns 0 if the running process is the engine under test, 1 if it is the first of the

@@ -7,6 +7,7 @@
 mod absences;
 mod bulk_import;
 mod client_classes;
+mod disabled_features;
 mod edit_kinds;
 mod fault_keys;
 mod fault_pairs;
@@ -34,9 +35,9 @@ use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use self::client_classes::ClientClasses;
+pub use self::disabled_features::{DisabledFeatures, list_disabled_features};
 pub use self::faults::is_fault_stated;
 use self::features::FeatureSelection;
-pub use self::features::{DisabledFeatures, list_disabled_features};
 use self::moments::FaultTargeting;
 use self::notebooks::Notebooks;
 pub(crate) use self::sessions::compute_latest_barrier;

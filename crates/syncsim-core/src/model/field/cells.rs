@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::set::describe_element;
 use crate::contract::schema::Field;
-use crate::model::view::{CellKind, InvalidValue, ItemCells, Value};
+use crate::model::view::cell::{CellKind, Value};
+use crate::model::view::item::{InvalidValue, ItemCells};
 
 /// The cell of each string.
 #[derive(Default)]

@@ -6,7 +6,8 @@ use super::cells::CounterCells;
 use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
 use crate::model::schema::edit::Change;
 use crate::model::schema::item::{Element, ElementId};
-use crate::model::view::{CellKind, InvalidValue, ItemCells, Value};
+use crate::model::view::cell::{CellKind, Value};
+use crate::model::view::item::{InvalidValue, ItemCells};
 
 struct ElementCells {
     /// `None` in a list of counters.

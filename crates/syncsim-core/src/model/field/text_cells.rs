@@ -7,7 +7,9 @@ use super::inserted_text::InsertedText;
 use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
 use crate::id::EditId;
 use crate::model::history::quote_text;
-use crate::model::view::{CellKind, InvalidValue, ItemCells, Reader, Value};
+use crate::model::view::cell::{CellKind, Value};
+use crate::model::view::item::{InvalidValue, ItemCells};
+use crate::model::view::reader::Reader;
 
 /// The atoms of one insertion.
 #[derive(Clone, Copy)]

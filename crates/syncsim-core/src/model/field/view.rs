@@ -7,7 +7,9 @@ use super::tree::describe_parent;
 use crate::contract::schema::{Collection, Field, FieldPolicy, FieldType};
 use crate::model::record::{Operation, Record};
 use crate::model::schema::edit::Change;
-use crate::model::view::{CellKind, InvalidValue, ItemCells, PRESENCE_CELL, Reader, Value};
+use crate::model::view::cell::{CellKind, Value};
+use crate::model::view::item::{InvalidValue, ItemCells, PRESENCE_CELL};
+use crate::model::view::reader::Reader;
 
 /// Before an edit, only the registers and the parent of an item are checked if a field is larger.
 const MAX_SMALL_TEXT_BYTES: usize = 256;
@@ -170,7 +172,7 @@ mod tests {
 
     use super::*;
     use crate::id::{ClientId, EditId, NotebookId};
-    use crate::model::view::Origin;
+    use crate::model::view::cell::Origin;
     use crate::time::VirtualTime;
 
     const AUTHOR: ClientId = ClientId(0);

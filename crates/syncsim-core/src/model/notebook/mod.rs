@@ -10,10 +10,10 @@ pub use self::note::{Note, NoteEdit, collect_tags};
 use super::checker::Checker;
 pub use super::field::set::SHARED_TAG;
 pub use super::field::tree::resolve_parent;
+use super::kind_table::KindTable;
 use super::record::{Operation, Record};
 use super::schema::edit::Change;
 pub use super::text_offset::TextOffset;
-use super::workload::KindTable;
 use crate::contract::schema::{Collection, Field, FieldType, SchemaOperation};
 use crate::contract::{Contract, EditKind};
 

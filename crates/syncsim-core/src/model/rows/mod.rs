@@ -8,9 +8,9 @@ mod row;
 pub use self::row::{COLUMN_NAMES, Row, RowEdit};
 use super::checker::Checker;
 use super::history::quote_text;
+use super::kind_table::KindTable;
 use super::record::{Operation, Record};
 use super::schema::edit::Change;
-use super::workload::KindTable;
 use crate::contract::schema::{Collection, Field, FieldType, SchemaOperation};
 use crate::contract::{Contract, EditKind};
 

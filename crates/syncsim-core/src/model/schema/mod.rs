@@ -10,9 +10,9 @@ pub use self::edit::{Change, Edit};
 pub use self::item::{Element, ElementId, Item, Value};
 use super::checker::Checker;
 pub use super::field::tree::resolve_parent;
+use super::kind_table::KindTable;
 use super::record::{Operation, Record};
 pub use super::text_offset::TextOffset;
-use super::workload::KindTable;
 use crate::contract::Contract;
 pub use crate::contract::schema::*;
 

@@ -6,8 +6,9 @@
 //! An edit writes cells, and a read gives each of them a value. So one set of rules covers
 //! every field.
 
-mod cell;
-mod item;
+pub(super) mod cell;
+pub(super) mod item;
+pub(super) mod reader;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,16 +16,15 @@ use std::rc::Rc;
 
 pub(crate) use self::cell::{Cell, CellKind, Origin, Value, Write};
 pub(crate) use self::item::{InvalidValue, ItemCells, PRESENCE_CELL};
+pub(crate) use self::reader::Reader;
 use super::field::view::{FieldCells, create_field_cells};
 use super::history::hash_value;
 use super::record::Operation;
 use super::{Model, NotebookState};
 use crate::contract::ConflictScope;
 use crate::contract::schema::Collection;
-use crate::id::{ClientId, ItemId, NotebookId};
-use crate::index::ProcessIndex;
+use crate::id::{ItemId, NotebookId};
 use crate::ledger::EditRecord;
-use crate::time::VirtualTime;
 
 /// Of the lists that an edit reads, only those of a notebook with at most this many items are
 /// checked, so that the cost of an edit does not grow with its notebook.
@@ -52,24 +52,6 @@ type RecordEdit<I> = fn(&mut ItemCells, &mut [FieldCells], &Operation, Option<&I
 type FindCycle<M> = fn(&[Rc<Collection>], &NotebookState<M>) -> Option<Vec<ItemId>>;
 type ReadCells<I> =
     fn(&ItemCells, &[FieldCells], &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
-
-/// The circumstances of one read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Reader {
-    pub client: ClientId,
-    pub process: ProcessIndex,
-    pub notebook: NotebookId,
-    pub start_count: u32,
-    pub disk_replacement_count: u32,
-    pub time: VirtualTime,
-    /// The number of edits made before the read, on any client.
-    pub edit_count: u32,
-    /// The number of those whose data can have reached the process through storage or the network.
-    pub reachable_edit_count: u32,
-    /// The number of those that were made before the latest revocation of the reader, or restore of the
-    /// backend. The reader may have discarded them, and may be downloading them again.
-    pub discarded_edit_count: u32,
-}
 
 /// What one read showed of one item.
 pub(crate) struct ItemRead {

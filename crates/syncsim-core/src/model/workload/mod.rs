@@ -1,6 +1,5 @@
 //! Turns an edit intent into an edit of the item that its author sees, and records it.
 
-mod kind_table;
 mod list;
 mod optional_kinds;
 mod parent;
@@ -8,9 +7,9 @@ mod update;
 
 use std::rc::Rc;
 
-pub use self::kind_table::KindTable;
 use super::field::Fields;
 use super::history::{Applicability, History, format_value};
+use super::kind_table::KindTable;
 use super::record::{Operation, Record};
 use super::schema::edit::Change;
 use super::{Model, StateReader};

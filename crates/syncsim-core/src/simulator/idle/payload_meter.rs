@@ -2,11 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::engine::Engine;
 use crate::index::ProcessIndex;
-use crate::oracle::settlement;
-use crate::simulator::payloads::PayloadId;
-use crate::simulator::simulation::{Abort, Simulation};
 
 /// The growth of payloads is followed from this length on.
 const MIN_LARGE_PAYLOAD_BYTES: usize = 64 << 10;
@@ -37,7 +33,7 @@ pub(in crate::simulator) struct PayloadMeter {
     pub(in crate::simulator) min_examined_length: usize,
     /// One line for each edit: the start of its JSON.
     edit_lines: Vec<u8>,
-    max_admitted_length: u64,
+    pub(super) max_admitted_length: u64,
     /// The length at which the next growth is counted.
     next_growth_length: usize,
     growth_count: u32,
@@ -96,7 +92,7 @@ impl PayloadMeter {
     }
 
     /// Returns true if `payload` has grown beyond what the edits can explain.
-    fn record_payload(&mut self, sender: ProcessIndex, payload: &[u8]) -> bool {
+    pub(super) fn record_payload(&mut self, sender: ProcessIndex, payload: &[u8]) -> bool {
         if let Some(search) = &mut self.search {
             let searched = &payload[..payload.len().min(MAX_SEARCHED_PAYLOAD_BYTES)];
             let mut parts =
@@ -114,29 +110,5 @@ impl PayloadMeter {
             self.min_examined_length = self.next_growth_length;
         }
         self.growth_count >= MIN_GROWTH_COUNT && payload.len() as u64 > self.max_admitted_length
-    }
-}
-
-impl<E: Engine> Simulation<'_, E> {
-    /// Call it before the delivery of a payload of `min_examined_length` or more.
-    #[cold]
-    #[inline(never)]
-    pub(in crate::simulator) fn examine_payload(
-        &mut self,
-        sender: ProcessIndex,
-        payload: PayloadId,
-    ) -> Result<(), Abort> {
-        let world = &mut self.world;
-        let bytes = world.payloads.get(&payload);
-        if !world.payload_meter.record_payload(sender, bytes) {
-            return Ok(());
-        }
-        Err(settlement::report_growing_messages(
-            world.get_node_id(sender),
-            world.now,
-            bytes.len(),
-            world.payload_meter.max_admitted_length,
-        )
-        .into())
     }
 }

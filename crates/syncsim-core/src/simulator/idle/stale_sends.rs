@@ -5,12 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::contract::Check;
-use crate::engine::{ConnectionId, Engine};
+use crate::engine::ConnectionId;
 use crate::index::ProcessIndex;
-use crate::oracle::settlement;
-use crate::simulator::simulation::{Abort, Simulation};
-use crate::simulator::world::World;
 use crate::time::{VirtualDuration, VirtualTime};
 
 const MAX_RETENTION_TIME: VirtualDuration = VirtualDuration::from_secs(25 * 3600);
@@ -35,46 +31,34 @@ pub(in crate::simulator) struct StaleSends {
     leak_counts: BTreeMap<(ProcessIndex, u32, ProcessIndex), usize>,
 }
 
-impl World {
-    /// Call it when the running process sends on `connection`, whose end it knows to be closed.
-    #[cold]
-    #[inline(never)]
-    pub(in crate::simulator) fn record_stale_send(
+impl StaleSends {
+    /// Records that `process`, in its start `start_count`, sends on the closed `connection` to `peer`.
+    pub(super) fn record_send(
         &mut self,
+        process: ProcessIndex,
+        start_count: u32,
         connection: ConnectionId,
         peer: ProcessIndex,
+        now: VirtualTime,
     ) {
-        let process = self.handler.process;
-        let now = self.now;
-        let sends = &mut self.stale_sends;
-        let stage = match sends.stages.get(&(process, connection)) {
-            None if sends.stages.len() < MAX_FOLLOWED_CONNECTION_COUNT => {
+        let stage = match self.stages.get(&(process, connection)) {
+            None if self.stages.len() < MAX_FOLLOWED_CONNECTION_COUNT => {
                 Stage::Retained(now + MAX_RETENTION_TIME)
             }
             Some(&Stage::Retained(end)) if now >= end => Stage::Expired(now + CLEANUP_TIME),
             Some(&Stage::Expired(end)) if now >= end => {
-                let start_count = self.processes[process].get_start_count();
-                *(sends.leak_counts.entry((process, start_count, peer))).or_default() += 1;
+                *(self.leak_counts.entry((process, start_count, peer))).or_default() += 1;
                 Stage::Leaked
             }
             _ => return,
         };
-        sends.stages.insert((process, connection), stage);
+        self.stages.insert((process, connection), stage);
     }
-}
 
-impl<E: Engine> Simulation<'_, E> {
-    pub(in crate::simulator) fn check_stale_sends(&self) -> Result<(), Abort> {
-        let world = &self.world;
-        let mut counts = world.stale_sends.leak_counts.iter();
-        match counts.find(|(_, count)| **count >= MIN_LEAKED_CONNECTION_COUNT) {
-            Some((&(process, _, peer), &count))
-                if self.contract.is_check_enabled(Check::EndlessActivity) =>
-            {
-                let [node, peer] = [process, peer].map(|process| world.get_node_id(process));
-                Err(settlement::report_stale_sends(node, peer, count).into())
-            }
-            _ => Ok(()),
-        }
+    /// Returns a sender, its peer and the number of leaked connections between them.
+    pub(super) fn find_leak(&self) -> Option<(ProcessIndex, ProcessIndex, usize)> {
+        (self.leak_counts.iter())
+            .find(|(_, count)| **count >= MIN_LEAKED_CONNECTION_COUNT)
+            .map(|(&(process, _, peer), &count)| (process, peer, count))
     }
 }

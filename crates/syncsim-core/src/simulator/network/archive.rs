@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use super::ends::{Connection, End, EndState};
 use super::stream_end::StreamEnd;
-use super::table::{Connection, End, EndState};
 use crate::index::ProcessIndex;
 
 /// The two processes of a connection, and whether it is a stream.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::PROMPT_LATENCY;
-use super::table::{End, EndState};
+use super::ends::{End, EndState};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;

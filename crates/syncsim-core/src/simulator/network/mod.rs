@@ -3,6 +3,7 @@
 mod archive;
 mod conditions;
 mod connection;
+mod ends;
 mod http_framing;
 mod message;
 mod partition;
@@ -13,5 +14,6 @@ mod table;
 
 pub(super) use self::conditions::Conditions;
 pub use self::conditions::PROMPT_LATENCY;
+pub(super) use self::ends::{End, EndState};
 pub(super) use self::proxy::{Proxy, ProxyRule};
-pub(super) use self::table::{Connections, End, EndState};
+pub(super) use self::table::Connections;

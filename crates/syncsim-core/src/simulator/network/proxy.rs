@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::PROMPT_LATENCY;
+use super::ends::EndState;
 use super::http_framing::{HttpExchange, RequestProgress};
-use super::table::EndState;
 use crate::contract::FaultKind;
 use crate::engine::{CloseReason, ConnectionId, ErrorStatus};
 use crate::id::{ClientId, NodeId, StepId};

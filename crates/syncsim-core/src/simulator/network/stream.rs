@@ -2,8 +2,8 @@
 //! has the same faults, trace and evidence. An empty segment ends one direction.
 
 use super::connection::SEND_TIMEOUT;
+use super::ends::End;
 use super::stream_end::StreamEnd;
-use super::table::End;
 use super::{EndState, PROMPT_LATENCY};
 use crate::engine::stream::ANY_PORT;
 use crate::engine::{CloseReason, ConnectionId};

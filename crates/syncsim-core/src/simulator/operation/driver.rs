@@ -1,6 +1,7 @@
 //! Continuing an operation when the engine has completed it.
 
-use super::{Continuation, MAX_OPERATION_TIME, Progress};
+use super::MAX_OPERATION_TIME;
+use super::state::{Continuation, Progress};
 use crate::engine::Engine;
 use crate::index::ProcessIndex;
 use crate::result::HarnessErrorReason;

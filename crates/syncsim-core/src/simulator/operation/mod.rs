@@ -2,25 +2,25 @@
 //!
 //! A client defers such an operation and completes it in a later handler. Meanwhile it gets only its
 //! timers and syncs; its messages, edits and reads are held. So no two operations overlap, and to the
-//! oracles each is still one point in time. This file has the state, and `driver` calls the engine.
+//! oracles each is still one point in time. `state` has what it keeps, and `driver` calls the engine.
 //!
 //! A timer or sync that a read did not cause may change the state after the read has looked at it.
 //! Such a read is *disturbed*, and is repeated, because an edit's offsets must fit the current state.
 
 mod driver;
+pub(super) mod state;
 
-use std::any::Any;
 use std::collections::VecDeque;
 
 use serde::Serialize;
 
+use self::state::{Attempt, Continuation, Operation, Progress};
 use super::context::Context;
 use super::pending::{Cause, DeviceInput, Input, OperationEvent};
 use super::remote::link::forward_call;
 use super::world::World;
-use crate::id::NotebookId;
 use crate::index::ProcessIndex;
-use crate::time::{VirtualDuration, VirtualTime};
+use crate::time::VirtualDuration;
 
 /// The longest running time of one edit, or of all attempts to read one notebook.
 const MAX_OPERATION_TIME: VirtualDuration = VirtualDuration::from_secs(60);
@@ -29,74 +29,6 @@ const MAX_ISOLATION_TIME: VirtualDuration = VirtualDuration::from_secs(10);
 
 /// After this many attempts, two equal results are accepted although another process keeps writing.
 const MAX_FOREIGN_WRITE_ATTEMPT_COUNT: u32 = 32;
-
-/// What the simulator continues with when an operation has completed.
-pub(super) enum Continuation {
-    /// Reads the notebook, and hands over the edit of this step.
-    PrepareEdit { step_index: u32, cause: Cause },
-    /// The engine has applied an edit of this notebook, which has this index in the ledger.
-    FinishEdit { notebook: NotebookId, index: u32 },
-    /// Reads these notebooks for the `view` oracle.
-    RecordReads {
-        notebooks: VecDeque<NotebookId>,
-        is_step: bool,
-    },
-    /// Returns from the event loop to an oracle.
-    Observe,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Progress {
-    /// The engine has deferred a call.
-    Waiting,
-    /// The engine has completed it, and an `OperationEvent::Completed` is queued.
-    Completed,
-    /// The simulator may call the engine.
-    Resumed,
-}
-
-/// One attempt to read a notebook.
-struct Attempt {
-    index: u32,
-    /// See `Cause::get_read_tag`.
-    tag: u16,
-    started_at: VirtualTime,
-    is_disturbed: bool,
-    /// Whether something other than the process has changed its disk. No isolation prevents that.
-    has_foreign_write: bool,
-    /// Whether timers and syncs that would disturb it are held too.
-    is_isolated: bool,
-    /// The encoded result of the previous attempt.
-    previous_result: Vec<u8>,
-}
-
-/// It lasts from the first deferred call until nothing continues it.
-pub(super) struct Operation {
-    id: u32,
-    progress: Progress,
-    continuation: Option<Continuation>,
-    /// The engine's description of the latest deferred call.
-    description: String,
-    started_at: VirtualTime,
-    attempt: Attempt,
-    held_inputs: VecDeque<(Input, Cause)>,
-    /// The `LoadedItems` of a notebook that is read item by item.
-    pub(super) loaded_items: Option<Box<dyn Any>>,
-}
-
-impl Attempt {
-    fn new(tag: u16, started_at: VirtualTime) -> Self {
-        Self {
-            index: 0,
-            tag,
-            started_at,
-            is_disturbed: false,
-            has_foreign_write: false,
-            is_isolated: false,
-            previous_result: Vec::new(),
-        }
-    }
-}
 
 /// Reads and edits that wait.
 impl Context<'_> {

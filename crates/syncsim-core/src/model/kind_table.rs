@@ -24,14 +24,14 @@ pub(super) struct KindMeaning {
 
 /// The collections of a model, and its edit kinds but the optional ones.
 pub struct KindTable {
-    pub(in crate::model) collections: Vec<Rc<Collection>>,
+    pub(super) collections: Vec<Rc<Collection>>,
     meanings: BTreeMap<EditKind, KindMeaning>,
     previous_versions: Vec<PreviousVersion>,
 }
 
 impl KindTable {
     /// A kind that names no field changes any that has its operation.
-    pub(in crate::model) fn new<'a>(
+    pub(super) fn new<'a>(
         collections: Vec<Collection>,
         kinds: impl Iterator<Item = (&'a EditKind, SchemaEditKind<'a>)>,
         contract: &Contract,
@@ -68,7 +68,7 @@ impl KindTable {
     }
 
     /// The one `collection` gets the contract's policy, and `operations` are those of `kinds`.
-    pub(in crate::model) fn for_built_in_model(
+    pub(super) fn for_built_in_model(
         collection: Collection,
         kinds: &[EditKind],
         operations: &[SchemaOperation],

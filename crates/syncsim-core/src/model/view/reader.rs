@@ -1,0 +1,23 @@
+//! Who made a read, and what can have reached that process.
+
+use crate::id::{ClientId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::time::VirtualTime;
+
+/// The circumstances of one read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Reader {
+    pub client: ClientId,
+    pub process: ProcessIndex,
+    pub notebook: NotebookId,
+    pub start_count: u32,
+    pub disk_replacement_count: u32,
+    pub time: VirtualTime,
+    /// The number of edits made before the read, on any client.
+    pub edit_count: u32,
+    /// The number of those whose data can have reached the process through storage or the network.
+    pub reachable_edit_count: u32,
+    /// The number of those that were made before the latest revocation of the reader, or restore of the
+    /// backend. The reader may have discarded them, and may be downloading them again.
+    pub discarded_edit_count: u32,
+}

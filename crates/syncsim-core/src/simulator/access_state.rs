@@ -1,0 +1,60 @@
+//! The members of each notebook, and what each device and process knows about them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::engine::AccessChange;
+use crate::id::{ClientId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::membership::Memberships;
+
+#[derive(Default)]
+pub(super) struct AccessState {
+    pub(super) memberships: Memberships,
+    /// The changes of each offline client, in their order.
+    pub(super) undelivered_changes: BTreeMap<ClientId, Vec<AccessChange>>,
+    /// The exclusions that the device of each client has learned of.
+    pub(super) device_exclusions: BTreeSet<(ClientId, NotebookId)>,
+    /// The exclusions that the engine of each process has learned of since its start.
+    pub(super) process_exclusions: BTreeSet<(ProcessIndex, NotebookId)>,
+    /// The changes that an `Input::AccessChanged` refers to.
+    pub(super) delivered_changes: Vec<AccessChange>,
+}
+
+impl AccessState {
+    /// Returns false if the engine of `process` knows that it is no member of `notebook`.
+    #[inline]
+    pub(super) fn is_accessible(&self, process: ProcessIndex, notebook: NotebookId) -> bool {
+        !self.process_exclusions.contains(&(process, notebook))
+    }
+
+    /// Excludes `client` before any process has started.
+    pub(super) fn withhold_access(&mut self, client: ClientId, notebook: NotebookId) {
+        self.memberships.begin_exclusion(client, notebook, 0);
+        self.device_exclusions.insert((client, notebook));
+    }
+
+    /// Gives `process`, which is starting, the knowledge of its device about `notebooks`.
+    pub(super) fn record_start(
+        &mut self,
+        process: ProcessIndex,
+        client: ClientId,
+        notebooks: &[NotebookId],
+    ) {
+        for &notebook in notebooks {
+            let is_excluded = self.device_exclusions.contains(&(client, notebook));
+            update_set(
+                &mut self.process_exclusions,
+                (process, notebook),
+                is_excluded,
+            );
+        }
+    }
+}
+
+pub(super) fn update_set<T: Ord>(set: &mut BTreeSet<T>, element: T, is_contained: bool) {
+    if is_contained {
+        set.insert(element);
+    } else {
+        set.remove(&element);
+    }
+}
