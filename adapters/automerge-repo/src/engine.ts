@@ -1,29 +1,14 @@
-/**
- * The published automerge-repo with its own WebSocket client and server adapters, unmodified. Each
- * notebook is one document. README.md lists the defects that this finds.
- */
+/** automerge-repo with its own WebSocket client and server. README.md has the options and defects. */
 
 import * as Automerge from "@automerge/automerge";
-import {
-  type BinaryDocumentId,
-  type DocHandle,
-  type DocumentId,
-  type PeerId,
-  interpretAsDocumentId,
-  Repo,
-} from "@automerge/automerge-repo";
+import type { BinaryDocumentId, DocHandle, DocumentId, PeerId } from "@automerge/automerge-repo";
+import { interpretAsDocumentId, Repo } from "@automerge/automerge-repo";
 import {
   WebSocketClientAdapter,
   WebSocketServerAdapter,
 } from "@automerge/automerge-repo-network-websocket";
-import {
-  type BackendNode,
-  type ClientNode,
-  defineEngine,
-  excludeFaults,
-  type FaultKind,
-  type NotebookClient,
-} from "syncsim";
+import type { BackendNode, ClientNode, NoteEdit } from "syncsim";
+import { defineEngine, excludeListedFaults } from "syncsim";
 import { WebSocketServer } from "ws";
 
 import { applyEdit, type Notebook, readNote } from "./notes.js";
@@ -46,7 +31,7 @@ async function openNotebook(repo: Repo, notebook: number): Promise<DocHandle<Not
   return repo.import(Automerge.save(firstVersion), { docId });
 }
 
-async function startClient(node: ClientNode<OptionName>): Promise<NotebookClient> {
+async function startClient(node: ClientNode<OptionName>) {
   const repo = new Repo({
     peerId: `${node.id}-${crypto.randomUUID()}` as PeerId,
     storage: createStorageAdapter(node.storage),
@@ -56,14 +41,14 @@ async function startClient(node: ClientNode<OptionName>): Promise<NotebookClient
   for (const notebook of node.notebooks) handles.set(notebook, await openNotebook(repo, notebook));
   const getHandle = (notebook: number) => handles.get(notebook) as DocHandle<Notebook>;
   return {
-    async applyEdit(notebook, edit) {
+    async applyEdit(notebook: number, edit: NoteEdit) {
       const handle = getHandle(notebook);
       handle.change((doc) => applyEdit(doc, edit));
       await repo.flush([handle.documentId]);
       node.acknowledgeEdit(edit.id, "local");
     },
-    listItems: (notebook) => Object.keys(getHandle(notebook).doc()).map(Number),
-    readItem: (notebook, id) => readNote(getHandle(notebook).doc(), id),
+    listItems: (notebook: number) => Object.keys(getHandle(notebook).doc()).map(Number),
+    readItem: (notebook: number, id: number) => readNote(getHandle(notebook).doc(), id),
   };
 }
 
@@ -83,20 +68,11 @@ function startBackend(node: BackendNode<OptionName>): void {
 export default defineEngine({
   name: "automerge-repo",
   model: "notebook",
-  options: {
-    /** The client's retry interval and the server's keep-alive interval. This is their default. */
-    interval_millis: "5000",
-    /** The backend announces each document to its `members`, or with `none` only answers requests. */
-    announce: "members",
-    /** A comma-separated list of faults to leave out, to look past a known failure. */
-    excluded_faults: "",
-  },
+  options: { interval_millis: "5000", announce: "members", excluded_faults: "" },
   contract: (options) => ({
     // The protocol does not say when the server has stored a change.
     acknowledgementLevels: ["local"],
-    survivedFaults: excludeFaults(
-      ...(options.excluded_faults.split(",").filter(Boolean) as FaultKind[]),
-    ),
+    survivedFaults: excludeListedFaults(options.excluded_faults),
   }),
   startClient,
   startBackend,

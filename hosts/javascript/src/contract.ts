@@ -125,3 +125,8 @@ export function excludeFaults(...excludedFaults: FaultKind[]): FaultKind[] {
   }
   return ALL_FAULTS.filter((fault) => !excludedFaults.includes(fault));
 }
+
+/** Like `excludeFaults`, for an engine option with a comma-separated list, which may be empty. */
+export function excludeListedFaults(list: string): FaultKind[] {
+  return excludeFaults(...(list.split(",").filter(Boolean) as FaultKind[]));
+}

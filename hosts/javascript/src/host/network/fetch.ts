@@ -33,8 +33,9 @@ const DECODERS = new Map([
 export function createFetch(realm: RealmServices): typeof fetch {
   return async (input, init) => {
     const target = input instanceof Request ? input : new URL(input, BACKEND_ORIGIN);
+    const text = findTextBody(input, init ?? {});
     // The signal is not passed on, because `Request` follows it through a weak reference.
-    const request = new Request(target, { ...init, signal: null });
+    const request = new Request(target, { ...init, signal: null, ...(text && { body: null }) });
     const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
     // It is created here, so that its stack names the caller if the engine does not catch it.
     const networkError = new TypeError(realm.isBrowser ? "Failed to fetch" : "fetch failed");
@@ -53,10 +54,21 @@ export function createFetch(realm: RealmServices): typeof fetch {
     return call.followRedirects({
       url,
       method: request.method,
-      headers: { accept: "*/*", "accept-encoding": encodings, ...Object.fromEntries(headers) },
-      body: content || (request.body ?? undefined),
+      headers: {
+        accept: "*/*",
+        "accept-encoding": encodings,
+        ...(text && { "content-type": "text/plain;charset=UTF-8" }),
+        ...Object.fromEntries(headers),
+      },
+      body: text ?? (content || (request.body ?? undefined)),
     });
   };
+}
+
+/** Returns the bytes of the usual kind of body, for which `Request` need not create a costly stream. */
+function findTextBody(input: unknown, { body, method = "GET" }: RequestInit): Buffer | undefined {
+  const isPlain = !(input instanceof Request) && !/^(GET|HEAD)$/i.test(method);
+  return isPlain && typeof body === "string" ? Buffer.from(body) : undefined;
 }
 
 /** Answers a `data:` URL, or the URL of a file that the build has. */

@@ -2,25 +2,13 @@
 
 import { createHash } from "node:crypto";
 import type { ClientRequest, IncomingMessage } from "node:http";
-import type { Duplex, Writable } from "node:stream";
+import type { Duplex } from "node:stream";
 
-import * as ws from "ws";
-
+import Receiver from "../../../node_modules/ws/lib/receiver.js";
+import Sender from "../../../node_modules/ws/lib/sender.js";
 import type { RealmServices } from "../active-realm.js";
 import type { Timeout } from "../timers.js";
 import { startRequest } from "./http-client.js";
-
-/** The package exports these two classes, and its type declarations omit them. */
-interface FrameSender {
-  send(data: unknown, options: object, onWritten: () => void): void;
-  pong(data: Buffer, isMasked: true): void;
-  close(code: number | undefined, reason: Buffer | string, isMasked: true): void;
-}
-
-const { Receiver, Sender } = ws as unknown as {
-  Receiver: new (options: object) => Writable;
-  Sender: new (socket: Duplex, extensions: object, fillMask: (mask: Buffer) => void) => FrameSender;
-};
 
 export interface TransportListener {
   onOpen(protocol: string): void;
@@ -43,7 +31,7 @@ export class WebSocketTransport {
   readonly #listener: TransportListener;
   readonly #request: ClientRequest;
   #socket: Duplex | undefined;
-  #sender: FrameSender | undefined;
+  #sender: Sender | undefined;
   #timer: Timeout;
   #hasSentClose = false;
   #hasFailed = false;

@@ -17,7 +17,7 @@ import {
   loadZlib,
 } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
-import { loadSharedGlobal } from "../web/shared.js";
+import { loadSharedGlobal, prepareStreams } from "../web/shared.js";
 import { createCryptoExports } from "./crypto.js";
 import { createNodeError } from "./system-error.js";
 
@@ -120,6 +120,7 @@ function mergeExports(runtime: Runtime, name: string, exports: object, simulated
 function createModule(realm: RealmServices, name: string): object {
   if (name === "process" || name === "console") return realm.global[name];
   const exports = process.getBuiltinModule(`node:${name}`) ?? {};
+  if (/^(stream|crypto|fs|readline|zlib)/.test(name)) prepareStreams();
   if (PURE_MODULES.has(name)) return exports;
   const [parent = "", child] = name.split("/");
   if (child === "promises" && SIMULATED_EXPORTS[parent]) {

@@ -1,10 +1,12 @@
 /** `console` and `process` of a node. */
 
 import { EventEmitter } from "node:events";
+import { constants } from "node:os";
 
 import type { Platform } from "../bundle.js";
 import type { Runtime } from "../runtime.js";
 import type { createMonotonicClocks } from "../web/clocks.js";
+import { createSystemError } from "./system-error.js";
 
 const LOG_METHODS = ["debug", "dir", "error", "info", "log", "table", "trace", "warn"];
 const IGNORED_METHODS = [
@@ -33,6 +35,7 @@ export function createConsole(runtime: Runtime): object {
 
 /** The oldest version that a build runs on. The installed one must not reach a trace. */
 const NODE_VERSION = "20.18.0";
+const MAX_PROCESS_ID = 4_194_301;
 
 /** In a bundle for the browser, libraries must not take the process for Node's. */
 function describePlatform(platform: Platform, getBuiltinModule: unknown): object {
@@ -60,13 +63,20 @@ export function createProcess(
   platform: Platform,
   getBuiltinModule: (name: string) => unknown,
 ): object {
+  // Each start has another ID, so that a lock file with the ID of a crashed process is stale.
+  const pid = 2 + (runtime.monotonicMicros % MAX_PROCESS_ID);
   const write = (text: unknown): boolean => {
     runtime.writeLog(String(text).trimEnd());
     return true;
   };
   return Object.assign(runtime.processEvents, describePlatform(platform, getBuiltinModule), {
     env: {},
-    pid: 1,
+    pid,
+    kill(target: number, signal?: number | string): true {
+      if (signal !== 0) runtime.rejectUnsupported("a signal", "call the function of its listener");
+      if (target === pid) return true;
+      throw createSystemError(constants.errno.ESRCH, "kill", (code) => `kill ${code}`);
+    },
     platform: "linux",
     stdout: Object.assign(new EventEmitter(), { fd: 1, write }),
     stderr: Object.assign(new EventEmitter(), { fd: 2, write }),

@@ -5,6 +5,7 @@ import { addAbortSignal, Duplex } from "node:stream";
 import { getActiveRealm } from "../active-realm.js";
 import type { ByteStream } from "../network/byte-stream.js";
 import { MAX_DELAY_MILLIS, type Timeout } from "../timers.js";
+import { prepareStreams } from "../web/shared.js";
 import { createNodeError, createSystemError } from "./system-error.js";
 
 type Callback = (error?: Error | null) => void;
@@ -27,6 +28,8 @@ export interface SocketOptions {
 const KEEPALIVE_PROBE_MILLIS = 10_000;
 /** Linux's idle time before the first probe, unless the engine sets one. */
 const DEFAULT_KEEPALIVE_MILLIS = 7_200_000;
+
+prepareStreams();
 
 /** Parses the forms `(options)`, `(port, host, options)` and `(path)`, each with a callback or without. */
 export function parseAddressArguments<Options extends SocketOptions>(

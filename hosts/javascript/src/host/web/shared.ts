@@ -4,7 +4,6 @@
  */
 
 import querystring from "node:querystring";
-import { setDefaultHighWaterMark } from "node:stream";
 
 import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
@@ -100,8 +99,6 @@ export function loadSharedGlobal(name: string): unknown {
 /** Replaces the clocks, the randomness and the properties of the machine that shared code uses. */
 export function prepareSharedGlobals(): void {
   pooledBufferClass = createPooledBufferClass();
-  // Node 20 has 16 KiB, and the limit decides when a write reports backpressure.
-  setDefaultHighWaterMark(false, 64 << 10);
   Math.random = () => getActiveRuntime().random.generateFloat();
   // `path.resolve` and `url.pathToFileURL` call it.
   process.cwd = () => "/";
@@ -130,4 +127,10 @@ export function installSharedGlobals(global: object): void {
     Reflect.set(global, name, loadSharedGlobal(name));
   }
   for (const name of LAZY_GLOBALS) defineLazily(global, name, () => loadSharedGlobal(name));
+}
+
+/** Call it before the first use of Node's streams, which an execution loads only if it needs them. */
+export function prepareStreams(): void {
+  // Node 20 has 16 KiB, and the limit decides when a write reports backpressure.
+  process.getBuiltinModule("node:stream").setDefaultHighWaterMark(false, 64 << 10);
 }
