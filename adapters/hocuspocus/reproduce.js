@@ -6,7 +6,12 @@ import { Server } from "@hocuspocus/server";
 import { WebSocket } from "ws";
 
 let storeCount = 0;
-const database = new Database({ store: () => Promise.resolve().then(() => {storeCount++;}) });
+const database = new Database({
+  store: () =>
+    Promise.resolve().then(() => {
+      storeCount++;
+    }),
+});
 const server = new Server({ address: "127.0.0.1", port: 0, quiet: true, extensions: [database] });
 await server.listen();
 

@@ -8,6 +8,9 @@ import path from "node:path";
 export const SDK_DIRECTORY = path.dirname(import.meta.dirname);
 /** The optional native addons of `ws`. */
 export const WS_ADDONS = ["bufferutil", "utf-8-validate"];
+/** Native addons and their loaders. They are missing, so a package falls back to JavaScript if it can. */
+const ADDON_PATTERN =
+  /^(bindings|node-gyp-build.*|(@mapbox\/)?node-pre-gyp)$|\/(build|prebuilds)\/.*\.node$/;
 /** The namespace of generated modules. Stack traces omit their frames. */
 const NAMESPACE = "syncsim";
 
@@ -83,6 +86,13 @@ export function createPlugin(entry, outputDirectory, mayRunOnNode) {
     name: "syncsim",
     setup(build) {
       const resolveDir = build.initialOptions.absWorkingDir ?? "";
+      build.onResolve({ filter: ADDON_PATTERN }, ({ path: name }) => ({
+        path: `addon ${name}`,
+        namespace: NAMESPACE,
+      }));
+      build.onLoad({ filter: /^addon /, namespace: NAMESPACE }, ({ path: name }) => ({
+        contents: `module.exports = syncsimImports.loadAddon(${JSON.stringify(name.slice("addon ".length))});`,
+      }));
       build.onResolve({ filter: /^[^./]/ }, ({ path: name, resolveDir: directory }) => {
         if (name === "syncsim") return { path: path.join(SDK_DIRECTORY, "src/index.ts") };
         if (name in (build.initialOptions.alias ?? {})) return undefined;

@@ -3,6 +3,7 @@
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{Oracle, Outcome};
 use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::Failure;
 
 use crate::project::{
@@ -13,6 +14,9 @@ static YJS: Project = Project::new("adapters/yjs", BuildTarget::Native);
 static YJS_13_5_10: Project = Project::new("adapters/yjs/13.5.10", BuildTarget::Native);
 static YJS_13_5_11: Project = Project::new("adapters/yjs/13.5.11", BuildTarget::Native);
 static AUTOMERGE_REPO: Project = Project::new("adapters/automerge-repo", BuildTarget::Native);
+static HOCUSPOCUS: Project = Project::new("adapters/hocuspocus", BuildTarget::Native);
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+static POUCHDB: Project = Project::new("adapters/pouchdb", BuildTarget::Native);
 static TINYBASE: Project = Project::new("adapters/tinybase", BuildTarget::Native);
 
 fn read_shrunk_plan(path: &str) -> Plan {
@@ -75,6 +79,38 @@ fn saved_automerge_repo_plans_fail() {
             "{name}"
         );
     }
+}
+
+#[test]
+fn hocuspocus_passes_with_local_acknowledgements() {
+    let scenario = read_scenario("hosts/javascript/template/scenario.toml");
+    let mut executor = HOCUSPOCUS.start_executor(&[]).unwrap();
+    let results = [0, 1, 0].map(|seed| execute_seed(&mut executor, &scenario, seed));
+    assert_eq!(results[0], results[2]);
+    for result in results {
+        assert_eq!(result.outcome, Outcome::Pass);
+        assert!(result.coverage.checked_edit_count > 0);
+    }
+}
+
+#[test]
+fn hocuspocus_reports_an_edit_as_synced_before_it_is_stored() {
+    let executor = HOCUSPOCUS.start_executor(&[("acknowledge_backend", "on")]);
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let (_, violation) = find_failure(&mut executor.unwrap(), &scenario, 3);
+    assert_eq!(violation.kind, "impossible_acknowledgement");
+}
+
+/// The client is in the JavaScript host, and the server in the process host.
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+#[test]
+fn saved_pouchdb_plan_fails_only_with_its_restore() {
+    let mut executor = POUCHDB.start_executor(&[]).unwrap();
+    let mut plan = read_shrunk_plan("adapters/pouchdb/failures/restore_skips_changes.json");
+    let oracle = get_failed_oracle(&mut executor, &plan);
+    assert_eq!(oracle, Some(Oracle::Convergence));
+    (plan.steps).retain(|step| matches!(step.action, syncsim_core::plan::Action::Edit(_)));
+    assert_eq!(get_failed_oracle(&mut executor, &plan), None);
 }
 
 #[test]

@@ -67,7 +67,8 @@ export function findMissingApi(
   }
   // The bundler could not resolve this name.
   const moduleName = /^Cannot find module '(.*)'$/.exec(message)?.[1];
-  if (moduleName) return { name: `require(${moduleName})`, advice: "import the module by name" };
+  const advice = "import the module by name, or run a native addon in the process host";
+  if (moduleName) return { name: `require(${moduleName})`, advice };
   if (errorName !== "TypeError") return undefined;
   const property = /^Cannot read properties of undefined \(reading '(\w+)'\)$/.exec(message)?.[1];
   const match = property

@@ -28,6 +28,8 @@ import { defineLazily, installSharedGlobals } from "./web/shared.js";
 /** The first parameter of the function that the bundler wraps a bundle in. */
 interface BundleImports {
   loadModule(name: string): unknown;
+  /** Throws, as `require` does for an addon that is not installed. */
+  loadAddon(name: string): unknown;
   getWasmModule(fileName: string): object;
   /** Returns the `import.meta` of the module at `path`. */
   getImportMeta(path: string): object;
@@ -89,6 +91,7 @@ export class Realm implements RealmServices {
     const evaluate = this.bundle.getScript().runInContext(this.global) as BundleFunction;
     const imports: BundleImports = {
       loadModule: (name) => loadModule(this, name),
+      loadAddon: createRequire(this, "/"),
       getWasmModule,
       getImportMeta: (path) => ({
         url: encodeURI(`file://${path}`),

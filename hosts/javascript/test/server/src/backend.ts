@@ -10,6 +10,8 @@ import { json } from "node:stream/consumers";
 import type { BackendNode } from "syncsim";
 import { WebSocketServer } from "ws";
 
+import { summary } from "../vendor/index.cjs";
+
 const STORE_PORT = 5000;
 
 function forwardRequest(incoming: IncomingMessage, outgoing: ServerResponse): void {
@@ -58,6 +60,7 @@ export async function startBackend(node: BackendNode<"defect">): Promise<void> {
     "the backend is Node",
     typeof window === "undefined" && "node" in process.versions,
   );
+  node.assertAlways("an old package runs", summary === "hello MODULE_NOT_FOUND");
   if (node.processName === "api") startApi();
   else await startStore(node.options.defect);
 }
