@@ -104,9 +104,9 @@ fn hocuspocus_reports_an_edit_as_synced_before_it_is_stored() {
 /// The client is in the JavaScript host, and the server in the process host.
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 #[test]
-fn saved_pouchdb_plan_fails_only_with_its_restore() {
+fn saved_pouchdb_plan_fails_only_with_its_power_loss() {
     let mut executor = POUCHDB.start_executor(&[]).unwrap();
-    let mut plan = read_shrunk_plan("adapters/pouchdb/failures/restore_skips_changes.json");
+    let mut plan = read_shrunk_plan("adapters/pouchdb/failures/rollback_skips_changes.json");
     let oracle = get_failed_oracle(&mut executor, &plan);
     assert_eq!(oracle, Some(Oracle::Convergence));
     (plan.steps).retain(|step| matches!(step.action, syncsim_core::plan::Action::Edit(_)));
