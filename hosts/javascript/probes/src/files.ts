@@ -30,6 +30,10 @@ export const FILE_PROBES: Probes = {
     fs.rmSync("tree/a", { recursive: true });
     return [types.sort(), names, fs.existsSync("tree/a"), fs.statSync("tree/copy").size];
   },
+  bigint_stats() {
+    const stats = fs.statSync(".", { bigint: true });
+    return [typeof stats.ino, stats.isDirectory(), stats.isFile()];
+  },
   file_errors() {
     fs.mkdirSync("errors");
     fs.writeFileSync("errors/file", "");

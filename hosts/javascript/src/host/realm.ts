@@ -12,7 +12,13 @@ import type { CookieJar } from "./browser/cookie-jar.js";
 import { installBrowserGlobals } from "./browser/globals.js";
 import { Lifetime } from "./browser/lifetime.js";
 import { BACKEND_BUNDLE, type Bundle, findBundle, getWasmModule } from "./bundle.js";
-import { loadCompressionStreams, loadCookieJar, loadFetch, loadWebSocket } from "./lazy-modules.js";
+import {
+  loadCompressionStreams,
+  loadCookieJar,
+  loadFetch,
+  loadMessagePort,
+  loadWebSocket,
+} from "./lazy-modules.js";
 import { CloseEvent, MessageEvent } from "./network/events.js";
 import { Network, type ProcessIdentity } from "./network/network.js";
 import { createRequire, loadModule } from "./node/modules.js";
@@ -139,6 +145,8 @@ export class Realm implements RealmServices {
     for (const name of ["CompressionStream", "DecompressionStream"] as const) {
       defineLazily(global, name, () => loadCompressionStreams()[name]);
     }
+    defineLazily(global, "MessageChannel", () => loadMessagePort().createMessageChannelClass(this));
+    defineLazily(global, "MessagePort", () => loadMessagePort().MessagePort);
     defineLazily(global, "fetch", () => loadFetch().createFetch(this));
   }
 }

@@ -26,6 +26,8 @@ const LAZY_GLOBALS = [
   ...["AbortSignal", ...FETCH_CLASSES, "Blob", "File", "CryptoKey"],
   ...["ReadableStream", "WritableStream", "TransformStream", "TextEncoderStream"],
   ...["TextDecoderStream", "ByteLengthQueuingStrategy", "CountQueuingStrategy"],
+  ...["ReadableStreamDefaultController", "ReadableStreamDefaultReader", "ReadableStreamBYOBReader"],
+  ...["WritableStreamDefaultWriter", "TransformStreamDefaultController"],
 ];
 
 function patchAbortSignal(): void {

@@ -8,9 +8,16 @@ import { getActiveRuntime } from "../../runtime.js";
 const BLOCK_BYTES = 512;
 const TIME_NAMES = ["atime", "mtime", "ctime", "birthtime"];
 
+/** `isFile` and the like call this method, whose version in `Stats` fails for a `bigint`. */
+const PROTOTYPE = Object.assign(Object.create(Stats.prototype) as Stats, {
+  _checkModeProperty(this: Stats, fileType: number): boolean {
+    return (Number(this.mode) & constants.S_IFMT) === fileType;
+  },
+});
+
 /** The disk keeps no times, and an engine that compared invented ones would be judged wrongly. */
-const DISK_PROTOTYPE = Object.create(Stats.prototype) as Stats;
-const ASSET_PROTOTYPE = Object.create(Stats.prototype) as Stats;
+const DISK_PROTOTYPE = Object.create(PROTOTYPE) as Stats;
+const ASSET_PROTOTYPE = Object.create(PROTOTYPE) as Stats;
 for (const name of TIME_NAMES) {
   const advice = "store the time in the file";
   const get = () => getActiveRuntime().rejectUnsupported(`\`${name}\` of a file`, advice);
@@ -22,9 +29,8 @@ for (const name of TIME_NAMES) {
 }
 
 export function createStats(metadata: Metadata, options?: { bigint?: boolean }): Stats {
-  if (options?.bigint) getActiveRuntime().rejectUnsupported("the option `bigint`", "omit it");
   const stats = Object.create(metadata.inode === 0 ? ASSET_PROTOTYPE : DISK_PROTOTYPE) as Stats;
-  return Object.assign(stats, {
+  const fields = {
     dev: 1,
     mode: metadata.is_directory ? constants.S_IFDIR | 0o755 : constants.S_IFREG | 0o644,
     nlink: Number(metadata.is_linked),
@@ -35,5 +41,9 @@ export function createStats(metadata: Metadata, options?: { bigint?: boolean }):
     ino: metadata.inode,
     size: metadata.length,
     blocks: Math.ceil(metadata.length / BLOCK_BYTES),
-  });
+  };
+  for (const [name, value] of Object.entries(fields)) {
+    Reflect.set(stats, name, options?.bigint ? BigInt(value) : value);
+  }
+  return stats;
 }
