@@ -50,3 +50,33 @@ on Node 22 and 24 and passed on 20. Such functions are now absent, and `process.
 A timer is named by the line that set it. The name is part of the idle budget's classes, so it cannot be computed for `check`
 alone. Parsing the source map took 6% of a TinyBase execution, and grows with the bundle. So the bundler writes a table with the
 source line of each line of the bundle. Timers and logged stacks use it, and only failures parse the map.
+
+## Cost
+
+Millions of instructions of the Node process for seed 1, counted by cachegrind on a recording of its input. CPU times varied by
+a factor of 2 on the loaded machine, and first suggested 1.8 times for the template. The later column also has the detection of
+missing APIs, which was added in between.
+
+| Engine | Two clients, three edits: before | After | `quick`: before | After |
+| --- | --- | --- | --- | --- |
+| The template (`fetch`) | 1,133 | 1,314 | 1,726 | 2,133 |
+| TinyBase (WebSocket) | 1,238 | 1,133 | 2,002 | 2,066 |
+| Yjs (`node.connect`) | 746 | 813 | 1,169 | 1,243 |
+
+The number of events is about the same. The template pays for cold code: Node's HTTP classes and streams are about 17% of its
+profile, and undici's classes with their `ReadableStream`s 16%. Sending a string without a `Request` stream, and loading Node's
+streams only on demand, saved 4% together. Driving `HTTPParser` directly for `fetch` and `serveHttp` is the next step; it was
+not built.
+
+## The adapters
+
+Hocuspocus ran from its own `Server` without any change to the host. For PouchDB, the first choice of storage was Medea, because it
+is plain JavaScript. It failed 20 of 24 seeds: it takes a string's length for its size in bytes, and so truncates every value
+that is not ASCII. The server now runs on LevelDB in the process host, which also shows that the two hosts understand each other.
+
+LevelDB then failed `recovery` with "Corruption: no meta-nextfile entry". It renames `CURRENT` without a sync of the
+directory, and the simulated disk lost that rename 18 minutes later. A real file system would have committed it within seconds.
+The adapter syncs the directory; the disk has no background writeback.
+
+A trial of socket.io, Koa with axios, jsonwebtoken, fs-extra, write-file-atomic, sql.js, lowdb, ShareDB, winston, dotenv, Automerge's
+build for Node, msgpackr and undici needed two additions: `bigint` statistics, and `MessagePort` in Node.

@@ -10,7 +10,7 @@ const TIME_NAMES = ["atime", "mtime", "ctime", "birthtime"];
 
 /** `isFile` and the like call this method, whose version in `Stats` fails for a `bigint`. */
 const PROTOTYPE = Object.assign(Object.create(Stats.prototype) as Stats, {
-  _checkModeProperty(this: Stats, fileType: number): boolean {
+  _checkModeProperty(this: { mode: bigint | number }, fileType: number): boolean {
     return (Number(this.mode) & constants.S_IFMT) === fileType;
   },
 });
