@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use syncsim_core::time::VirtualTime;
-use syncsim_runner::protocol::TaskMessage;
+use syncsim_runner::composition::{Composition, get_part_directory};
+use syncsim_runner::protocol::{TaskMessage, TaskSettings};
+use syncsim_runner::script_coverage::{COVERAGE_FILE_NAME, encode_line_key, parse_coverage_lines};
 use syncsim_runner::source_path::{SourceFrame, shorten_locations};
 use syncsim_runner::{Attempt, ContainmentLevel, EngineDescription, ExecutionLimits};
 
@@ -27,28 +29,47 @@ const ALLOCATOR_PATTERN: &str = "/dlmalloc-";
 pub type ExecutedLines = BTreeMap<usize, VirtualTime>;
 
 /// What coverage is measured in: each line of the engine's own packages, and each function of its
-/// dependencies. It is empty for a build that has no line tables or runs its engine in a child process.
+/// dependencies. It is empty for a build that has no line tables or runs its engine in a child process
+/// other than the JavaScript host.
 #[derive(Clone, Debug, Default)]
 pub struct CoverageMap {
     lines: Vec<SourceFrame>,
-    /// Ascending.
+    /// Ascending. For JavaScript, they are the keys of lines.
     addresses: Vec<u64>,
+    is_script: bool,
     /// For each address, its index into `lines`.
     line_indexes: Vec<usize>,
 }
 
 impl CoverageMap {
     /// Returns false if the map of this engine would be empty whatever its line tables.
-    pub fn is_supported(description: &EngineDescription) -> bool {
+    pub fn is_supported(build: &Build, description: &EngineDescription) -> bool {
+        Self::supports_breakpoints(description) || list_coverage_files(build).next().is_some()
+    }
+
+    fn supports_breakpoints(description: &EngineDescription) -> bool {
         description.platform == "x86_64-linux"
             && description.containment_level != ContainmentLevel::Sdk
             && !(description.unknown_members).contains("TaskRequest", "breakpoints")
     }
 
     pub(crate) fn load(build: &Build, description: &EngineDescription) -> Self {
-        match Self::is_supported(description) {
+        match Self::supports_breakpoints(description) {
             true => Self::from_line_tables(build),
-            false => Self::default(),
+            false => Self::from_coverage_files(build),
+        }
+    }
+
+    fn from_coverage_files(build: &Build) -> Self {
+        let mut lines_by_key = BTreeMap::new();
+        for (part_index, bytes) in list_coverage_files(build) {
+            for (line, index) in parse_coverage_lines(bytes).into_iter().zip(0..) {
+                lines_by_key.insert(encode_line_key(part_index, index).into(), line);
+            }
+        }
+        Self {
+            is_script: true,
+            ..Self::from_lines(lines_by_key)
         }
     }
 
@@ -83,6 +104,10 @@ impl CoverageMap {
                 lines_by_address.insert(address, frame);
             }
         }
+        Self::from_lines(lines_by_address)
+    }
+
+    fn from_lines(lines_by_address: BTreeMap<u64, SourceFrame>) -> Self {
         let mut indexes_by_location = BTreeMap::new();
         let mut map = Self::default();
         for (address, mut frame) in lines_by_address {
@@ -112,9 +137,34 @@ impl CoverageMap {
         Self {
             lines: self.lines.clone(),
             addresses,
+            is_script: self.is_script,
             line_indexes,
         }
     }
+
+    /// Returns the line that the `index` of a [`TaskMessage::Breakpoint`] stands for.
+    fn find_line(&self, index: u32) -> Option<usize> {
+        let address_index = match self.is_script {
+            true => self.addresses.binary_search(&index.into()).ok()?,
+            false => index as usize,
+        };
+        self.line_indexes.get(address_index).copied()
+    }
+}
+
+/// Returns the coverage file of a JavaScript build, or those of the newest version's parts, by part index.
+fn list_coverage_files(build: &Build) -> impl Iterator<Item = (usize, &[u8])> {
+    let composition = Composition::from_metadata(build.get_metadata()).and_then(Result::ok);
+    let paths = match composition.as_ref().and_then(|it| it.versions.first()) {
+        Some(version) => Vec::from_iter(version.list_parts().map(|index| {
+            (
+                index,
+                format!("{}/{COVERAGE_FILE_NAME}", get_part_directory(index)),
+            )
+        })),
+        None => vec![(0, COVERAGE_FILE_NAME.to_owned())],
+    };
+    (paths.into_iter()).filter_map(|(index, path)| Some((index, build.find_file(&path)?)))
 }
 
 /// Returns `name` without its path and type arguments, which an inlined copy of a function lacks or varies.
@@ -142,7 +192,7 @@ impl Executor {
         let mut lines = ExecutedLines::new();
         let mut visit_message = |message: TaskMessage<'_>| {
             if let TaskMessage::Breakpoint { index, time } = message
-                && let Some(&line) = map.line_indexes.get(index as usize)
+                && let Some(line) = map.find_line(index)
             {
                 lines.entry(line).or_insert(time);
             }
@@ -150,8 +200,11 @@ impl Executor {
         };
         let attempt = self.session.execute_with_breakpoints(
             source,
-            create_settings(limits),
-            &map.addresses,
+            TaskSettings {
+                measures_script_coverage: map.is_script && !map.addresses.is_empty(),
+                ..create_settings(limits)
+            },
+            if map.is_script { &[] } else { &map.addresses },
             &mut visit_message,
         )?;
         Ok((attempt.expect("the visitor never breaks"), lines))

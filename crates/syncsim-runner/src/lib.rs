@@ -11,6 +11,7 @@ pub mod hang;
 pub mod layout;
 pub mod protocol;
 mod scenario_digest;
+pub mod script_coverage;
 pub mod server_pair;
 pub mod session;
 pub mod source_path;

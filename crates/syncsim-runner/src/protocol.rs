@@ -116,6 +116,9 @@ pub struct TaskSettings {
     pub breakpoint_event_index: Option<u64>,
     /// Whether a child process is to be ready for a request for its stack, which may cost it time.
     pub locates_hang: bool,
+    /// Whether a JavaScript child reports the lines that it executes, as [`TaskMessage::Breakpoint`].
+    #[serde(default)]
+    pub measures_script_coverage: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ import path from "node:path";
 
 import * as esbuild from "esbuild";
 
+import { writeCoverageMap } from "./coverage.js";
 import { bundleIndexedDb } from "./indexed-db.js";
 import { Assets, LOCATION_MARKERS } from "./locations.js";
 import { createPlugin, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
@@ -140,6 +141,7 @@ async function bundleProject(directory, outputDirectory) {
   };
   for (const file of settings.files) assets.addPath(file);
   writeFileSync(path.join(outputDirectory, "bundles.json"), JSON.stringify(bundles));
+  writeCoverageMap(outputDirectory, bundles);
   writeFileSync(path.join(outputDirectory, "assets.json"), JSON.stringify(assets));
 }
 

@@ -10,6 +10,7 @@ use syncsim::runner::{RunnerError, Task};
 use syncsim_core::contract::Contract;
 use syncsim_core::engine::EngineOptions;
 
+use crate::coverage::{COVERAGE_VARIABLE, CoverageSchedule};
 use crate::custom_model::CustomModel;
 use crate::engine::{ChildEngine, ContractError, ModelFactory, get_model_name, parse_contract};
 use crate::process::ChildProcess;
@@ -36,11 +37,13 @@ impl ChildSession {
         options: &EngineOptions,
         directory: &Path,
     ) -> Result<Self, RunnerError> {
+        let coverage = CoverageSchedule::new(task, directory);
         let directory = std::path::absolute(directory).unwrap_or_default();
         let mut session = Session::new(
-            spawn_process(task, metadata, &directory)?,
+            spawn_process(task, metadata, &directory, coverage.is_some())?,
             directory.clone(),
         );
+        session.coverage = coverage;
         let request = Request::Configure {
             protocol_version: PROTOCOL_VERSION,
             options,
@@ -134,10 +137,19 @@ impl ChildSession {
     }
 }
 
+impl Drop for ChildSession {
+    fn drop(&mut self) {
+        if let Ok(mut session) = self.session.try_borrow_mut() {
+            session.report_coverage();
+        }
+    }
+}
+
 fn spawn_process(
     task: &Task,
     metadata: &BTreeMap<String, String>,
     directory: &Path,
+    measures_coverage: bool,
 ) -> Result<ChildProcess, RunnerError> {
     let words = metadata.get("command");
     let words: Vec<String> =
@@ -153,6 +165,9 @@ fn spawn_process(
     command.args(arguments).env("PYTHONHASHSEED", "0");
     // This makes Python print its stack when it is aborted at a hang.
     command.env("PYTHONFAULTHANDLER", "1");
+    if measures_coverage {
+        command.env(COVERAGE_VARIABLE, "1");
+    }
     ChildProcess::spawn(&mut command, task).map_err(|error| {
         RunnerError::IncompatibleHost(format!(
             "cannot start the engine's command {program:?}: {error}; it must be on the PATH of \

@@ -5,6 +5,7 @@
 
 mod calls;
 mod child;
+mod coverage;
 mod custom_model;
 mod engine;
 mod node;

@@ -15,6 +15,7 @@ use syncsim::runner::{
 use syncsim_core::engine::{EngineError, EngineResult};
 use syncsim_core::id::EditId;
 
+use crate::coverage::CoverageSchedule;
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::{Envelope, Failure, Frame, Request, Response};
 use crate::stack::parse_stack;
@@ -31,6 +32,8 @@ pub struct Session {
     process: ChildProcess,
     request_id: u64,
     line: Vec<u8>,
+    /// Whether the child has completed its response to the latest request.
+    is_between_requests: bool,
     timer_names: BTreeSet<&'static str>,
     /// The data of the `record_edit` effects of all children.
     pub edit_data: Rc<RefCell<BTreeMap<EditId, Value>>>,
@@ -44,6 +47,8 @@ pub struct Session {
     pub reports_state: bool,
     /// From the contract.
     pub transport_timeout: Duration,
+    /// `None` unless coverage is measured, and after the child has failed.
+    pub coverage: Option<CoverageSchedule>,
 }
 
 impl Session {
@@ -52,6 +57,7 @@ impl Session {
             process,
             request_id: 0,
             line: Vec::new(),
+            is_between_requests: true,
             timer_names: BTreeSet::new(),
             edit_data: Rc::default(),
             directory,
@@ -59,6 +65,7 @@ impl Session {
             reads_storage_by_calls: false,
             reports_state: false,
             transport_timeout: Duration::MAX,
+            coverage: None,
         }
     }
 
@@ -71,9 +78,34 @@ impl Session {
         request: &Request<'_>,
         frame: Option<Frame<'_>>,
     ) -> EngineResult<Response> {
+        if self.coverage.as_ref().is_some_and(CoverageSchedule::is_due) {
+            self.report_coverage();
+        }
+        if let Some(schedule) = &mut self.coverage {
+            schedule.record_request();
+        }
         self.request_id += 1;
         let id = self.request_id;
         self.send_message(&Envelope { id, request, frame })
+    }
+
+    /// Reports the lines that have run since the previous call. The IDs of other requests stay as they are.
+    pub fn report_coverage(&mut self) {
+        let Some(schedule) = self.coverage.take().filter(|_| self.is_between_requests) else {
+            return;
+        };
+        let envelope = Envelope {
+            id: self.request_id,
+            request: &Request::TakeCoverage,
+            frame: None,
+        };
+        if let Ok(line_indexes) = self
+            .send_message(&envelope)
+            .and_then(parse_result::<Vec<u32>>)
+        {
+            schedule.report_lines(&line_indexes);
+            self.coverage = Some(schedule);
+        }
     }
 
     /// Sends a request that is addressed to no node, and returns its result.
@@ -115,12 +147,19 @@ impl Session {
     }
 
     fn exchange_line(&mut self) -> EngineResult<Response> {
+        self.is_between_requests = false;
         let line = match self.process.exchange_line(&self.line) {
             Ok(line) => line,
             Err(error) => return Err(self.convert_process_error(error)),
         };
         let problem = match serde_json::from_slice::<Response>(line) {
-            Ok(response) if response.id == self.request_id => return Ok(response),
+            Ok(response) if response.id == self.request_id => {
+                // A child that waits for an answer, or has more to send, would misread a request.
+                self.is_between_requests = response.call.is_none()
+                    && response.fault_point.is_none()
+                    && !response.is_partial;
+                return Ok(response);
+            }
             Ok(response) => format!("expected id {}, but got {}", self.request_id, response.id),
             Err(error) => error.to_string(),
         };

@@ -97,7 +97,8 @@ impl CampaignInput {
 
     /// Returns `None` if this machine cannot measure the build's line coverage.
     pub fn start_coverage_sampler(&self) -> Option<CoverageSampler> {
-        let engine = CoverageMap::is_supported(&self.description).then(|| self.get_engine());
+        let engine =
+            CoverageMap::is_supported(&self.build, &self.description).then(|| self.get_engine());
         let pool = engine?.ok()?.0.clone();
         let CampaignSpec { seeds, limits, .. } = self.spec;
         let scenario = self.scenario.clone();

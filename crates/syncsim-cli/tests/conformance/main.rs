@@ -23,6 +23,7 @@ mod schemas;
 mod stdio_calls;
 mod storage_faults;
 mod typescript;
+mod typescript_coverage;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;

@@ -12,6 +12,7 @@ use syncsim_core::model::Model;
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
 use syncsim_core::simulator::execute_plan_without_cleanup;
+use syncsim_core::time::VirtualTime;
 use syncsim_runner::guest::GuestSetup;
 use syncsim_runner::protocol::{EngineConfiguration, TaskMessage, TaskSettings, decode_value};
 pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
@@ -94,6 +95,17 @@ impl Task {
     /// Returns true if a child process should be ready to report its stack, even at some cost.
     pub fn should_locate_hang(&self) -> bool {
         self.settings.locates_hang
+    }
+
+    /// Returns `None` unless a child process is to measure its line coverage, and otherwise the ends of
+    /// the nodes' first second and of the settlement.
+    #[doc(hidden)]
+    pub fn list_coverage_times(&self) -> Option<Vec<VirtualTime>> {
+        let plan = (self.plan.as_ref()).filter(|_| self.settings.measures_script_coverage)?;
+        Some(vec![
+            VirtualTime(999_999),
+            plan.barrier + plan.settlement.timeout,
+        ])
     }
 
     /// Returns the first message to a guest that takes part in this task.
@@ -183,6 +195,18 @@ fn seed_hash_maps(key: RandomKey) {
         }
     }
     black_box(RandomState::new());
+}
+
+/// Returns the virtual time of the running or latest handler.
+#[doc(hidden)]
+pub fn get_virtual_time() -> VirtualTime {
+    get_progress().get_time()
+}
+
+/// Tells the executor that a child process had executed the line `key` by `time`.
+#[doc(hidden)]
+pub fn report_executed_line(key: u32, time: VirtualTime) {
+    write_message(&TaskMessage::Breakpoint { index: key, time });
 }
 
 /// Ends the execution as a failed attempt, which says nothing about the seed and is retried.

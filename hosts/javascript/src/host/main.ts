@@ -4,6 +4,7 @@ import { setFlagsFromString } from "node:v8";
 
 import type { NodeId } from "../node.js";
 import { readMessage, writeResponse } from "./channel.js";
+import { startCoverage, takeCoverage } from "./coverage.js";
 import { Definition } from "./definition.js";
 import { startWatchdog } from "./hang.js";
 import { INCOMPATIBLE_HOST_STATUS, type Envelope, type Response } from "./protocol.js";
@@ -18,6 +19,9 @@ async function serveRequests(): Promise<never> {
   const processes = new Map<NodeId, Map<string, RunningNode>>();
   const lastProcesses = new Map<NodeId, RunningNode>();
   function handleRequest(request: Envelope): Promise<Response> {
+    if (request.type === "take_coverage") {
+      return Promise.resolve({ id: request.id, result: takeCoverage() });
+    }
     if (!("node" in request)) {
       return definition.handleRequest(request.id, request);
     }
@@ -64,6 +68,7 @@ checkNodeVersion(process.argv[2]);
 // Node makes the pipe non-blocking when it creates this stream, which every `pipe` call reads.
 Object.defineProperty(process, "stdout", { value: undefined });
 startWatchdog();
+startCoverage();
 delayOptimization();
 Error.stackTraceLimit = 30;
 // Node also calls it for every context that has none of its own.

@@ -44,7 +44,8 @@ export type Request =
   | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] }
   | { type: "report_state" }
   | { type: "check_invariant"; name: string; system: unknown }
-  | { type: "locate_schema" };
+  | { type: "locate_schema" }
+  | { type: "take_coverage" };
 
 export type Check =
   | "durability"

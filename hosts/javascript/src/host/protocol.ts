@@ -16,8 +16,8 @@ export type EditRequest = RequestOf<"apply_edit">;
 export type ReadRequest = RequestOf<"list_items" | "read_item" | "read_notebook">;
 export type ConfigureRequest = RequestOf<"configure">;
 export type CheckRequest = RequestOf<"check" | "check_invariant" | "locate_schema">;
-export type NodeRequest = Messages.Frame &
-  Exclude<Messages.Request, ConfigureRequest | CheckRequest>;
+type QueryRequest = ConfigureRequest | CheckRequest | RequestOf<"take_coverage">;
+export type NodeRequest = Messages.Frame & Exclude<Messages.Request, QueryRequest>;
 
 /** One line from the runner. */
-export type Envelope = { id: number } & (ConfigureRequest | CheckRequest | NodeRequest);
+export type Envelope = { id: number } & (QueryRequest | NodeRequest);

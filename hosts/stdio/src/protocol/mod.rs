@@ -188,6 +188,7 @@ pub enum Request<'a> {
         system: Value,
     },
     LocateSchema,
+    TakeCoverage,
 }
 
 /// An oracle that the child implements for its custom model.
