@@ -161,7 +161,6 @@ export default defineEngine({
   name: "PROJECT_NAME",
   model: "rows",
   contract: {
-    survivedFaults: [...ALL_FAULTS, "error_response"],
     editKinds: [
       "insert_row",
       "update_row",
@@ -172,7 +171,7 @@ export default defineEngine({
       "write_nul",
     ],
     // An error of the storage is not caught, so it ends the process, which then recovers.
-    survivedFaults: [...ALL_FAULTS, "storage_error"],
+    survivedFaults: [...ALL_FAULTS, "error_response", "storage_error"],
     exitsOnStorageError: true,
   },
   // Try `--engine-option bug=ack_before_sync` to see a failure.
