@@ -46,10 +46,15 @@ fn defective_function_is_a_suspect_and_unreached_code_is_listed() {
     let files = summary["line_coverage"]["files"].as_array().unwrap();
     assert_eq!(files.len(), 1);
     let functions = files[0]["unexecuted_functions"].as_array().unwrap();
-    assert!(functions.contains(&"neverCalled".into()) && !functions.contains(&"syncNotebooks".into()));
+    assert!(
+        functions.contains(&"neverCalled".into()) && !functions.contains(&"syncNotebooks".into())
+    );
     let lcov = workspace.read_text("out/line_coverage.lcov");
     assert_contains(&lcov, &format!("DA:{},0\n", find_line("// unreached")));
-    assert_contains(&lcov, &format!("DA:{},1\n", find_line("await node.storage.sync()")));
+    assert_contains(
+        &lcov,
+        &format!("DA:{},1\n", find_line("await node.storage.sync()")),
+    );
 }
 
 #[test]
@@ -62,12 +67,21 @@ fn measurement_covers_tabs_and_workers_and_changes_no_result() {
     let mut files = BTreeSet::new();
     for seed in 0..3 {
         let source = PlanSource::Seed(&scenario, Seed(seed));
-        let (attempt, lines) = executor.measure_coverage(source, ExecutionLimits::default(), map).unwrap();
+        let (attempt, lines) = executor
+            .measure_coverage(source, ExecutionLimits::default(), map)
+            .unwrap();
         let Attempt::Completed(report) = attempt else {
             panic!("the attempt of seed {seed} failed");
         };
         assert_eq!(report.result, execute_seed(&mut executor, &scenario, seed));
-        files.extend(lines.keys().filter_map(|&index| map.list_lines()[index].get_file()));
+        files.extend(
+            lines
+                .keys()
+                .filter_map(|&index| map.list_lines()[index].get_file()),
+        );
     }
-    assert!(files.is_superset(&["src/engine.ts", "src/opfs-worker.ts"].into()), "{files:?}");
+    assert!(
+        files.is_superset(&["src/engine.ts", "src/opfs-worker.ts"].into()),
+        "{files:?}"
+    );
 }
