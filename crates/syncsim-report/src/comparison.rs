@@ -117,7 +117,9 @@ impl ProblemStatus {
     /// Returns a sentence that defines the status.
     pub fn get_explanation(self) -> &'static str {
         match self {
-            Self::New => "No saved plan of the old campaign fails like this on the new build.",
+            Self::New => {
+                "No saved plan of the old campaign fails like this on the new build, or the old build passes this one."
+            }
             Self::Persisting => {
                 "A saved plan of the old campaign fails like this on the new build."
             }

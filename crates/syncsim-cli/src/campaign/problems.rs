@@ -9,7 +9,9 @@ use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::CampaignId;
-use syncsim_farm::message::{CampaignStatus, FailureEntry, Request, Response, ShrinkState};
+use syncsim_farm::message::{
+    CampaignStatus, FailureEntry, FailureGroup, Request, Response, ShrinkState,
+};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_problems::{FailureSet, FoundProblem, Origin, find_problems};
 use syncsim_runner::failure::{FailureGroupKey, ShrunkFailure};
@@ -81,6 +83,8 @@ impl ProblemEstimator {
         let problems = find_problems(&failures, None).into_iter();
         let mut problems = Vec::from_iter(problems.filter_map(convert_problem));
         problems.sort_by_key(|problem| Reverse(problem.failure_count));
+        add_unshrunk_groups(&mut problems, &groups);
+        problems.sort_by_key(|problem| Reverse(problem.failure_count));
         Ok(problems)
     }
 
@@ -105,6 +109,25 @@ impl ProblemEstimator {
             }
         }
         Ok(())
+    }
+}
+
+/// Most failures are shrunk only after the last verdict. Until then, they count for the first of `problems`
+/// that has their oracle and kind.
+fn add_unshrunk_groups(problems: &mut [EstimatedProblem], groups: &[&FailureGroup]) {
+    let indexed_groups = groups.iter().enumerate();
+    for (index, group) in indexed_groups.filter(|(_, it)| it.example_step_count.is_none()) {
+        let has_symptom = |&other: &usize| {
+            let key = &groups[other].key;
+            key.oracle == group.key.oracle && key.kind == group.key.kind
+        };
+        if let Some(problem) = problems
+            .iter_mut()
+            .find(|it| it.groups.iter().any(has_symptom))
+        {
+            problem.failure_count += group.failure_count;
+            problem.groups.push(index);
+        }
     }
 }
 

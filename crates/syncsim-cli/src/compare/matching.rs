@@ -1,6 +1,7 @@
 //! Decides which problems of the new campaign the old one had, by executing the old plans on the new build.
 //!
-//! Equal IDs are no evidence: two bugs can have one symptom and need the same kinds of steps.
+//! Equal IDs are no evidence: two bugs can have one symptom and need the same kinds of steps. Clustering is not
+//! enough either, because an old plan may meet a new bug. So the new plans are executed on the old build too.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use syncsim_runner::failure::ShrunkFailure;
 use super::SavedCampaign;
 use crate::error::{CliError, CliResult};
 use crate::input::load_failure;
-use crate::terminal::quote_path;
+use crate::terminal::{print_warning, quote_path};
 
 /// One plan may pass on the new build only because its timing has changed.
 const MAX_PLAN_COUNT_PER_PROBLEM: usize = 8;
@@ -38,6 +39,7 @@ pub fn match_problems(old: &SavedCampaign, new: &SavedCampaign) -> CliResult<Vec
         plans = execute_old_plans(old, &investigator)?;
         if !matches.is_empty() && plans.iter().any(|plan| plan.result.failure.is_some()) {
             matches = cluster_with_old_plans(new, &plans, &mut investigator)?;
+            remove_refuted_matches(old, new, &mut matches)?;
         }
     }
     let mut problems = Vec::new();
@@ -68,6 +70,46 @@ pub fn match_problems(old: &SavedCampaign, new: &SavedCampaign) -> CliResult<Vec
         }
     }
     Ok(problems)
+}
+
+/// Clears the matches of each problem of `new` that the old build does not have. A build that does not run
+/// on this machine, or refuses a plan, refutes nothing.
+fn remove_refuted_matches(
+    old: &SavedCampaign,
+    new: &SavedCampaign,
+    matches: &mut [BTreeSet<usize>],
+) -> CliResult<()> {
+    let Ok(engine) = old.get_engine() else {
+        print_warning(
+            "the old build does not run on this machine, so a persisting problem rests on clustering alone",
+        );
+        return Ok(());
+    };
+    let investigator = Investigator::new(engine, old.record.limits);
+    let matches = matches.par_iter_mut().enumerate();
+    (matches.filter(|(_, old_indexes)| !old_indexes.is_empty())).try_for_each(
+        |(index, old_indexes)| {
+            let mut passes = Vec::new();
+            for file in list_plan_files(&new.summary, index) {
+                let result =
+                    load_shrunk_failure(new, file)?.map(|it| investigator.execute_saved_plan(&it));
+                passes.push(
+                    matches!(result, Some(Ok(result)) if result.status == SavedPlanStatus::Fixed),
+                );
+            }
+            if is_absent_from_build(&passes) {
+                old_indexes.clear();
+            }
+            Ok(())
+        },
+    )
+}
+
+/// `passes` says which of a problem's plans pass on a build, its example first. The example alone may pass
+/// because of timing, and some other plans may belong to another bug.
+fn is_absent_from_build(passes: &[bool]) -> bool {
+    let pass_count = passes.iter().filter(|&&has_passed| has_passed).count();
+    passes.first() == Some(&true) && pass_count * 2 >= passes.len()
 }
 
 fn classify_old_problem(statuses: &[SavedPlanStatus]) -> ProblemStatus {
@@ -196,6 +238,14 @@ fn cluster_with_old_plans(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn problem_is_absent_if_its_example_and_half_of_its_plans_pass() {
+        assert!(is_absent_from_build(&[true]));
+        assert!(is_absent_from_build(&[true, false]));
+        assert!(!is_absent_from_build(&[true, false, false]));
+        assert!(!is_absent_from_build(&[false, true, true]));
+    }
 
     #[test]
     fn problem_is_fixed_only_if_it_has_plans_and_all_pass() {

@@ -52,6 +52,22 @@ fn added_bug_is_new_and_removed_bug_is_fixed() {
     assert_contains(&workspace.run_command("compare two two", 0).stdout, "0 new");
 }
 
+/// Both bugs can bring a deleted note back, and a saved plan of the first can meet the second.
+#[test]
+fn added_bug_with_a_symptom_of_an_old_one_is_new() {
+    let workspace = Workspace::new();
+    let added_bug = "echo_resurrects_note";
+    workspace.run_command(&format_run(KNOWN_BUG, "old").replace("100", "300"), 1);
+    workspace.run_command(&format_run(&format!("{KNOWN_BUG},{added_bug}"), "new"), 1);
+    let comparison = workspace.run_json_command("compare old new", 1);
+    assert_caused_by(&workspace, &list_problems(&comparison, "new"), added_bug);
+    assert_caused_by(
+        &workspace,
+        &list_problems(&comparison, "persisting"),
+        KNOWN_BUG,
+    );
+}
+
 #[test]
 fn damaged_incomplete_or_undecided_campaign_never_succeeds() {
     let workspace = Workspace::new();
