@@ -67,7 +67,8 @@ function echoMessages(socket: WebSocket, request: IncomingMessage): void {
 }
 
 export function createProbeServer(): Server {
-  const server = createServer((request, response) => {
+  // On a slow machine, the default timeout could close a connection just as a client reuses it.
+  const server = createServer({ keepAliveTimeout: 3_600_000 }, (request, response) => {
     const [, name = "", parameter = ""] = request.url?.split("/") ?? [];
     const route = ROUTES[name];
     if (route) route(request, response, parameter);
