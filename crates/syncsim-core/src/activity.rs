@@ -219,6 +219,11 @@ impl ActivityLog {
         self.message_counts[receiver].received = self.edit_count;
     }
 
+    /// Returns true if a client has received a message from another client.
+    pub fn has_peer_message(&self) -> bool {
+        self.has_peer_message
+    }
+
     /// Records the delivery of a message from one client to another.
     pub fn record_peer_message(&mut self) {
         self.has_peer_message = true;

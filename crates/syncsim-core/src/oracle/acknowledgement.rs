@@ -134,6 +134,7 @@ pub(crate) fn check_claims(
         ledger,
         activity,
         view_log,
+        ..
     } = evidence;
     if contract.acknowledgement_levels.is_empty() {
         return Ok(());

@@ -17,7 +17,7 @@ pub(crate) struct BackendRestore {
 }
 
 impl BackendRestore {
-    fn has_backed_up(self, record: &EditRecord) -> bool {
+    pub fn has_backed_up(self, record: &EditRecord) -> bool {
         (record.acknowledged_backend_at.zip(self.backup_time))
             .is_some_and(|(acknowledged_at, backup_time)| acknowledged_at < backup_time)
     }

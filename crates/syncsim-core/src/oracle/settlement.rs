@@ -171,6 +171,20 @@ pub(crate) fn report_reconnect_loop(
     create_node_violation(node, "reconnect_loop", message)
 }
 
+pub(crate) fn report_retry_loop(
+    node: NodeId,
+    period: Range<VirtualTime>,
+    retry_count: u64,
+    min_pause: VirtualDuration,
+) -> Box<Violation> {
+    let message = format!(
+        "{node} retried {retry_count} error responses from {} to {} without a backoff; the \
+         contract's `idle_budget` requires a pause of {min_pause}",
+        period.start, period.end
+    );
+    create_node_violation(node, "reconnect_loop", message)
+}
+
 pub(crate) fn report_connection_leak(
     node: NodeId,
     period: Range<VirtualTime>,

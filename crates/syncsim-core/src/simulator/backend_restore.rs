@@ -65,13 +65,6 @@ impl World {
             edit_count: self.activity.get_edit_count(),
         });
     }
-
-    /// Returns the number of edits made before the latest restore, or 0.
-    #[inline]
-    pub(super) fn get_restored_edit_count(&self) -> u32 {
-        let latest = self.backend_backups.restores.last();
-        latest.map_or(0, |restore| restore.edit_count)
-    }
 }
 
 /// Restores of the backend.

@@ -242,6 +242,7 @@ impl World {
             replica_generation: membership.discarded_edit_count,
         });
         self.activity.record_edit(!device.is_online());
+        self.processes[process].retry_meter.record_edit();
         index
     }
 

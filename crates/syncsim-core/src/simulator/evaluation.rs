@@ -91,6 +91,7 @@ impl<E: Engine> Simulation<'_, E> {
             ledger: &self.world.ledger,
             activity: &self.world.activity,
             view_log: &self.view_log,
+            restores: &self.world.backend_backups.restores,
         }
     }
 

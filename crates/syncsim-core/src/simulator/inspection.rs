@@ -88,10 +88,11 @@ impl<E: Engine> Simulation<'_, E> {
         status: ErrorStatus,
         cause: Cause,
     ) -> Result<(), Abort> {
-        let world = &mut self.world;
-        if world.get_ends(connection, process).0.state != EndState::Open {
+        if self.world.get_ends(connection, process).0.state != EndState::Open {
             return Ok(());
         }
+        self.check_retry_rate(process)?;
+        let world = &mut self.world;
         let input = u64::from(connection.0) << 16 | u64::from(status.get_code());
         world.enter_handler(process, Handler::ErrorResponse, cause, input);
         world.record_trace(process, || TraceEvent::ErrorResponse { connection, status });

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::idle::reconnect_loop::ReconnectMeter;
 use super::operation::state::Operation;
+use super::idle::retry_loop::RetryMeter;
 use super::pending::{Cause, DeviceInput, Effect, Input, SyncCompletion};
 use super::storage::SyncScope;
 use crate::engine::ConnectionId;
@@ -70,6 +71,7 @@ pub(super) struct Process {
     /// The latest handler that sent to this process, and how many messages it sent.
     pub(super) latest_sender: (u64, u32),
     pub(super) reconnect_meter: ReconnectMeter,
+    pub(super) retry_meter: RetryMeter,
     /// The process has crashed inside its current handler, whose further effects are discarded.
     pub(super) triggered_crash: Option<Crash>,
     /// Each trigger's count is the number of effects that remain.
@@ -111,6 +113,7 @@ impl Process {
             handled_event_count: 0,
             latest_sender: (0, 0),
             reconnect_meter: ReconnectMeter::default(),
+            retry_meter: RetryMeter::default(),
             triggered_crash: None,
             armed_crashes: Vec::new(),
             downtime_count: 1,

@@ -78,8 +78,8 @@ impl World {
             disk_replacement_count: self.get_device(process).get_disk_replacement_count(),
             time: self.now,
             edit_count: self.activity.get_edit_count(),
-            discarded_edit_count: (membership.discarded_edit_count)
-                .max(self.get_restored_edit_count()),
+            discarded_edit_count: membership.discarded_edit_count,
+            restore_count: self.backend_backups.restores.len() as u32,
             reachable_edit_count: self.activity.count_reachable_edits(process),
         }
     }

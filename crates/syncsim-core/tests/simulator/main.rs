@@ -15,6 +15,7 @@ mod plans;
 mod polling;
 mod proxy;
 mod random_keys;
+mod retry_loop;
 mod scripted_engine;
 mod settlement;
 mod storage_faults;

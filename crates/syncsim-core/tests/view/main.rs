@@ -1,6 +1,7 @@
 //! The `view` oracle on generated plans: correct engines of different designs pass, and each kind of
 //! wrong read fails.
 
+mod backend_restore;
 mod design;
 mod engine;
 mod invalid_reads;

@@ -200,6 +200,7 @@ mod tests {
             edit_count: 2,
             reachable_edit_count: 2,
             discarded_edit_count: 0,
+            restore_count: 0,
         };
         cells
             .read_text(&table, "body", &reader, body, &mut [Value::ABSENT])

@@ -17,7 +17,9 @@ pub(crate) struct Reader {
     pub edit_count: u32,
     /// The number of those whose data can have reached the process through storage or the network.
     pub reachable_edit_count: u32,
-    /// The number of those that were made before the latest revocation of the reader, or restore of the
-    /// backend. The reader may have discarded them, and may be downloading them again.
+    /// The number of those that were made before the latest revocation of the reader. It may have
+    /// discarded them, and may be downloading them again.
     pub discarded_edit_count: u32,
+    /// The number of restores of the backend before the read.
+    pub restore_count: u32,
 }

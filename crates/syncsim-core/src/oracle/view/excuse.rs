@@ -18,7 +18,15 @@ impl ReadContext<'_> {
         let cell = &self.item.cells[index];
         let write_index = expectation.get_write_index();
         let write = &cell.writes[write_index];
-        self.may_be_destroyed(write.origin)
+        // The reader may have discarded the item after this edit, and need not have it again yet.
+        let precedes_resync = matches!(expectation, Expectation::Own(_))
+            && self.resynced_at.is_some_and(|time| {
+                let record = self.get_record(write);
+                record.time <= time || record.process != self.reader.process
+            });
+        (precedes_resync
+            && self.item.edits[0].index < self.evidence.count_restored_edits(&self.reader))
+            || self.may_be_destroyed(write.origin)
             || self.may_lack_item(index)
             || self.may_be_destroyed(cell.writes[0].origin)
             || self.may_lack_dependency(cell, expectation)
@@ -67,6 +75,7 @@ impl ReadContext<'_> {
         let record = &self.evidence.ledger.get_records()[origin.index as usize];
         match record.requirement {
             _ if origin.index < self.reader.discarded_edit_count => true,
+            _ if self.may_be_lost_by_restore(origin) => true,
             _ if record.exemption.is_some() => true,
             Requirement::Required => false,
             Requirement::Rejected => true,
@@ -135,6 +144,7 @@ impl ReadContext<'_> {
         let is_ancestor = cell.list_ancestors(write_index);
         writes.iter().enumerate().any(|(index, write)| {
             let may_win = is_ancestor.get(index) != Some(&true)
+                || self.may_be_lost_by_restore(write.origin)
                 || (uses_wall_clock
                     && !expected_record.has_later_wall_clock(self.get_record(write)));
             let explains_value = write.value == value || (value == Value::ABSENT && !is_flag);

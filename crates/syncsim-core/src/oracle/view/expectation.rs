@@ -1,9 +1,9 @@
 //! The writes that a read must reflect: the reader's own, and those that it has shown before.
 
-use super::ReadContext;
+use super::{Evidence, ReadContext};
 use crate::contract::AcknowledgementLevel;
 use crate::id::ItemId;
-use crate::model::view::{Cell, CellKind, Value, Write};
+use crate::model::view::{Cell, CellKind, Reader, Value, Write};
 use crate::time::VirtualTime;
 
 /// A write that a read has shown.
@@ -84,35 +84,8 @@ impl ReadContext<'_> {
 
     /// Returns true if an earlier process had to write `shown`, and no write has been lost since.
     fn is_persisted(&self, shown: ShownWrite) -> bool {
-        self.is_state_persisted(shown.start_count, shown.time)
-    }
-
-    /// Returns true if the earlier process `start_count` had to write its state of `time`, and no
-    /// write has been lost since. One that ran beside the reader does not count.
-    pub(super) fn is_state_persisted(&self, start_count: u32, time: VirtualTime) -> bool {
-        let activity = self.evidence.activity;
-        let processes = activity.list_starts(self.reader.client);
-        let started_at = processes[self.reader.start_count as usize - 1].started_at;
-        let processes = &processes[start_count as usize - 1..self.reader.start_count as usize - 1];
-        let delay = self.evidence.contract.persistence_delay;
-        !self.is_memory_only()
-            && processes.iter().all(|process| !process.has_lost_writes)
-            && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
-                |stopped_at| {
-                    stopped_at <= started_at
-                        && activity.has_run_for(self.reader.client, time, stopped_at, delay)
-                },
-            )
-    }
-
-    /// Returns true if the client has stored nothing, under a contract that promises no storage.
-    fn is_memory_only(&self) -> bool {
-        let levels = &self.evidence.contract.acknowledgement_levels;
-        let process = self
-            .evidence
-            .activity
-            .get_start(self.reader.client, self.reader.start_count);
-        !levels.contains(&AcknowledgementLevel::Local) && !process.has_stored_data()
+        self.evidence
+            .is_state_persisted(&self.reader, shown.start_count, shown.time)
     }
 
     /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.
@@ -156,5 +129,37 @@ impl ReadContext<'_> {
                 last_start_count: start_count,
             }),
         }
+    }
+}
+
+impl Evidence<'_> {
+    /// Returns true if the earlier process `start_count` had to write its state of `time`, and no
+    /// write has been lost since. One that ran beside the reader does not count.
+    pub(super) fn is_state_persisted(
+        &self,
+        reader: &Reader,
+        start_count: u32,
+        time: VirtualTime,
+    ) -> bool {
+        let activity = self.activity;
+        let processes = activity.list_starts(reader.client);
+        let started_at = processes[reader.start_count as usize - 1].started_at;
+        let processes = &processes[start_count as usize - 1..reader.start_count as usize - 1];
+        let delay = self.contract.persistence_delay;
+        !self.is_memory_only(reader)
+            && processes.iter().all(|process| !process.has_lost_writes)
+            && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
+                |stopped_at| {
+                    stopped_at <= started_at
+                        && activity.has_run_for(reader.client, time, stopped_at, delay)
+                },
+            )
+    }
+
+    /// Returns true if the client has stored nothing, under a contract that promises no storage.
+    fn is_memory_only(&self, reader: &Reader) -> bool {
+        let levels = &self.contract.acknowledgement_levels;
+        let process = self.activity.get_start(reader.client, reader.start_count);
+        !levels.contains(&AcknowledgementLevel::Local) && !process.has_stored_data()
     }
 }

@@ -8,6 +8,7 @@ mod excuse;
 mod expectation;
 mod own_edits;
 mod report;
+mod resync;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger};
 use crate::model::view::{Cell, CellKind, ItemCells, PRESENCE_CELL, Reader, Value, ViewLog, Write};
+use crate::oracle::exemption::BackendRestore;
 use crate::result::{Coverage, Violation};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -51,6 +53,7 @@ pub(crate) struct Evidence<'a> {
     pub ledger: &'a Ledger,
     pub activity: &'a ActivityLog,
     pub view_log: &'a ViewLog,
+    pub restores: &'a [BackendRestore],
 }
 
 /// One read of one item, and what its client showed before.
@@ -67,6 +70,8 @@ struct ReadContext<'a> {
     is_loaded: bool,
     /// Whether the engine promises to show unacknowledged edits, or an earlier read showed one.
     is_optimistic: bool,
+    /// The time from which the process may no longer discard its replica for the latest restore.
+    resynced_at: Option<VirtualTime>,
 }
 
 /// How often each check had something to compare, in the order of [`Check::ALL`].
@@ -93,6 +98,7 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
     }
     let notebook_items = log.group_items_by_notebook();
     let mut shown_writes = ShownWrites::new();
+    let mut resyncs = resync::create_resyncs(evidence);
     let mut updates = Vec::new();
     let mut is_optimistic = evidence.promises_optimistic_reads();
     for reads in (log.reads).chunk_by(|first, second| first.reader_index == second.reader_index) {
@@ -102,6 +108,13 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
         let shown_items = shown_writes
             .entry((reader.process, reader.notebook))
             .or_default();
+        let mut resync = (reader.restore_count > 0).then(|| {
+            resyncs
+                .entry((reader.process, reader.notebook))
+                .or_default()
+        });
+        let resynced_at = (resync.as_mut()).and_then(|resync| resync.begin_read(evidence, &reader));
+        let mut received_index = None;
         for read in reads {
             let item_index = read.item_index as usize;
             let shown_item = shown_items.get(item_index);
@@ -120,6 +133,7 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
                 shown_cells: shown_item.map_or(&[], |item| &item.cells),
                 is_loaded,
                 is_optimistic,
+                resynced_at,
             };
             let values = log.get_values(read);
             if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
@@ -149,6 +163,18 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
                 cells.resize(cells.len().max(values.len()), None);
                 for (index, shown) in updates.drain(..) {
                     cells[index] = Some(shown);
+                    let origin = item.cells[index].writes[shown.write_index].origin;
+                    if origin.client != reader.client {
+                        received_index = received_index.max(Some(origin.index));
+                    }
+                }
+            }
+        }
+        if resync.is_some_and(|resync| resync.finish_read(evidence, &reader, received_index)) {
+            let restored_count = evidence.count_restored_edits(&reader);
+            for (shown_item, (_, item)) in shown_items.iter_mut().zip(items) {
+                if item.edits[0].index < restored_count {
+                    *shown_item = ShownItem::default();
                 }
             }
         }
@@ -273,7 +299,7 @@ impl<'a> ReadContext<'a> {
                 start_count < self.reader.start_count
                     && record.process == self.reader.process
                     && self.is_loaded
-                    && self.is_state_persisted(start_count, time)
+                    && (self.evidence).is_state_persisted(&self.reader, start_count, time)
             }
         })
     }

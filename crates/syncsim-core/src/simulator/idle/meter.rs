@@ -156,7 +156,7 @@ impl TimerMeter {
     }
 
     /// Returns the shortest period of a poll that the budget admits for one notebook.
-    pub(super) fn get_min_polling_interval(&self) -> VirtualDuration {
+    pub(in crate::simulator) fn get_min_polling_interval(&self) -> VirtualDuration {
         VirtualDuration(MINUTE.0 / (POLLING_FACTOR * self.firings_per_minute).max(1))
     }
 

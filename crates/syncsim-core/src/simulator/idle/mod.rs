@@ -14,6 +14,7 @@ pub(super) mod meter;
 pub(super) mod payload_meter;
 mod probe;
 pub(super) mod reconnect_loop;
+pub(super) mod retry_loop;
 pub(super) mod stale_sends;
 pub(super) mod state;
 mod storage_leak;
@@ -51,9 +52,9 @@ impl World {
     /// Call it after the handler of `timer`.
     #[inline(always)]
     pub(super) fn meter_timer(&mut self, timer: &Timer) {
-        self.processes[timer.process]
-            .reconnect_meter
-            .record_timer(timer);
+        let process = &mut self.processes[timer.process];
+        process.reconnect_meter.record_timer(timer);
+        process.retry_meter.record_timer(timer);
         let is_exempt =
             timer.delay_magnitude >= MIN_SLOW_MAGNITUDE && !self.handler.cause.is_from_edit();
         if !is_exempt && self.handler.output.is_active() {

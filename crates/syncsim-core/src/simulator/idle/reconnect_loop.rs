@@ -10,7 +10,12 @@ const MIN_BACKOFF_MAGNITUDE: u8 = 17;
 /// The failed attempts that one backoff excuses, for each notebook. A poll may make several requests.
 const ATTEMPTS_PER_BACKOFF: u64 = 4;
 /// Attempts without a pause are a failure once they have lasted this long.
-const MAX_LOOP_DURATION: VirtualDuration = VirtualDuration::from_secs(120);
+pub(super) const MAX_LOOP_DURATION: VirtualDuration = VirtualDuration::from_secs(120);
+
+#[inline(always)]
+pub(super) fn is_backoff(timer: &Timer) -> bool {
+    timer.delay_magnitude >= MIN_BACKOFF_MAGNITUDE
+}
 
 /// The latest sequence of one process's failed connection attempts without a pause between them.
 #[derive(Default)]
@@ -25,7 +30,7 @@ pub(in crate::simulator) struct ReconnectMeter {
 impl ReconnectMeter {
     #[inline(always)]
     pub(super) fn record_timer(&mut self, timer: &Timer) {
-        self.backoff_count += u64::from(timer.delay_magnitude >= MIN_BACKOFF_MAGNITUDE);
+        self.backoff_count += u64::from(is_backoff(timer));
     }
 
     /// Returns true once the sequence has lasted for [`MAX_LOOP_DURATION`].

@@ -53,6 +53,10 @@ impl World {
             connection,
             peer: peer_node,
         });
+        if self.proxy.is_enabled {
+            let min_pause = self.timer_meter.get_min_polling_interval();
+            (self.processes[process].retry_meter).record_attempt(self.now, min_pause);
+        }
         if self.is_reachable(process) {
             self.schedule_internal(PROMPT_LATENCY, peer, cause, Internal::Accept(connection));
         } else {
