@@ -18,7 +18,7 @@ correct engines in three ways, all found by reasoning before any run:
 
 Until that proof, each edit has a `replica_generation` of its own, under both policies, because a client may discard its replica
 between any two. The `view` oracle excuses items from before the restore for the rest of the execution: a client that never edits
-never gives a proof. That costs detection, so four in seven seeds that select the fault have no restore.
+never gives a proof. (A later proof, which needs no edit of its own, is in [public-reports.md](public-reports.md).) That costs detection, so four in seven seeds that select the fault have no restore.
 
 ## A false alarm
 

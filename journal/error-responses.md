@@ -28,4 +28,4 @@ A request that is not handled loses the segment that completes its head. The pro
 resetting, which could destroy the unread response.
 
 A 429 is never generated after the handling, because no rate limiter does that and a correct client may rely on it. `Retry-After` is
-sent but not enforced. A client that retries without any delay passes, as long as it stops with the fault.
+sent but not enforced. A client that retries without any delay at first passed; see [public-reports.md](public-reports.md).

@@ -48,6 +48,7 @@ fn describe_kind(kind: &str) -> Option<&'static str> {
         "interleaved_text" => "Concurrent runs of text interleave",
         "late_acknowledgement" => "An edit is acknowledged too late",
         "leaked_state" => "State outlives a crash without being stored",
+        "revoked_item" => "A client shows data after it has lost access",
         "leaked_value" => "A client receives data that it may not see",
         "misordered_list" => "A list is in the wrong order",
         "misordered_text" => "Text is in the wrong order",

@@ -163,6 +163,7 @@ fn weaken_client_promises(contract: &mut Contract, previous: &Contract) {
     contract.partial_cache |= previous.partial_cache;
     contract.resumes_acknowledgements &= previous.resumes_acknowledgements;
     contract.forbids_interleaving &= previous.forbids_interleaving;
+    contract.hides_revoked_notebooks &= previous.hides_revoked_notebooks;
     contract.isolates_notebooks &= previous.isolates_notebooks;
 }
 

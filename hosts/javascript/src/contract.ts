@@ -111,6 +111,8 @@ export interface Contract<EditKind extends string = string> {
   restorePolicy?: RestorePolicy;
   /** Whether a client receives values only from notebooks that it may read. The default is false. */
   isolatesNotebooks?: boolean;
+  /** Whether a client shows no item of a notebook that it has left. The default is false. */
+  hidesRevokedNotebooks?: boolean;
   /** The checks that are switched off. Every output lists them. The default is none. */
   disabledChecks?: readonly CheckName[];
 }

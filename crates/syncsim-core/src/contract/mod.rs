@@ -75,6 +75,8 @@ pub struct Contract {
     pub restore_policy: RestorePolicy,
     /// Whether a client receives values only from notebooks that it may read.
     pub isolates_notebooks: bool,
+    /// Whether a client shows no item of a notebook that it has left. It is then read there too.
+    pub hides_revoked_notebooks: bool,
     /// Whether a process may exit after a storage error or an eviction. It is then restarted.
     pub exits_on_storage_error: bool,
 }
@@ -122,6 +124,7 @@ impl Default for Contract {
             resumes_acknowledgements: false,
             restore_policy: RestorePolicy::default(),
             isolates_notebooks: false,
+            hides_revoked_notebooks: false,
             exits_on_storage_error: false,
             disabled_checks: BTreeSet::new(),
         }

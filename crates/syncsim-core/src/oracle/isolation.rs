@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::id::{ClientId, EditId, NotebookId};
+use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::ledger::Ledger;
 use crate::membership::Memberships;
 use crate::plan::Plan;
@@ -165,6 +165,25 @@ impl IsolationOracle {
             delivery.ledger.get_record(edit).is_some() && self.is_readable(delivery, edit)
         })
     }
+}
+
+pub(crate) fn report_revoked_item(
+    client: ClientId,
+    notebook: NotebookId,
+    item: ItemId,
+) -> Box<Violation> {
+    let message = format!(
+        "{client} still shows {item} after settling, although it is no member of {notebook} and the \
+         contract has `hides_revoked_notebooks`"
+    );
+    let mut violation = Violation::new(Oracle::Isolation, "revoked_item", message);
+    violation.witness = Witness {
+        edit: None,
+        notebook: Some(notebook),
+        item: Some(item),
+        clients: vec![client],
+    };
+    violation
 }
 
 fn create_violation(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {

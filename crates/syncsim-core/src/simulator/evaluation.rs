@@ -48,12 +48,14 @@ impl<E: Engine> Simulation<'_, E> {
         self.check_invariants(&invariants, true)?;
         acknowledgement::check_edits(self.get_evidence())?;
         self.check_read_consistency(&settled)?;
+        let revoked_item = self.find_revoked_item()?;
         self.check_recovery(&settled)?;
         let mut coverage = std::mem::take(&mut self.world.counters.coverage);
         let result = self.check_history(&settled, &mut coverage);
         self.world.counters.coverage = coverage;
         result?;
         self.world.finish_isolation()?;
+        revoked_item.map_or(Ok(()), Err)?;
         self.check_persistent_timers()?;
         self.check_stale_sends()?;
         self.check_storage_growth()?;

@@ -45,6 +45,7 @@ mod reads;
 mod recovery;
 #[doc(hidden)]
 pub mod remote;
+mod revoked_reads;
 mod scheduler;
 mod settlement;
 mod simulation;

@@ -16,6 +16,7 @@ mod polling;
 mod proxy;
 mod random_keys;
 mod retry_loop;
+mod revoked_reads;
 mod scripted_engine;
 mod settlement;
 mod storage_faults;

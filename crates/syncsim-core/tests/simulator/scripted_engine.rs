@@ -168,6 +168,10 @@ impl Node for ScriptedNode {
         Ok(())
     }
 
+    fn handle_access_change(&mut self, _: &mut Context<'_>, _: AccessChange) -> EngineResult<()> {
+        Ok(())
+    }
+
     fn handle_device_event(
         &mut self,
         context: &mut Context<'_>,
