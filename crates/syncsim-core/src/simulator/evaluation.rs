@@ -5,7 +5,7 @@ use super::simulation::{Abort, Simulation};
 use crate::contract::FaultKind;
 use crate::engine::Engine;
 use crate::id::ClientId;
-use crate::ledger::Requirement;
+use crate::ledger::{Exemption, Requirement};
 use crate::model::Model;
 use crate::oracle::digest::Observation;
 use crate::oracle::view::{self, Evidence};
@@ -140,9 +140,11 @@ impl<E: Engine> Simulation<'_, E> {
         let executed_count = self.executed_edit_count;
         let planned_count = self.planned_edit_count;
         let records = self.world.ledger.get_records();
+        // An edit that a revocation forbids is absent from every correct engine.
+        let list_permitted_edits =
+            || (records.iter()).filter(|record| record.exemption != Some(Exemption::Unauthorized));
         let count_edits = |requirement| {
-            records
-                .iter()
+            list_permitted_edits()
                 .filter(|record| record.requirement == requirement)
                 .count()
         };
@@ -152,7 +154,9 @@ impl<E: Engine> Simulation<'_, E> {
         let min_count = MIN_CONCLUSIVE_EDIT_COUNT + self.world.activity.offline_edit_count as usize;
         // Without optimistic reads, or during a start, a crash can take any number of edits before one
         // is visible.
-        let applied_count = records.iter().filter(|record| !record.is_queued).count();
+        let applied_count = list_permitted_edits()
+            .filter(|record| !record.is_queued)
+            .count();
         let must_show_optional_edits =
             applied_count >= min_count && self.get_evidence().promises_optimistic_reads();
         let message = if executed_count != planned_count {

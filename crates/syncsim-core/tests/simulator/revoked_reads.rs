@@ -3,7 +3,7 @@
 use syncsim_core::contract::TransportMode;
 use syncsim_core::engine::Event;
 use syncsim_core::id::NotebookId;
-use syncsim_core::plan::action::Revoke;
+use syncsim_core::plan::action::{Revoke, Suspend};
 use syncsim_core::time::VirtualDuration;
 
 use crate::plans::*;
@@ -51,4 +51,26 @@ fn items_may_stay_after_a_new_grant_or_without_the_contract_key() {
         "pass"
     );
     assert_eq!(execute_revocation(false, None, false), "pass");
+}
+
+#[test]
+fn edits_that_a_revocation_forbids_do_not_count_as_rejections() {
+    let suspension = Suspend {
+        client: AUTHOR,
+        duration: to_duration(20_000),
+    };
+    let revocation = Revoke {
+        client: AUTHOR,
+        notebook: NotebookId(0),
+        duration: None,
+    };
+    let mut steps = vec![(500, suspension.into())];
+    steps.extend((0..30).map(|index| (1_000 + index, create_edit(AUTHOR))));
+    steps.push((10_000, revocation.into()));
+    let execution = execute_script(&create_plan(steps), |state, _, call| {
+        if let Call::Edit(edit) = call {
+            state.items.insert(edit.0 as u8);
+        }
+    });
+    assert_eq!(execution.describe_outcome(), "pass");
 }
