@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::idle::reconnect_loop::ReconnectMeter;
-use super::operation::state::Operation;
 use super::idle::retry_loop::RetryMeter;
+use super::operation::state::Operation;
 use super::pending::{Cause, DeviceInput, Effect, Input, SyncCompletion};
 use super::storage::SyncScope;
 use crate::engine::ConnectionId;

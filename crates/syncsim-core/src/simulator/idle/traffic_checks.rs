@@ -1,4 +1,4 @@
-//! Fails an execution on the readings of the meters of payloads, connection attempts and stale sends.
+//! Fails an execution on the readings of the meters of payloads, connection attempts, retries and stale sends.
 
 use crate::contract::Check;
 use crate::engine::{ConnectionId, Engine};
@@ -90,5 +90,25 @@ impl<E: Engine> Simulation<'_, E> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Call it before `process` gets an error response.
+    pub(in crate::simulator) fn check_retry_rate(
+        &mut self,
+        process: ProcessIndex,
+    ) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let now = world.now;
+        let node = world.get_node_id(process);
+        let meter = &mut world.processes[process].retry_meter;
+        meter.record_response(now);
+        if !meter.is_loop(now, world.timer_meter.get_notebook_count(process))
+            || !self.contract.is_check_enabled(Check::EndlessActivity)
+        {
+            return Ok(());
+        }
+        let min_pause = world.timer_meter.get_min_polling_interval();
+        let period = meter.start..now;
+        Err(settlement::report_retry_loop(node, period, meter.retry_count, min_pause).into())
     }
 }
