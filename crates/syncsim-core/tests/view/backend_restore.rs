@@ -51,7 +51,7 @@ fn execute_with_restore(
             .iter()
             .map(|&seconds| (seconds, create_edit(author))),
     );
-    steps.extend((1..=14).map(|index| (index * 100, read.clone().into())));
+    steps.extend((1..=14).map(|index| (index * 100, read.into())));
     steps.sort_by_key(|step| step.0);
     let scenario = Scenario::parse(RESTART_SCENARIO).unwrap();
     let mut plan = generate_plan(&scenario, &design.contract, Seed(0)).unwrap();
