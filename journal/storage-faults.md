@@ -94,3 +94,7 @@ One journal for all directories let any sync commit everything before it, so an 
 A sync takes the changes that it covers out of the journal, with the earlier ones on the same entries and the creations of their
 directories. A move or removal of a directory is a barrier, so that no power loss leaves a cycle. A property test checks the tree after 3,000
 random histories. At most 256 changes stay unsynced, which keeps a sync's cost bounded.
+
+LevelDB renames `CURRENT` without a sync of the directory. On this model it failed `recovery` in every seed, because the rename was
+still lost 18 minutes later, which no Linux file system does. A change through the calls on paths is now durable at the age of 30 s,
+the longest default commit interval of ext4, XFS and btrfs. A power loss within that time still finds the omitted sync.

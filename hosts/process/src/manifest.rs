@@ -23,8 +23,7 @@ pub const DIRECTORY_MARKER: &str = ".syncsim-directory";
 pub const IMAGE_MODIFICATION_SECONDS: u32 = 1_700_000_000;
 
 /// Why other platforms can neither make nor run a build of this host.
-pub const PLATFORM_REQUIREMENT: &str = "the process host needs Linux on x86_64; on this platform, \
-    submit a build that was made there to a farm, and pass --farm to `replay` and `trace`";
+pub const PLATFORM_REQUIREMENT: &str = "the process host needs Linux on x86_64; on this platform, run syncsim in a Linux container or VM";
 
 /// The programs of a build. A build holds the runner that reads it, so it needs no version.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -100,11 +100,13 @@ impl World {
                 }
             });
         }
+        let now = self.now;
         let device = self.get_device_mut(process);
         if device.get_blocking_process().is_some() {
             // The changes that are not issued belong to another process, which keeps running.
             return false;
         }
+        device.disk.commit_old_directory_changes(now);
         let had_unsynced_writes = device.disk.crash(crash.unsynced_writes, crash.cause.key);
         self.activity
             .record_crash(process, crash.unsynced_writes, had_unsynced_writes);

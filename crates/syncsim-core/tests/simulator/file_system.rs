@@ -42,9 +42,21 @@ fn run_around_crash<T: 'static>(
     before: impl Fn(&mut Context<'_>) -> T + 'static,
     after: impl Fn(&mut Context<'_>, T) + 'static,
 ) {
+    run_around_crash_at(2_000, unsynced_writes, before, after);
+}
+
+fn run_around_crash_at<T: 'static>(
+    crash_millis: u64,
+    unsynced_writes: UnsyncedWrites,
+    before: impl Fn(&mut Context<'_>) -> T + 'static,
+    after: impl Fn(&mut Context<'_>, T) + 'static,
+) {
     let plan = create_plan([
         (1_000, create_edit(AUTHOR)),
-        (2_000, create_crash(AUTHOR_NODE, None, unsynced_writes)),
+        (
+            crash_millis,
+            create_crash(AUTHOR_NODE, None, unsynced_writes),
+        ),
     ]);
     let value = RefCell::new(None);
     let has_run = Rc::new(Cell::new(false));
@@ -131,6 +143,25 @@ fn rename_is_durable_only_after_a_sync_of_its_own_directory() {
                 "after a sync of {synced_path}"
             );
         });
+    }
+}
+
+#[test]
+fn rename_is_durable_without_a_sync_after_30_seconds() {
+    for (crash_millis, expected) in [(30_000, "next"), (32_000, "current")] {
+        let before = |context: &mut Context<'_>| {
+            let handle = create_file(context, "next");
+            context.sync_handle_blocking(handle).unwrap();
+            context.rename_path("next", "current").unwrap();
+        };
+        run_around_crash_at(
+            crash_millis,
+            UnsyncedWrites::Lose,
+            before,
+            move |context, ()| {
+                assert_eq!(context.list_files(), [expected]);
+            },
+        );
     }
 }
 

@@ -36,7 +36,9 @@ pub use self::platform::overrides;
 #[cfg(target_os = "linux")]
 pub use self::platform::read_cpu_micros;
 #[cfg(target_os = "linux")]
-pub use self::platform::shared_memory::{report_guest_cpu_micros, run_in_shared_memory};
+pub use self::platform::shared_memory::{
+    report_guest_cpu_micros, report_guest_memory_bytes, run_in_shared_memory,
+};
 pub use self::process::{AbortHandle, RunnerProcess};
 pub use self::role::{raise_debugger_trap, set_breakpoint_handler, stop_in_debugger};
 pub use self::shared::is_stack_requested;

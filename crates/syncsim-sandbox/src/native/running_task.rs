@@ -153,6 +153,7 @@ pub fn reap_process(
             usage.peak_memory_bytes += orphan_usage.peak_memory_bytes;
         }
     }
+    usage.peak_memory_bytes += get_shared_state().guest_memory_bytes.load(Relaxed);
     Ok((status, usage))
 }
 

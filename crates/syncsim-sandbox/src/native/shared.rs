@@ -31,6 +31,8 @@ pub struct SharedState {
     child_process_ids: [AtomicI32; MAX_PART_COUNT],
     /// The CPU time of the task's forks in the process host, or 0 if it has none.
     pub guest_cpu_micros: AtomicU64,
+    /// The most private memory that those forks have had together.
+    pub guest_memory_bytes: AtomicU64,
     /// The size of the engine's heaps, which only a reused process reports.
     pub heap_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
@@ -89,6 +91,7 @@ impl SharedState {
         self.progress.reset();
         (self.child_process_ids.iter()).for_each(|id| id.store(0, Relaxed));
         self.guest_cpu_micros.store(0, Relaxed);
+        self.guest_memory_bytes.store(0, Relaxed);
         self.is_stack_requested.store(false, Relaxed);
         for length in [
             &self.heap_bytes,

@@ -37,6 +37,11 @@ pub fn report_guest_cpu_micros(cpu_micros: u64) {
     (get_shared_state().guest_cpu_micros).store(cpu_micros.max(1), Relaxed);
 }
 
+/// Tells the server how much private memory the forks of the task have. It is async-signal-safe.
+pub fn report_guest_memory_bytes(byte_count: u64) {
+    (get_shared_state().guest_memory_bytes).fetch_max(byte_count, Relaxed);
+}
+
 /// Returns the pages of the runner's `.data` and `.bss`.
 fn list_static_ranges() -> Vec<Range<usize>> {
     unsafe extern "C" fn visit_image(

@@ -158,6 +158,12 @@ impl Call<'_, '_> {
             | libc::PR_SET_TIMERSLACK
             | libc::PR_SET_THP_DISABLE
             | libc::PR_GET_THP_DISABLE
+            | libc::PR_GET_DUMPABLE
+            | libc::PR_GET_KEEPCAPS
+            | libc::PR_GET_NO_NEW_PRIVS
+            | libc::PR_GET_SECCOMP
+            | libc::PR_GET_SECUREBITS
+            | libc::PR_CAP_AMBIENT
             | libc::PR_CAPBSET_READ => {}
             libc::PR_SET_VMA => return fail_with(EINVAL),
             _ => return reject_value("option", option),

@@ -36,6 +36,7 @@ pub fn run_on_machine<T>(
         let output = body();
         process::return_home();
         monitor::stop_monitor()?;
+        process::end_guest_processes();
         Ok(output)
     };
     // SAFETY: a runner with child processes is uncontained and has one thread, and `process` lets

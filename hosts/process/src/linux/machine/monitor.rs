@@ -39,6 +39,7 @@ pub(super) fn start_monitor(memory_limit_bytes: u64) -> io::Result<()> {
 }
 
 pub(super) fn stop_monitor() -> io::Result<()> {
+    measure_memory();
     set_tick_interval(0)
 }
 
@@ -94,11 +95,16 @@ fn measure_usage() {
     let total_micros = REAPED_CPU_MICROS.load(Relaxed) + cpu_micros.sum::<u64>();
     syncsim_sandbox::report_guest_cpu_micros(total_micros);
     if TICK_COUNT.fetch_add(1, Relaxed) % TICKS_PER_MEMORY_CHECK == TICKS_PER_MEMORY_CHECK - 1 {
-        let private_bytes = list_guest_process_ids().filter_map(read_private_bytes);
-        if private_bytes.sum::<u64>() > MEMORY_LIMIT_BYTES.load(Relaxed) {
-            HAS_EXCEEDED_MEMORY.store(true, Relaxed);
-        }
+        measure_memory();
     }
+}
+
+fn measure_memory() {
+    let byte_count = list_guest_process_ids()
+        .filter_map(read_private_bytes)
+        .sum();
+    syncsim_sandbox::report_guest_memory_bytes(byte_count);
+    HAS_EXCEEDED_MEMORY.fetch_or(byte_count > MEMORY_LIMIT_BYTES.load(Relaxed), Relaxed);
 }
 
 /// Returns the resident memory of a process that no file backs, or `None` without `/proc`.

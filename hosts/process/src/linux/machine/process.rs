@@ -2,9 +2,9 @@
 
 use std::arch::naked_asm;
 use std::io;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, MutexGuard};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -17,6 +17,8 @@ use super::slot::{
 };
 
 const PRIVATE_STACK_BYTES: usize = 64 << 10;
+/// Only the task's own process can reap, so a guest that forks goes there once for this many.
+const MAX_UNREAPED_COUNT: usize = 16;
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 const DISPATCH_OFF: u64 = 0;
 const DISPATCH_ON: u64 = 1;
@@ -45,6 +47,10 @@ impl RealProcess {
 
     /// Starts a copy of this process, and migrates to it.
     pub fn fork(&self) -> Self {
+        if lock_killed_process_ids().len() >= MAX_UNREAPED_COUNT {
+            return_home();
+            reap_killed_processes();
+        }
         self.activate();
         Self::fork_active_process(libc::CLONE_PARENT)
     }
@@ -83,11 +89,24 @@ impl Drop for RealProcess {
         if ACTIVE_INDEX.load(Relaxed) == self.index {
             return_home();
         }
-        let process_id = SLOTS[self.index].process_id.swap(0, Relaxed);
+        kill_process(self.index);
+    }
+}
+
+/// Does nothing if the slot is free.
+fn kill_process(index: usize) {
+    let process_id = SLOTS[index].process_id.swap(0, Relaxed);
+    if process_id != 0 {
         // SAFETY: the process has not been reaped, so the ID is still its own.
         unsafe { libc::kill(process_id, libc::SIGKILL) };
-        (KILLED_PROCESS_IDS.lock().expect("no holder panicked")).push(process_id);
+        lock_killed_process_ids().push(process_id);
     }
+}
+
+/// Ends and reaps the processes of the nodes that an execution has left running.
+pub(super) fn end_guest_processes() {
+    (HOME_INDEX + 1..USED_SLOT_COUNT.load(Relaxed)).for_each(kill_process);
+    reap_killed_processes();
 }
 
 /// Continues the simulator in the task's own process.
@@ -142,9 +161,12 @@ fn set_call_dispatch(mode: u64) -> io::Result<()> {
     check_status(status).map(drop)
 }
 
+fn lock_killed_process_ids() -> MutexGuard<'static, Vec<i32>> {
+    KILLED_PROCESS_IDS.lock().expect("no holder panicked")
+}
+
 fn reap_killed_processes() {
-    let mut process_ids = KILLED_PROCESS_IDS.lock().expect("no holder panicked");
-    for process_id in process_ids.drain(..) {
+    for process_id in lock_killed_process_ids().drain(..) {
         // SAFETY: all zeros is a valid `rusage`, and the kernel writes only to it.
         let usage = unsafe {
             let mut usage: libc::rusage = std::mem::zeroed();
