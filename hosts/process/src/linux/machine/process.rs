@@ -217,8 +217,9 @@ extern "C" fn switch_process(own_index: usize, target_index: usize) -> usize {
     let target = &SLOTS[target_index].is_activated;
     ACTIVE_INDEX.store(target_index, Relaxed);
     target.store(1, Release);
-    // The call fails only for an invalid address.
-    let _ = futex::wake(target, futex::Flags::empty(), 1);
+    // A process that was killed may still wait on the futex of its former slot, so all waiters are
+    // woken. The call fails only for an invalid address.
+    let _ = futex::wake(target, futex::Flags::empty(), i32::MAX as u32);
     wait_for_activation(own_index)
 }
 
