@@ -305,7 +305,7 @@ fn list_uncovered_files(coverage: &LineCoverage) -> Vec<&FileCoverage> {
 pub fn describe_containment(level: ContainmentLevel) -> &'static str {
     match level {
         ContainmentLevel::Off => "off (nothing is contained)",
-        ContainmentLevel::Sdk => "sdk (only the language's SDK contains the engine)",
+        ContainmentLevel::Sdk => "sdk (the language's SDK or the process host contains the engine)",
         ContainmentLevel::Reduced => {
             "reduced (clocks and entropy are simulated; system calls are not filtered)"
         }

@@ -141,13 +141,7 @@ pub(super) fn prepare_home_process(has_other_hosts: bool) -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let current = maximum;
     setrlimit(Resource::Nofile, Rlimit { current, maximum })?;
-    // A switch on one core costs a fraction of a wake-up across cores, and under `SCHED_BATCH` a
-    // process that is woken lets its waker go to sleep first. A failure of either costs only speed.
-    let mut cores = rustix::thread::CpuSet::new();
-    cores.set(rustix::thread::sched_getcpu());
-    let _ = rustix::thread::sched_setaffinity(None, &cores);
-    // SAFETY: all zeros is the one valid `sched_param` of this policy.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+    syncsim_stdio::pin_to_current_core();
     Ok(())
 }
 
