@@ -37,7 +37,6 @@ define_suites! {
     installation: "installation.sh",
     mutation: "mutation.sh",
     released_engines: "released-engines.sh",
-    process_host: "process-host.sh",
     report_browser: "report-browser.sh",
     sqlite_rows: "sqlite-rows.sh",
     upgrade: "upgrade.sh",

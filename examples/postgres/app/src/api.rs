@@ -21,7 +21,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 struct Api {
     /// The connection, if there is one. Each notification counts as a change of it.
     database: watch::Sender<Option<Arc<Client>>>,
-    orders_commits: bool,
 }
 
 impl Api {
@@ -67,7 +66,7 @@ async fn handle_push(
     Json(changes): Json<Vec<Change>>,
 ) -> Result<(), StatusCode> {
     let changes = serde_json::json!(changes).to_string();
-    api.run_query("SELECT push($1, $2)", &[&changes, &api.orders_commits])
+    api.run_query("SELECT push($1)", &[&changes])
         .await
         .map(drop)
 }
@@ -100,17 +99,14 @@ async fn handle_pull(
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [_, config, orders_commits] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: api CONNECTION_STRING true|false".into());
-    };
-    let mut config: Config = config.parse()?;
+    let argument = std::env::args().nth(1);
+    let mut config: Config = argument.ok_or("usage: api CONNECTION_STRING")?.parse()?;
     config
         .keepalives_idle(KEEPALIVE_INTERVAL)
         .keepalives_interval(KEEPALIVE_INTERVAL)
         .keepalives_retries(2);
     let api = Api {
         database: watch::Sender::new(None),
-        orders_commits: orders_commits.parse()?,
     };
     let router = Router::new()
         .route("/push", post(handle_push))

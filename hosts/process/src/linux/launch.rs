@@ -110,9 +110,9 @@ impl Kernel {
                     &normalize_path(PROJECT_DIRECTORY, source),
                     &staging_path,
                 )?;
-                context.sync_blocking(SyncScope::All);
+                context.try_sync_blocking(SyncScope::All)?;
                 context.rename_path(&staging_path, &target)?;
-                context.sync_blocking(SyncScope::All);
+                context.try_sync_blocking(SyncScope::All)?;
             }
         }
         Ok(())
