@@ -19,7 +19,6 @@ export const loadFileSystem = () =>
   require("./node/fs/module.js") as typeof import("./node/fs/module.js");
 export const loadHttp = () => require("./node/http.js") as typeof import("./node/http.js");
 export const loadNet = () => require("./node/net.js") as typeof import("./node/net.js");
-export const loadZlib = () => require("./node/zlib.js") as typeof import("./node/zlib.js");
 export const loadWebSocket = () =>
   require("./network/websocket.js") as typeof import("./network/websocket.js");
 export const loadFetch = prepareFetchClasses(

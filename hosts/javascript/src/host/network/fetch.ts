@@ -6,7 +6,7 @@ import { fileURLToPath } from "node:url";
 
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
-import { loadZlib } from "../lazy-modules.js";
+import { loadZlib } from "../node/lazy-zlib.js";
 import { createBodyStream, listHeaders, startRequest } from "./http-client.js";
 import { BACKEND_ORIGIN } from "./network.js";
 

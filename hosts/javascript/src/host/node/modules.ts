@@ -9,16 +9,11 @@ import { fileURLToPath } from "node:url";
 
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
-import {
-  loadCompressionStreams,
-  loadFileSystem,
-  loadHttp,
-  loadNet,
-  loadZlib,
-} from "../lazy-modules.js";
+import { loadCompressionStreams, loadFileSystem, loadHttp, loadNet } from "../lazy-modules.js";
 import type { Runtime } from "../runtime.js";
 import { loadSharedGlobal, prepareStreams } from "../web/shared.js";
 import { createCryptoExports } from "./crypto.js";
+import { loadZlib } from "./lazy-zlib.js";
 import { createNodeError } from "./system-error.js";
 
 /** The modules that are Node's own objects. */
