@@ -3,8 +3,8 @@
 set -euo pipefail
 
 sdk=hosts/javascript
-projects=("$sdk" "$sdk/test" "$sdk/test/server" "$sdk/probes" "$sdk/template" tests/conformance/typescript "$sdk/test/declared-faults" "$sdk/test/tabs" examples/schema/typescript adapters/yjs adapters/automerge-repo adapters/tinybase adapters/hocuspocus adapters/pouchdb/client tests/mutation/stryker)
-scripts/install-npm-packages "$sdk" "$sdk/probes" adapters/yjs adapters/automerge-repo adapters/tinybase adapters/hocuspocus adapters/pouchdb/client tests/mutation/stryker
+projects=("$sdk" "$sdk/test" "$sdk/test/server" "$sdk/probes" "$sdk/template" tests/conformance/typescript "$sdk/test/declared-faults" "$sdk/test/tabs" examples/schema/typescript adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client tests/mutation/stryker)
+scripts/install-npm-packages "$sdk" "$sdk/probes" adapters/yjs adapters/automerge-repo adapters/tinybase adapters/rxdb adapters/evolu adapters/hocuspocus adapters/pouchdb/client tests/mutation/stryker
 PATH="$PWD/$sdk/node_modules/.bin:$PATH"
 
 # The template is checked against the SDK at the path where a build would write it.
@@ -12,8 +12,8 @@ mkdir -p "$sdk/template/.syncsim/sdk"
 trap 'rm -r "$sdk/template/.syncsim"' EXIT
 cp -r "$sdk/src" "$sdk/template/.syncsim/sdk"
 
-sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce.js)
-prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" adapters/pouchdb/server/*.js
+sources=("${projects[@]/%//src}" "$sdk/bundler" adapters/*/reproduce*.js)
+prettier --config "$sdk/.prettierrc.json" --ignore-path .gitignore --ignore-path "$sdk/.prettierignore" --check "${sources[@]}" adapters/pouchdb/server/*.js adapters/chromium.js
 for project in "${projects[@]}"; do
     tsc --project "$project"
 done

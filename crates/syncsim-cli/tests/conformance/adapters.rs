@@ -19,12 +19,12 @@ static HOCUSPOCUS: Project = Project::new("adapters/hocuspocus", BuildTarget::Na
 static POUCHDB: Project = Project::new("adapters/pouchdb", BuildTarget::Native);
 static TINYBASE: Project = Project::new("adapters/tinybase", BuildTarget::Native);
 
-fn read_shrunk_plan(path: &str) -> Plan {
+pub fn read_shrunk_plan(path: &str) -> Plan {
     let failure = Failure::from_json(&std::fs::read_to_string(resolve_path(path)).unwrap());
     failure.unwrap().shrunk_failure.unwrap().plan
 }
 
-fn get_failed_oracle(executor: &mut Executor, plan: &Plan) -> Option<Oracle> {
+pub fn get_failed_oracle(executor: &mut Executor, plan: &Plan) -> Option<Oracle> {
     match execute_source(executor, PlanSource::Plan(plan)).outcome {
         Outcome::Pass => None,
         Outcome::Fail(violation) => Some(violation.oracle),

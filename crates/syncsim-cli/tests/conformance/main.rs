@@ -2,6 +2,7 @@
 //! of the stdio protocol and the TypeScript SDK. tests/conformance/README.md describes the engines.
 
 mod adapters;
+mod browser_adapters;
 #[cfg(target_os = "linux")]
 mod confinement;
 #[cfg(target_os = "linux")]
@@ -27,6 +28,7 @@ mod typescript_coverage;
 mod typescript_platform;
 mod typescript_probes;
 mod typescript_server;
+mod typescript_tabs;
 #[path = "../end_to_end/workspace.rs"]
 #[expect(dead_code, reason = "the end-to-end tests use the rest")]
 mod workspace;

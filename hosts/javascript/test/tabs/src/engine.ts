@@ -8,7 +8,7 @@ import { ALL_FAULTS, type ClientNode, defineEngine } from "syncsim";
 import { createIndexedDbStore } from "./indexed-db-store.js";
 import { hasNewRows, type MergeRows, type Rows } from "./store.js";
 
-const POLL_MILLIS = 30_000;
+const POLL_MILLIS = 60_000;
 const RETRY_MILLIS = 2000;
 
 const sleep = (millis: number) => new Promise((resolve) => setTimeout(resolve, millis));
@@ -46,12 +46,24 @@ function observePlatform(node: ClientNode): void {
     new SharedWorker(new URL("opfs-worker.ts", import.meta.url));
 }
 
+/** Each tab adds a row at the same time, and checks later that the store has it. */
+async function auditStore(node: ClientNode, saveRows: MergeRows): Promise<void> {
+  for (let count = 0; count < 24; count++) {
+    await sleep(5000 - (Date.now() % 5000));
+    const key = `audit/${crypto.randomUUID()}`;
+    await saveRows({ [key]: { columns: { name: "", status: "", owner: "", comment: "" } } });
+    await sleep(1000);
+    node.assertAlways("the store keeps a committed row", key in (await saveRows({})));
+  }
+}
+
 export default defineEngine({
   name: "tabs",
   model: "rows",
-  options: { store: "indexed_db", defect: "" },
+  options: { store: "indexed_db", defect: "", audit: "off" },
   contract: {
     editKinds: ["insert_row"],
+    maxConvergenceTime: "4m",
     acknowledgementLevels: ["local"],
     survivedFaults: [...ALL_FAULTS, "tab", "storage_error", "eviction"],
     sometimesAssertions: [
@@ -93,6 +105,7 @@ export default defineEngine({
     };
     observePlatform(node);
     showRows(await saveRows({}));
+    if (node.options.audit === "on") void auditStore(node, saveRows);
     void navigator.locks.request("leader", async () => {
       for (;;) await synchronize().then(() => sleep(POLL_MILLIS));
     });

@@ -62,6 +62,7 @@ export function createIndexedDbStore(node: ClientNode): MergeRows {
     let previous: Promise<unknown> = Promise.resolve();
     const mergeRows: MergeRows = async (rows) => {
       const stored = await runTransaction(() => undefined);
+      await new Promise((resolve) => setTimeout(resolve, 20));
       return hasNewRows(stored, rows) ? runTransaction(() => ({ ...stored, ...rows })) : stored;
     };
     return (rows) =>

@@ -1,0 +1,63 @@
+/** Evolu for the web: SQLite in wasm on OPFS, in a worker of the tab that holds a Web Lock. */
+
+import * as Evolu from "@evolu/common";
+import { evoluWebDeps } from "@evolu/web";
+import { defineEngine, excludeFaults, type FaultKind, type Row } from "syncsim";
+
+/** Evolu rejects timestamps that are more than 5 minutes ahead, and reports that as an error. */
+const FAULTS: FaultKind[] = [...excludeFaults("clock_offset", "clock_drift", "clock_jump"), "tab"];
+const TEXT = Evolu.nullOr(Evolu.String);
+const COLUMNS = { name: TEXT, status: TEXT, owner: TEXT, comment: TEXT };
+const SCHEMA = { row: { id: Evolu.id("Row"), number: Evolu.nullOr(Evolu.Number), ...COLUMNS } };
+
+/** The members of a notebook share the secret of its owner. */
+function createOwner(notebook: number): Evolu.AppOwner {
+  const secret = new Uint8Array(new Float64Array(4).fill(notebook).buffer);
+  return Evolu.createAppOwner(Evolu.OwnerSecret.orThrow(secret));
+}
+
+export default defineEngine({
+  name: "evolu",
+  model: "rows",
+  options: { excluded_faults: "" },
+  contract: (options) => ({
+    acknowledgementLevels: ["local"],
+    survivedFaults: FAULTS.filter((fault) => !options.excluded_faults.split(",").includes(fault)),
+  }),
+  async startClient(node) {
+    const evolu = Evolu.createEvolu(evoluWebDeps)(SCHEMA, { transports: [] });
+    evolu.subscribeError(() => console.error(evolu.getError()));
+    const owners = new Map(node.notebooks.map((notebook) => [notebook, createOwner(notebook)]));
+    const transports = [{ type: "WebSocket", url: "wss://backend" }] as const;
+    for (const owner of owners.values()) evolu.useOwner({ ...owner, transports });
+    const query = evolu.createQuery((database) => database.selectFrom("row").selectAll());
+    evolu.subscribeQuery(query)(() => undefined);
+    await evolu.loadQuery(query);
+    const listRows = (notebook: number) =>
+      evolu
+        .getQueryRows(query)
+        .filter(
+          (row) =>
+            row.ownerId === owners.get(notebook)?.id && row.number !== null && !row.isDeleted,
+        );
+    return {
+      applyEdit(notebook, edit) {
+        const id = Evolu.createIdFromString<"Row">(String(edit.row));
+        const onComplete = () => node.acknowledgeEdit(edit.id, "local");
+        const options = { ownerId: owners.get(notebook)?.id, onComplete };
+        if (edit.kind === "insert_row") {
+          evolu.upsert("row", { id, number: edit.row, ...edit.columns }, options);
+        } else if (edit.kind === "update_row") {
+          evolu.update("row", { id, [edit.column]: edit.value }, options);
+        } else evolu.update("row", { id, isDeleted: Evolu.sqliteTrue }, options);
+      },
+      listItems: (notebook) => listRows(notebook).map((row) => Number(row.number)),
+      readItem(notebook, number) {
+        const row = listRows(notebook).find((candidate) => candidate.number === number);
+        if (!row) return undefined;
+        const { name, status, owner, comment } = row;
+        return { columns: { name, status, owner, comment } } as Row;
+      },
+    };
+  },
+});

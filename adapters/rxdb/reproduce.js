@@ -1,0 +1,61 @@
+// Reproduces a defect of RxDB without syncsim, in real Chromium: `node reproduce.js NAME`.
+// The server listens on a loopback port of this process, and the page runs reproduce-page.js.
+
+import { createServer } from "node:http";
+import path from "node:path";
+
+import { buildSync } from "esbuild";
+import { createRxDatabase } from "rxdb";
+import { startWebsocketServer } from "rxdb/plugins/replication-websocket";
+import { getRxStorageMemory } from "rxdb/plugins/storage-memory";
+
+import { printPageResult } from "../chromium.js";
+
+const RESPONSE_DELAY_MILLIS = 300;
+
+const properties = { id: { type: "string", maxLength: 20 }, name: { type: "string" } };
+const schema = { version: 0, primaryKey: "id", type: "object", properties, required: ["id"] };
+const database = await createRxDatabase({
+  name: "backend",
+  storage: getRxStorageMemory(),
+  multiInstance: false,
+});
+/** @type {{ rows: import("rxdb").RxCollection<{ name: string }> }} */
+const { rows } = await database.addCollections({ rows: { schema } });
+const entryPoints = [path.join(import.meta.dirname, "reproduce-page.js")];
+const [script] = buildSync({
+  entryPoints,
+  bundle: true,
+  format: "esm",
+  write: false,
+  logLevel: "error",
+}).outputFiles;
+const httpServer = createServer();
+let refusesConnection = false;
+const { server } = startWebsocketServer({
+  database,
+  server: httpServer,
+  verifyClient() {
+    const isAccepted = !refusesConnection;
+    refusesConnection = false;
+    return isAccepted;
+  },
+});
+server.on("connection", (socket) => {
+  const send = socket.send.bind(socket);
+  socket.send = (/** @type {string} */ data) =>
+    void setTimeout(() => send(data), RESPONSE_DELAY_MILLIS);
+});
+
+await printPageResult(httpServer, {
+  "/page.js": () => script.text,
+  "/schema": () => JSON.stringify(schema),
+  "/names": async () => JSON.stringify((await rows.find().exec()).map((row) => row.name)),
+  "/refuse-one-connection"() {
+    refusesConnection = true;
+    for (const socket of server.clients) socket.close();
+  },
+  "/drop-next-response"() {
+    for (const socket of server.clients) socket.send = () => socket.terminate();
+  },
+});
