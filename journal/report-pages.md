@@ -21,13 +21,17 @@ larger group. In a tie between two clients it showed the lost note as expected, 
 
 **Every seed's verdict.** The page has runs of equal verdicts as numbers in one attribute, and its script lists ten seeds at a time. Labels are
 `option` elements, so that no engine text passes through JSON in a script. The page of the browser test (50,000 seeds, 500 groups, 50
-diagrams of hostile text, 3.9 MB) loaded in 0.6 to 1.1 s in Chromium and Firefox, with four browsers at once on a saturated machine.
+diagrams of hostile text, 3.9 MB) loaded in 0.6 to 1.1 s in Chromium and Firefox, with four browsers at once on a saturated machine, and in 1.2 to 3.7 s at a load
+average above 200 on 32 cores. It has not been timed on an idle one.
 
 **Commands.** An absolute path breaks when a CI artifact is downloaded, and a path relative to the command's directory breaks everywhere
 else. The file has paths relative to itself, and the script puts the page's own directory before them.
 
 **Browser tests** use each browser's own command line, and the probe reports through the console. No window is as narrow as a phone, so the
 page is in a frame. Firefox's screenshot mode ignores the preference that overrides a page's color scheme, and obeys `ui.systemUsesDarkTheme`.
+
+The page's own reload has no automatic test. One with Chromium's `--virtual-time-budget` saw an open problem survive the reload, but the browser
+never exited while the page kept reloading, so the test was removed.
 
 ## While a campaign runs
 
