@@ -268,7 +268,7 @@ fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> b
                         && cell
                             .find_unique_write(writes[last_index].value, suspect.edit_count)
                             .is_some()
-                        && !cell.list_ancestors(last_index).contains(&false)
+                        && !cell.list_ancestors(0, last_index).contains(&false)
                 }
                 CellKind::Parent | CellKind::TextInsertion | CellKind::TextDeletion => false,
             }

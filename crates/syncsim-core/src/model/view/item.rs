@@ -117,12 +117,7 @@ impl ItemCells {
         value: Value,
         dependencies: Vec<usize>,
     ) -> usize {
-        let mut cell = Cell {
-            kind,
-            field_index: self.field_index,
-            writes: Vec::with_capacity(1),
-            dependencies,
-        };
+        let mut cell = Cell::new(kind, self.field_index, dependencies);
         cell.record_write(self.get_origin(), Value::ABSENT, value);
         self.cells.push(cell);
         self.cells.len() - 1

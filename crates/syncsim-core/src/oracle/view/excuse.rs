@@ -139,16 +139,35 @@ impl ReadContext<'_> {
         {
             return true;
         }
+        if value == Value::ABSENT && !is_flag {
+            return self.may_any_write_win(cell, write_index, 0..writes.len());
+        }
+        let candidates = cell.list_value_writes(value, self.reader.edit_count);
+        self.may_any_write_win(cell, write_index, candidates)
+    }
+
+    /// Returns true if a write at one of the ascending `indexes` may win over the one at `write_index`.
+    fn may_any_write_win(
+        &self,
+        cell: &Cell,
+        write_index: usize,
+        indexes: impl DoubleEndedIterator<Item = usize> + Clone,
+    ) -> bool {
+        let mut indexes = indexes.filter(|&index| index != write_index);
+        if (indexes.clone().next_back()).is_some_and(|index| index > write_index) {
+            return true;
+        }
+        let Some(first_index) = indexes.clone().next() else {
+            return false;
+        };
         let uses_wall_clock = self.item.get_policy(cell).uses_wall_clock();
-        let expected_record = self.get_record(&writes[write_index]);
-        let is_ancestor = cell.list_ancestors(write_index);
-        writes.iter().enumerate().any(|(index, write)| {
-            let may_win = is_ancestor.get(index) != Some(&true)
-                || self.may_be_lost_by_restore(write.origin)
+        let expected_record = self.get_record(&cell.writes[write_index]);
+        let is_ancestor = cell.list_ancestors(first_index, write_index);
+        indexes.any(|index| {
+            !is_ancestor[index - first_index]
+                || self.may_be_lost_by_restore(cell.writes[index].origin)
                 || (uses_wall_clock
-                    && !expected_record.has_later_wall_clock(self.get_record(write)));
-            let explains_value = write.value == value || (value == Value::ABSENT && !is_flag);
-            index != write_index && may_win && explains_value
+                    && !expected_record.has_later_wall_clock(self.get_record(&cell.writes[index])))
         })
     }
 
@@ -171,14 +190,16 @@ impl ReadContext<'_> {
     /// Returns true if the backend may have dropped `write` together with an earlier move of the item
     /// that it could not apply.
     fn may_follow_dropped_move(&self, write: &Write) -> bool {
+        if self.item.collection.policy.scope != ConflictScope::ServerWins {
+            return false;
+        }
         let cell = (self.item.cells.iter()).find(|cell| cell.kind == CellKind::Parent);
         let mut moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
-        self.item.collection.policy.scope == ConflictScope::ServerWins
-            && moves.any(|earlier| {
-                earlier.origin.index < write.origin.index
-                    && earlier.origin.client == write.origin.client
-                    && self.may_ignore_move(earlier)
-            })
+        moves.any(|earlier| {
+            earlier.origin.index < write.origin.index
+                && earlier.origin.client == write.origin.client
+                && self.may_ignore_move(earlier)
+        })
     }
 
     /// Returns true if the parent of `write` may be absent, or may descend from the item.

@@ -244,11 +244,8 @@ impl<'a> ReadContext<'a> {
         counts: &mut CheckCounts,
     ) -> Result<(), Box<Violation>> {
         let contract = self.evidence.contract;
-        let list_sources = || {
-            self.list_writes(cell)
-                .iter()
-                .filter(|write| write.value == value)
-        };
+        let indexes = cell.list_value_writes(value, self.reader.edit_count);
+        let list_sources = || indexes.clone().map(|index| &cell.writes[index]);
         let Some(first) = list_sources().next() else {
             return Ok(());
         };
@@ -258,7 +255,7 @@ impl<'a> ReadContext<'a> {
         {
             return Err(self.report_rejected_write(cell, first));
         }
-        if list_sources().any(|write| self.has_made(write)) {
+        if list_sources().rev().any(|write| self.has_made(write)) {
             return Ok(());
         }
         counts[Check::LeakedState as usize] += 1;
@@ -274,11 +271,11 @@ impl<'a> ReadContext<'a> {
     /// it cannot have waited for the backend.
     fn is_shown_optimistically(&self, index: usize, value: Value) -> bool {
         let cell = &self.item.cells[index];
-        let mut writes = self.list_writes(cell).iter();
         value != Value::ABSENT
             && cell.kind != CellKind::TextDeletion
-            && (writes.find(|write| write.value == value))
-                .is_some_and(|write| write.origin.index >= self.reader.reachable_edit_count)
+            && (cell.list_value_writes(value, self.reader.edit_count).next()).is_some_and(|index| {
+                cell.writes[index].origin.index >= self.reader.reachable_edit_count
+            })
     }
 
     /// Returns true if the reading process rejected `write` long enough ago, or an earlier process
