@@ -21,6 +21,8 @@ pub struct Checker<I: Record> {
     kinds: KindTable,
     /// The latest prepared edit, and whether it stands in for one that was not possible.
     last_edit: Option<(Operation, bool)>,
+    /// The item of that edit as its author read it, unless it was absent.
+    seen_item: Option<I>,
 }
 
 impl<I: Record> Model for Checker<I> {
@@ -29,6 +31,7 @@ impl<I: Record> Model for Checker<I> {
         item_noun: I::NOUN,
         get_collections: |model| &model.kinds.collections,
         get_operation: |model| &model.last_edit.as_ref().expect("an edit was prepared").0,
+        get_seen_item: |model| model.seen_item.as_ref(),
         apply_edit: I::apply_edit,
         record_edit: field::view::record_edit,
         read_cells: field::view::read_cells,
@@ -48,6 +51,7 @@ impl<I: Record> Model for Checker<I> {
             history: History::new(plan, contract, kinds.collections.clone(), I::NOUN),
             kinds,
             last_edit: None,
+            seen_item: None,
         }
     }
 
@@ -57,12 +61,14 @@ impl<I: Record> Model for Checker<I> {
         intent: &EditIntent,
         reader: &mut dyn StateReader<Self>,
     ) -> EngineResult<Option<I::Edit>> {
+        self.seen_item = None;
         let mut builder = EditBuilder {
             history: &mut self.history,
             kinds: &self.kinds,
             edit,
             intent,
             reader,
+            seen_item: &mut self.seen_item,
         };
         self.last_edit = builder.resolve_intent()?;
         Ok((self.last_edit.as_ref()).map(|(operation, _)| I::convert_operation(operation)))

@@ -29,7 +29,6 @@ struct RecordingReader<'a, M: Model, C> {
     /// The result of a read that has waited. It answers in place of the client.
     snapshot: Option<&'a NotebookState<M>>,
     view_log: &'a mut ViewLog,
-    seen_items: Vec<(ItemId, M::Item)>,
 }
 
 impl<M: Model, C> RecordingReader<'_, M, C> {
@@ -59,9 +58,7 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
             None => self.reader.read_item(id)?,
         };
         if M::VIEW_SCHEMA.is_some() {
-            self.view_log
-                .record_item::<M>(self.describe_read(), id, item.as_ref());
-            self.seen_items.extend(item.clone().map(|item| (id, item)));
+            (self.view_log).record_item::<M>(self.describe_read(), id, item.as_ref());
         }
         Ok(item)
     }
@@ -104,10 +101,8 @@ impl<E: Engine> Simulation<'_, E> {
             },
             snapshot,
             view_log: &mut self.view_log,
-            seen_items: Vec::new(),
         };
         let prepared = self.model.prepare_edit(id, intent, &mut reader);
-        let seen_items = reader.seen_items;
         let Some(prepared) = self.finish_read(process, prepared)? else {
             (self.world).set_continuation(process, Continuation::PrepareEdit { step_index, cause });
             return Ok(());
@@ -123,7 +118,7 @@ impl<E: Engine> Simulation<'_, E> {
         let world = &mut self.world;
         let index = world.insert_edit_record(id, process, notebook);
         let record = &world.ledger.get_records()[index as usize];
-        (self.view_log).record_edit(&self.model, record, index, &edit, &seen_items);
+        (self.view_log).record_edit(&self.model, record, index, &edit);
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();

@@ -134,13 +134,13 @@ impl<F: FieldHistory> ItemHistory<F> {
         &mut self,
         edit: EditId,
         applicability: Applicability,
-        seen: F::Item,
+        seen: &F::Item,
         apply: impl FnOnce(Option<F::Item>) -> Option<F::Item>,
     ) {
         self.updates.push((edit, applicability));
         if let Some(versions) = &mut self.versions {
-            let seen_hash = Some(self.fields.hash_version(&seen));
-            let hash = apply(Some(seen)).map(|item| self.fields.hash_version(&item));
+            let seen_hash = Some(self.fields.hash_version(seen));
+            let hash = apply(Some(seen.clone())).map(|item| self.fields.hash_version(&item));
             versions.record_write(edit, &seen_hash, hash);
         }
     }

@@ -36,6 +36,8 @@ pub struct ViewSchema<M: Model> {
     pub(super) get_collections: fn(&M) -> &[Rc<Collection>],
     /// Returns the latest prepared edit.
     pub(super) get_operation: fn(&M) -> &Operation,
+    /// Returns the item of that edit as its author read it, unless it was absent.
+    pub(super) get_seen_item: fn(&M) -> Option<&M::Item>,
     pub(super) apply_edit: ApplyEdit<M::Edit, M::Item>,
     /// Records the writes of an edit, given the item that its author saw.
     pub(super) record_edit: RecordEdit<M::Item>,
@@ -127,23 +129,20 @@ impl ViewLog {
         });
     }
 
-    /// Records the latest edit of `model`, which has the ledger index `index`. Its author has just
-    /// read `seen_items`.
+    /// Records the latest edit of `model`, which has the ledger index `index`.
     pub fn record_edit<M: Model>(
         &mut self,
         model: &M,
         record: &EditRecord,
         index: u32,
         edit: &M::Edit,
-        seen_items: &[(ItemId, M::Item)],
     ) {
         let Some(schema) = M::VIEW_SCHEMA else {
             return;
         };
         let operation = (schema.get_operation)(model);
         let id = operation.item;
-        let seen = seen_items.iter().rfind(|entry| entry.0 == id);
-        let seen = seen.map(|entry| &entry.1);
+        let seen = (schema.get_seen_item)(model);
         let policy = operation.collection.policy;
         let item = self.items.entry(id).or_insert_with(|| {
             let ids = self.notebook_items.entry(record.notebook).or_default();

@@ -26,6 +26,8 @@ pub(super) struct EditBuilder<'a, I: Record, M: Model<Item = I>> {
     pub edit: EditId,
     pub intent: &'a EditIntent,
     pub reader: &'a mut dyn StateReader<M>,
+    /// Receives the version that an update or a deletion applies to.
+    pub seen_item: &'a mut Option<I>,
 }
 
 /// The item of an update, as its author sees it.
@@ -97,7 +99,9 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         };
         let mut update = match (meaning, optional_kind) {
             (Some(meaning), _) if meaning.operation == SchemaOperation::Delete => {
-                return Ok(Some((self.delete_item(id, Some(&target.seen)), false)));
+                let operation = self.delete_item(id, Some(&target.seen));
+                *self.seen_item = Some(target.seen);
+                return Ok(Some((operation, false)));
             }
             (Some(meaning), _) => {
                 self.prepare_update(meaning.operation, &meaning.field_indexes, &target)?
@@ -196,9 +200,10 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             change,
         };
         let item = self.history.get_item_mut(target.id);
-        item.record_update(self.edit, applicability, target.seen, |before| {
+        item.record_update(self.edit, applicability, &target.seen, |before| {
             I::apply_edit(&I::convert_operation(&operation), before)
         });
+        *self.seen_item = Some(target.seen);
         operation
     }
 
