@@ -6,6 +6,7 @@ mod generated;
 mod generated_policies;
 mod happens_before;
 mod harness;
+mod large_notebooks;
 mod notebook_checks;
 mod policies;
 mod policy_replica;

@@ -10,13 +10,18 @@ use super::{FieldHistory, History};
 use crate::contract::schema::Collection;
 use crate::contract::{ItemEffect, get_item_effect};
 use crate::engine::{EngineResult, InvalidRead};
-use crate::id::{EditId, ItemId};
+use crate::id::{EditId, ItemId, NotebookId};
 use crate::model::{Model, StateReader};
 use crate::plan::{Action, EditIntent, Plan};
 use crate::random::RandomKey;
 
 /// A deletion of an absent item chooses among this many most recently deleted ones.
 const RECENT_DELETION_COUNT: usize = 4;
+/// An edit lists a notebook only while at most this many items were created in it. Beyond that it
+/// chooses among a sample, so that its cost does not grow with the notebook.
+const MAX_LISTED_ITEM_COUNT: usize = 8_192;
+/// The number of draws for one sample.
+const SAMPLE_DRAW_COUNT: usize = 32;
 
 fn is_deletion(intent: &EditIntent) -> bool {
     get_item_effect(&intent.kind) == ItemEffect::Delete
@@ -53,6 +58,30 @@ impl<F: FieldHistory> History<F> {
             _ => {}
         }
         Ok(item)
+    }
+
+    /// Returns some items that no edit has deleted, if `notebook` is too large to list. They are
+    /// the oldest ones without `key`. The author of an edit need not see them.
+    pub fn sample_items(
+        &self,
+        notebook: NotebookId,
+        key: Option<RandomKey>,
+    ) -> Option<Vec<ItemId>> {
+        let ids =
+            (self.notebook_items.get(&notebook)).filter(|ids| ids.len() > MAX_LISTED_ITEM_COUNT)?;
+        // One key yields the same items until the notebook doubles, so that a burst keeps its item.
+        let bound = 1 << ids.len().ilog2();
+        let draw_index = |draw: usize| {
+            key.map_or(draw, |key| {
+                key.derive(draw as u64).draw_below(bound) as usize
+            })
+        };
+        let sample = (0..SAMPLE_DRAW_COUNT).map(|draw| ids[draw_index(draw)]);
+        Some(
+            sample
+                .filter(|&id| self.items[id].deletions.is_empty())
+                .collect(),
+        )
     }
 
     /// Returns an item that an edit has deleted and that the author of `edit` does not see. A
@@ -118,6 +147,18 @@ impl<F: FieldHistory> History<F> {
         let is_restricted = is_deletion(intent)
             && (intent.target).is_some_and(|id| self.deletion_targets.contains(&id));
         let key = RandomKey(intent.target.map_or(u64::MAX, |id| id.0.into()));
+        for id in self
+            .sample_items(intent.notebook, Some(key))
+            .into_iter()
+            .flatten()
+        {
+            if (!is_restricted || self.deletion_targets.contains(&id))
+                && is_eligible(self, id)
+                && let Some(item) = self.read_item(edit, id, reader)?
+            {
+                return Ok(Some((id, item)));
+            }
+        }
         let mut candidates = reader.list_items()?;
         candidates.retain(|id| !is_restricted || self.deletion_targets.contains(id));
         if self.collections.len() > 1 {

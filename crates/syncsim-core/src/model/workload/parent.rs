@@ -14,6 +14,15 @@ const POPULAR_PARENT_COUNT: usize = 4;
 /// The number of parents that a move considers before it gives up.
 const MAX_PARENT_ATTEMPT_COUNT: usize = 4;
 
+/// Keeps the `count` IDs of the lowest rank, in ascending order of rank.
+fn keep_lowest(ids: &mut Vec<ItemId>, count: usize, compute_rank: impl Fn(&ItemId) -> u64) {
+    if ids.len() > count {
+        ids.select_nth_unstable_by_key(count, &compute_rank);
+        ids.truncate(count);
+    }
+    ids.sort_unstable_by_key(compute_rank);
+}
+
 impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
     pub(super) fn write_parent(&mut self, slot: &Slot<'_, I>, parent: Option<ItemId>) -> Change {
         let edit = self.edit;
@@ -32,7 +41,11 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         if selector % 8 == 7 && current_parent.is_some() {
             return Ok(Some(None));
         }
-        let mut candidates = self.reader.list_items()?;
+        let is_popular = selector.is_multiple_of(2);
+        let key = RandomKey(selector.into());
+        let sample =
+            (self.history).sample_items(self.intent.notebook, (!is_popular).then_some(key));
+        let mut candidates = sample.map_or_else(|| self.reader.list_items(), Ok)?;
         candidates.retain(|&id| id != slot.id && Some(id) != current_parent);
         if let (FieldType::Reference(name), 2..) =
             (&slot.field.field_type, self.kinds.collections.len())
@@ -41,12 +54,13 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
                 (self.history.get_item(id)).is_some_and(|item| item.collection.name == *name)
             });
         }
-        if selector.is_multiple_of(2) {
-            candidates.sort_unstable();
-            candidates.truncate(POPULAR_PARENT_COUNT);
+        if is_popular {
+            keep_lowest(&mut candidates, POPULAR_PARENT_COUNT, |id| id.0.into());
         }
-        candidates.sort_unstable_by_key(|id| RandomKey(selector.into()).derive(id.0.into()));
-        for parent in candidates.into_iter().take(MAX_PARENT_ATTEMPT_COUNT) {
+        keep_lowest(&mut candidates, MAX_PARENT_ATTEMPT_COUNT, |id| {
+            key.derive(id.0.into()).0
+        });
+        for parent in candidates {
             if self.history.is_item_of(self.intent.notebook, parent)
                 && self.is_valid_parent(slot.id, parent)?
             {
