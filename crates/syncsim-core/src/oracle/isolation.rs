@@ -4,7 +4,7 @@
 //! only one edit writes, such as `title-12`, and counts those that it finds for a member. So an
 //! encoding that hides them leaves the check untested.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
@@ -26,11 +26,27 @@ struct Suffix {
     end: usize,
 }
 
+/// Returns the index of the first hyphen. It tests eight bytes at a time.
+#[inline]
+fn find_hyphen(bytes: &[u8]) -> Option<usize> {
+    const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
+    let (words, tail) = bytes.as_chunks::<8>();
+    for (index, &word) in words.iter().enumerate() {
+        let difference = u64::from_le_bytes(word) ^ u64::from_le_bytes([b'-'; 8]);
+        // The lowest set bit is in the first byte of `difference` that is 0.
+        let matches = difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7);
+        if matches != 0 {
+            return Some(8 * index + matches.trailing_zeros() as usize / 8);
+        }
+    }
+    Some(8 * words.len() + tail.iter().position(|&byte| byte == b'-')?)
+}
+
 fn list_suffixes(bytes: &[u8]) -> impl Iterator<Item = Suffix> {
     let mut end = 0;
     std::iter::from_fn(move || {
         loop {
-            let start = end + bytes[end..].iter().position(|&byte| byte == b'-')?;
+            let start = end + find_hyphen(&bytes[end..])?;
             end = start + 1;
             let mut number = 0_u32;
             while let Some(digit) = bytes.get(end).filter(|byte| byte.is_ascii_digit()) {
@@ -66,8 +82,9 @@ pub(crate) struct Delivery<'a> {
 }
 
 pub(crate) struct IsolationOracle {
-    /// The notebooks that the plan lists for each client that lacks any, ascending.
-    partial_members: BTreeMap<ClientId, Vec<NotebookId>>,
+    /// By client ID, the ascending notebooks that the plan lists for a client that lacks any. It is
+    /// empty if there is no such client.
+    partial_members: Vec<Option<Vec<NotebookId>>>,
     /// By the ID of the edit that first wrote them.
     values: Vec<Vec<Box<[u8]>>>,
     /// The values that were found in deliveries.
@@ -81,11 +98,16 @@ impl IsolationOracle {
         let notebooks: BTreeSet<_> = (plan.clients.iter())
             .flat_map(|client| &client.notebooks)
             .collect();
-        let partial_members = (plan.clients.iter())
-            .filter(|client| client.notebooks.len() < notebooks.len())
-            .map(|client| (client.id, client.notebooks.clone()));
+        let mut partial_members = Vec::new();
+        for client in
+            (plan.clients.iter()).filter(|client| client.notebooks.len() < notebooks.len())
+        {
+            let index = client.id.0 as usize;
+            partial_members.resize(partial_members.len().max(index + 1), None);
+            partial_members[index] = Some(client.notebooks.clone());
+        }
         Self {
-            partial_members: partial_members.collect(),
+            partial_members,
             values: Vec::new(),
             found_value_count: 0,
             violation: None,
@@ -134,15 +156,19 @@ impl IsolationOracle {
         has_outsider
             && self.violation.is_none()
             && (self.found_value_count == 0
-                || self.partial_members.contains_key(&delivery.receiver)
+                || self.find_partial_membership(delivery.receiver).is_some()
                 || delivery.memberships.has_exclusion(delivery.receiver))
+    }
+
+    fn find_partial_membership(&self, client: ClientId) -> Option<&[NotebookId]> {
+        self.partial_members.get(client.0 as usize)?.as_deref()
     }
 
     /// Returns true if the receiver made `edit`, or has been a member of its notebook since.
     fn is_readable(&self, delivery: Delivery<'_>, edit: EditId) -> bool {
         let index = (delivery.ledger.find_index(edit)).expect("a recorded edit is in the ledger");
         let record = &delivery.ledger.get_records()[index];
-        let notebooks = self.partial_members.get(&delivery.receiver);
+        let notebooks = self.find_partial_membership(delivery.receiver);
         let is_listed = notebooks.is_none_or(|list| list.binary_search(&record.notebook).is_ok());
         let membership = (delivery.memberships).get_membership(delivery.receiver, record.notebook);
         record.client == delivery.receiver
@@ -217,7 +243,7 @@ mod tests {
     /// The edits 1, 45 and 678 are in the receiver's notebook, and 12, 67 and 90 are not.
     fn is_reported(bytes: &[u8]) -> bool {
         let mut oracle = IsolationOracle {
-            partial_members: [(RECEIVER, vec![NotebookId(0)])].into(),
+            partial_members: vec![None, Some(vec![NotebookId(0)])],
             values: Vec::new(),
             found_value_count: 0,
             violation: None,
@@ -255,6 +281,18 @@ mod tests {
         };
         oracle.check_delivery(delivery, bytes);
         oracle.violation.is_some()
+    }
+
+    #[test]
+    fn first_hyphen_is_found_at_any_index_among_any_bytes() {
+        for filler in (0..=u8::MAX).filter(|&byte| byte != b'-') {
+            let mut bytes = [filler; 21];
+            assert_eq!(find_hyphen(&bytes), None);
+            for index in (0..bytes.len()).rev() {
+                bytes[index] = b'-';
+                assert_eq!(find_hyphen(&bytes), Some(index));
+            }
+        }
     }
 
     #[test]
