@@ -1,6 +1,7 @@
 //! The CRDT of one notebook. Operations commute if each arrives once, which the backend's log
 //! guarantees.
 
+mod body;
 mod note_index;
 mod text;
 mod waiting;
@@ -12,8 +13,8 @@ use smol_str::SmolStr;
 use syncsim::model::notebook::{Note, NoteEdit, resolve_parent};
 use syncsim::{EngineError, EngineResult, ItemId};
 
+use self::body::Body;
 use self::note_index::NoteIndex;
-use self::text::Text;
 use self::waiting::{Dependency, WaitingOperations};
 use crate::operation::{AuthorId, Change, Operation, OperationId};
 
@@ -34,7 +35,7 @@ impl<T> Register<T> {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct NoteState {
-    body: Text,
+    body: Body,
     title: Register<SmolStr>,
     parent: Register<Option<ItemId>>,
     is_deleted: Register<bool>,

@@ -1,4 +1,6 @@
 //! A text CRDT: a replicated growable array (RGA) that stores runs of bytes as spans.
+//!
+//! This is one block of a text. `body` joins the blocks of a long one.
 
 use std::ops::Range;
 
@@ -38,8 +40,16 @@ struct Position {
     offset: usize,
 }
 
+/// The result of an insertion whose anchor is in the block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Insertion {
+    Applied,
+    /// It belongs after the last span, and so continues at the start of the next block.
+    PassedOn,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Text {
+pub struct TextBlock {
     /// In document order.
     spans: Vec<Span>,
     /// The visible text, in UTF-8.
@@ -47,22 +57,37 @@ pub struct Text {
     content: Vec<u8>,
 }
 
-impl Text {
-    /// Invalid UTF-8, which only a bug produces, becomes replacement characters.
-    pub fn decode_content(&self) -> String {
-        match simdutf8::basic::from_utf8(&self.content) {
-            Ok(text) => text.to_owned(),
-            Err(_) => String::from_utf8_lossy(&self.content).into_owned(),
-        }
+impl TextBlock {
+    pub fn get_content(&self) -> &[u8] {
+        &self.content
     }
 
-    /// Returns the anchor of an insertion at the visible byte `offset`.
-    pub fn find_anchor(&self, offset: usize) -> Option<TextAnchor> {
-        let previous_byte = self.find_ranges(offset.checked_sub(1)?..offset).pop()?;
-        Some(TextAnchor {
-            insertion: previous_byte.insertion,
-            offset: previous_byte.end,
+    pub fn count_spans(&self) -> usize {
+        self.spans.len()
+    }
+
+    /// Returns the insertion of each span.
+    pub fn list_insertions(&self) -> impl Iterator<Item = OperationId> {
+        self.spans.iter().map(|span| span.insertion)
+    }
+
+    /// Returns consecutive blocks of `span_count` spans. The last one may have fewer.
+    pub fn split_evenly(&self, span_count: usize) -> impl Iterator<Item = Self> {
+        let mut remainder = self.content.as_slice();
+        self.spans.chunks(span_count).map(move |spans| {
+            let length = spans.iter().map(|span| span.visible_length as usize).sum();
+            let content;
+            (content, remainder) = remainder.split_at(length);
+            Self {
+                spans: spans.to_vec(),
+                content: content.to_vec(),
+            }
         })
+    }
+
+    pub fn append_block(&mut self, other: &Self) {
+        self.spans.extend_from_slice(&other.spans);
+        self.content.extend_from_slice(&other.content);
     }
 
     /// Returns the ranges that make up the visible bytes at `offsets`.
@@ -88,20 +113,19 @@ impl Text {
         ranges
     }
 
-    /// If `anchor` is unknown, it changes nothing and returns the insertion that it lacks.
+    /// If `anchor` is not in this block, it changes nothing and returns `None`.
+    #[inline]
     pub fn insert_text(
         &mut self,
         id: OperationId,
         anchor: Option<TextAnchor>,
         text: &[u8],
-    ) -> Option<OperationId> {
+        is_last_block: bool,
+    ) -> Option<Insertion> {
         let mut position = Position::default();
         let mut remainder = None;
         if let Some(TextAnchor { insertion, offset }) = anchor {
-            let previous_byte = offset.checked_sub(1);
-            let Some(found) = previous_byte.and_then(|byte| self.find_span(insertion, byte)) else {
-                return Some(insertion);
-            };
+            let found = self.find_span(insertion, offset.checked_sub(1)?)?;
             remainder = self.spans[found.index].split_off(offset);
             position = self.skip_span(found);
         }
@@ -120,28 +144,26 @@ impl Text {
             while (self.spans.get(position.index)).is_some_and(|span| span.insertion > id) {
                 position = self.skip_span(position);
             }
+            if position.index == self.spans.len() && !is_last_block {
+                return Some(Insertion::PassedOn);
+            }
             self.spans.insert(position.index, span);
         }
         insert_slice(&mut self.content, position.offset, text);
-        None
+        Some(Insertion::Applied)
     }
 
-    /// Deletes `range`, which concurrent edits may have split into several spans. Returns false if it
-    /// is unknown.
-    pub fn delete_range(&mut self, range: TextRange) -> bool {
-        let mut start = range.start;
-        while start < range.end {
-            let Some(found) = self.find_span(range.insertion, start) else {
-                return false;
-            };
-            let position = self.isolate_range(found, start, range.end);
-            let span = &mut self.spans[position.index];
-            let length = std::mem::take(&mut span.visible_length) as usize;
-            self.content
-                .drain(position.offset..position.offset + length);
-            start = span.end;
-        }
-        true
+    /// Deletes the part of `range` that is in the span of its first byte, and returns the end of that
+    /// part. Returns `None` if this block lacks that byte.
+    #[inline]
+    pub fn delete_prefix(&mut self, range: TextRange) -> Option<u32> {
+        let found = self.find_span(range.insertion, range.start)?;
+        let position = self.isolate_range(found, range.start, range.end);
+        let span = &mut self.spans[position.index];
+        let length = std::mem::take(&mut span.visible_length) as usize;
+        self.content
+            .drain(position.offset..position.offset + length);
+        Some(span.end)
     }
 
     /// Finds the span that holds the byte at `offset` of `insertion`. The search starts at the end,
