@@ -18,6 +18,9 @@ use self::note_index::NoteIndex;
 use self::waiting::{Dependency, WaitingOperations};
 use crate::operation::{AuthorId, Change, Operation, OperationId};
 
+/// A read inserts up to this many tags into their set one by one.
+const MAX_INSERTED_TAG_COUNT: usize = 8;
+
 /// A value that the write with the greatest ID determines.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Register<T> {
@@ -240,9 +243,14 @@ impl Document {
 
     #[inline]
     fn convert_note(&self, id: ItemId, note: &NoteState) -> Note {
-        // `collect` would sort the tags in a temporary vector first.
+        let names = note.tags.iter().map(|(_, tag)| tag.as_str().into());
+        // `collect` sorts the tags in a temporary vector, which is faster only for many.
         let mut tags = BTreeSet::new();
-        tags.extend(note.tags.iter().map(|(_, tag)| tag.as_str().into()));
+        if note.tags.len() > MAX_INSERTED_TAG_COUNT {
+            tags = names.collect();
+        } else {
+            tags.extend(names);
+        }
         Note {
             title: note.title.value.as_str().into(),
             tags,

@@ -7,6 +7,9 @@ use syncsim::{EngineError, EngineResult, ItemId};
 
 use super::{AuthorId, Change, Operation, OperationId, TextAnchor, TextRange};
 
+/// Most operations fit in a buffer of this size.
+const TYPICAL_OPERATION_BYTES: usize = 64;
+
 /// The byte that selects the kind of change.
 mod tag {
     pub const CREATE: u8 = 0;
@@ -27,7 +30,7 @@ mod tag {
 
 impl<'a> Operation<'a> {
     pub fn encode(&self) -> Vec<u8> {
-        let mut writer = Writer(Vec::new());
+        let mut writer = Writer(Vec::with_capacity(TYPICAL_OPERATION_BYTES));
         writer.write_id(self.id).write_integer(self.note.0);
         if self.generation > 0 {
             writer
