@@ -1,5 +1,6 @@
 //! The text of a note, in blocks. An edit searches and shifts only the spans of its block.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
@@ -10,12 +11,16 @@ use crate::operation::{OperationId, TextAnchor, TextRange};
 /// A block with more spans is split after its next edit.
 const MAX_SPAN_COUNT: usize = 128;
 const FILTER_WORD_COUNT: usize = 16;
+/// A body with more blocks keeps the validated text of each, so that a read only copies it.
+const MAX_UNCACHED_BLOCK_COUNT: usize = 32;
 
 /// A block with a Bloom filter of its insertions.
 #[derive(Clone, Debug)]
 struct FilteredBlock {
     filter: [u64; FILTER_WORD_COUNT],
     block: TextBlock,
+    /// The content of `block`, if it has been validated since its last edit.
+    cached_text: OnceCell<Option<Box<str>>>,
 }
 
 /// Returns the index of the word of `insertion` in a filter, and its bits in that word.
@@ -26,13 +31,26 @@ fn locate_filter_bits(insertion: OperationId) -> (usize, u64) {
     (usize::from(bytes[0]) % FILTER_WORD_COUNT, bits)
 }
 
+fn decode_block(block: &TextBlock) -> Option<&str> {
+    simdutf8::basic::from_utf8(block.get_content()).ok()
+}
+
 impl FilteredBlock {
     fn new(block: TextBlock) -> Self {
         let mut filter = [0; FILTER_WORD_COUNT];
         for (word, bits) in block.list_insertions().map(locate_filter_bits) {
             filter[word] |= bits;
         }
-        Self { filter, block }
+        Self {
+            filter,
+            block,
+            cached_text: OnceCell::new(),
+        }
+    }
+
+    fn decode_cached(&self) -> Option<&str> {
+        let text = (self.cached_text).get_or_init(|| decode_block(&self.block).map(Box::from));
+        text.as_deref()
     }
 }
 
@@ -68,8 +86,13 @@ impl Body {
     pub fn decode_content(&self) -> String {
         let lengths = self.list_blocks().map(|block| block.get_content().len());
         let mut content = String::with_capacity(lengths.sum());
-        for block in self.list_blocks() {
-            let Ok(text) = simdutf8::basic::from_utf8(block.get_content()) else {
+        let uses_cache = self.leading_blocks.len() > MAX_UNCACHED_BLOCK_COUNT;
+        let leading_texts = self.leading_blocks.iter().map(|leading| match uses_cache {
+            true => leading.decode_cached(),
+            false => decode_block(&leading.block),
+        });
+        for text in leading_texts.chain([decode_block(&self.last_block)]) {
+            let Some(text) = text else {
                 return String::from_utf8_lossy(self.join_blocks().get_content()).into_owned();
             };
             content.push_str(text);
@@ -190,7 +213,10 @@ impl Body {
     #[inline(always)]
     fn get_block_mut(&mut self, index: usize) -> &mut TextBlock {
         match self.leading_blocks.get_mut(index) {
-            Some(leading) => &mut leading.block,
+            Some(leading) => {
+                leading.cached_text.take();
+                &mut leading.block
+            }
             None => &mut self.last_block,
         }
     }
@@ -220,7 +246,8 @@ mod tests {
     fn blocks_behave_and_encode_like_one_block() {
         let mut body = Body::default();
         let mut expected = TextBlock::default();
-        for step in 0..3_000_u64 {
+        let mut max_block_count = 0;
+        for step in 0..4_000_u64 {
             let draw_below = |id, bound| RandomKey(step).derive(id).draw_below(bound) as usize;
             let start = draw_below(0, expected.get_content().len() as u64 + 1);
             let offsets = start..start + draw_below(1, 12);
@@ -250,6 +277,8 @@ mod tests {
                 assert_eq!(encoded, postcard::to_stdvec(&expected).unwrap());
                 body = postcard::from_bytes(&encoded).unwrap();
             }
+            max_block_count = max_block_count.max(body.leading_blocks.len());
         }
+        assert!(max_block_count > MAX_UNCACHED_BLOCK_COUNT);
     }
 }

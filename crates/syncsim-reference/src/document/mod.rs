@@ -3,10 +3,11 @@
 
 mod body;
 mod note_index;
+mod tags;
 mod text;
 mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -15,11 +16,9 @@ use syncsim::{EngineError, EngineResult, ItemId};
 
 use self::body::Body;
 use self::note_index::NoteIndex;
+use self::tags::Tags;
 use self::waiting::{Dependency, WaitingOperations};
 use crate::operation::{AuthorId, Change, Operation, OperationId};
-
-/// A read inserts up to this many tags into their set one by one.
-const MAX_INSERTED_TAG_COUNT: usize = 8;
 
 /// A value that the write with the greatest ID determines.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,8 +41,7 @@ struct NoteState {
     title: Register<SmolStr>,
     parent: Register<Option<ItemId>>,
     is_deleted: Register<bool>,
-    /// An observed-remove set: each addition that no removal has canceled.
-    tags: Vec<(OperationId, SmolStr)>,
+    tags: Tags,
     counter: u64,
     /// How often the note was created again. That empties it, and older operations no longer apply.
     generation: u32,
@@ -82,11 +80,7 @@ impl Document {
             NoteEdit::SetTitle { title, .. } => Change::SetTitle(title),
             NoteEdit::AddTag { tag, .. } => Change::AddTag(tag),
             NoteEdit::RemoveTag { tag, .. } => {
-                let additions = get_state()?
-                    .tags
-                    .iter()
-                    .filter(|addition| addition.1 == *tag);
-                Change::RemoveTag(additions.map(|addition| addition.0).collect())
+                Change::RemoveTag(get_state()?.tags.list_additions(tag).collect())
             }
             NoteEdit::IncrementCounter { amount, .. } => Change::Increment(*amount),
             NoteEdit::InsertText { offset, text, .. } => {
@@ -182,21 +176,18 @@ impl Document {
             _ if note.is_deleted.value => {}
             Change::SetParent(parent) => note.parent.write_value(id, *parent),
             Change::AddTag(tag) => {
-                note.tags.push((id, SmolStr::new(tag)));
+                note.tags.insert_addition(id, tag);
                 return Some(Dependency::Operation(id));
             }
             Change::RemoveTag(additions) => {
                 for &addition in additions {
-                    match note.tags.iter().position(|tag| tag.0 == addition) {
-                        Some(index) => _ = note.tags.remove(index),
-                        None => {
-                            let change = Change::RemoveTag(vec![addition]);
-                            let removal = Operation {
-                                change,
-                                ..*operation
-                            };
-                            (self.waiting).insert(Dependency::Operation(addition), &removal);
-                        }
+                    if !note.tags.remove_addition(addition) {
+                        let change = Change::RemoveTag(vec![addition]);
+                        let removal = Operation {
+                            change,
+                            ..*operation
+                        };
+                        (self.waiting).insert(Dependency::Operation(addition), &removal);
                     }
                 }
             }
@@ -243,17 +234,9 @@ impl Document {
 
     #[inline]
     fn convert_note(&self, id: ItemId, note: &NoteState) -> Note {
-        let names = note.tags.iter().map(|(_, tag)| tag.as_str().into());
-        // `collect` sorts the tags in a temporary vector, which is faster only for many.
-        let mut tags = BTreeSet::new();
-        if note.tags.len() > MAX_INSERTED_TAG_COUNT {
-            tags = names.collect();
-        } else {
-            tags.extend(names);
-        }
         Note {
             title: note.title.value.as_str().into(),
-            tags,
+            tags: note.tags.read_names(),
             counter: note.counter,
             // Concurrent moves can form a cycle, which every replica breaks at the same note.
             parent: (note.parent.value)
