@@ -7,6 +7,7 @@ use syncsim_core::engine::EngineResult;
 use syncsim_core::id::{EditId, ItemId};
 use syncsim_core::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim_core::model::{Model, NotebookState, StateReader};
+use syncsim_core::plan::EditIntent;
 
 use crate::harness::{Harness, LocalEdits, create_intent};
 
@@ -28,20 +29,34 @@ impl StateReader<NotebookModel> for CountingReader {
     }
 }
 
-/// Returns 100 moves of unknown targets by an author who sees the notes that `is_visible` selects,
-/// and the number of lists that they took.
-fn prepare_moves(is_visible: fn(ItemId) -> bool) -> (Vec<NoteEdit>, u32) {
-    let mut harness = Harness::<NotebookModel>::new(ConflictPolicy::default());
+/// Returns the model of a plan that begins with the creations and continues with `later_intents`, and
+/// an author who sees the notes that `is_visible` selects.
+fn create_notebook(
+    later_intents: &[EditIntent],
+    is_visible: fn(ItemId) -> bool,
+) -> (Harness<NotebookModel>, CountingReader) {
+    let creations = vec![create_intent(0, EditKind::CreateNote, 0, 0); NOTE_COUNT as usize];
+    let intents = [&creations, later_intents].concat();
+    let mut harness = Harness::<NotebookModel>::with_plan(ConflictPolicy::default(), &intents);
     let mut state = NotebookState::<NotebookModel>::new();
-    for _ in 0..NOTE_COUNT {
-        let edit = harness.prepare_edit(&create_intent(0, EditKind::CreateNote, 0, 0), &state);
+    for intent in &creations {
+        let edit = harness.prepare_edit(intent, &state);
         NotebookModel::apply_edit(&edit, &mut state);
     }
     state.retain(|&id, _| is_visible(id));
-    let mut reader = CountingReader {
-        state,
-        list_count: 0,
-    };
+    (
+        harness,
+        CountingReader {
+            state,
+            list_count: 0,
+        },
+    )
+}
+
+/// Returns 100 moves of unknown targets by an author who sees the notes that `is_visible` selects,
+/// and the number of lists that they took.
+fn prepare_moves(is_visible: fn(ItemId) -> bool) -> (Vec<NoteEdit>, u32) {
+    let (mut harness, mut reader) = create_notebook(&[], is_visible);
     let prepare_move = |id| {
         let intent = create_intent(1, EditKind::MoveNote, id, id);
         let edit = harness.model.prepare_edit(EditId(id), &intent, &mut reader);
@@ -76,4 +91,24 @@ fn author_who_sees_no_sampled_note_edits_a_listed_one() {
             .iter()
             .all(|edit| edit.get_note_id().0 == NOTE_COUNT - 1)
     );
+}
+
+#[test]
+fn deletion_falls_back_only_to_a_note_that_the_plan_deletes() {
+    let intents = [10, 8_500].map(|target| create_intent(1, EditKind::DeleteNote, target, 0));
+    let (mut harness, mut reader) = create_notebook(&intents, |id| id.0 != 10);
+    let [first, second] = [NOTE_COUNT, NOTE_COUNT + 1].map(|id| {
+        let edit = harness
+            .model
+            .prepare_edit(EditId(id), &intents[0], &mut reader);
+        edit.unwrap().unwrap()
+    });
+    assert_eq!(
+        first,
+        NoteEdit::DeleteNote {
+            note: ItemId(8_500)
+        }
+    );
+    assert!(matches!(second, NoteEdit::CreateNote { .. }), "{second:?}");
+    assert_eq!(reader.list_count, 0);
 }

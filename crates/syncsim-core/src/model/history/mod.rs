@@ -55,6 +55,8 @@ pub(super) struct History<F: FieldHistory> {
     deleted_items: BTreeMap<NotebookId, Vec<ItemId>>,
     /// The items that the plan both creates and deletes.
     deletion_targets: BTreeSet<ItemId>,
+    /// Those of them that have been created and not yet deleted.
+    pending_deletions: BTreeSet<(NotebookId, ItemId)>,
     /// The `model` oracle's result for each notebook that `check_durability` has evaluated.
     model_violations: BTreeMap<NotebookId, Option<Box<Violation>>>,
 }
@@ -79,6 +81,7 @@ impl<F: FieldHistory> History<F> {
             notebook_items: BTreeMap::new(),
             deleted_items: BTreeMap::new(),
             deletion_targets: target::find_deletion_targets(plan),
+            pending_deletions: BTreeSet::new(),
             model_violations: BTreeMap::new(),
         }
     }
@@ -94,6 +97,9 @@ impl<F: FieldHistory> History<F> {
         let history = ItemHistory::new(notebook, edit, item, collection);
         self.items.insert(id, history);
         self.notebook_items.entry(notebook).or_default().push(id);
+        if self.deletion_targets.contains(&id) {
+            self.pending_deletions.insert((notebook, id));
+        }
     }
 
     /// `seen` is `None` if the author read the item as absent.
@@ -107,6 +113,7 @@ impl<F: FieldHistory> History<F> {
         if item.deletions.len() == 1 {
             let notebook = item.notebook;
             self.deleted_items.entry(notebook).or_default().push(id);
+            self.pending_deletions.remove(&(notebook, id));
         }
     }
 

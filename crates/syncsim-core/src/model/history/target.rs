@@ -147,17 +147,21 @@ impl<F: FieldHistory> History<F> {
         let is_restricted = is_deletion(intent)
             && (intent.target).is_some_and(|id| self.deletion_targets.contains(&id));
         let key = RandomKey(intent.target.map_or(u64::MAX, |id| id.0.into()));
-        for id in self
-            .sample_items(intent.notebook, Some(key))
-            .into_iter()
-            .flatten()
-        {
-            if (!is_restricted || self.deletion_targets.contains(&id))
-                && is_eligible(self, id)
+        let mut sample = self.sample_items(intent.notebook, Some(key));
+        if let Some(sample) = sample.as_mut().filter(|_| is_restricted) {
+            let pending = (self.pending_deletions)
+                .range((intent.notebook, ItemId(0))..=(intent.notebook, ItemId(u32::MAX)));
+            *sample = pending.take(SAMPLE_DRAW_COUNT).map(|&(_, id)| id).collect();
+        }
+        for &id in sample.iter().flatten() {
+            if is_eligible(self, id)
                 && let Some(item) = self.read_item(edit, id, reader)?
             {
                 return Ok(Some((id, item)));
             }
+        }
+        if is_restricted && sample.is_some() {
+            return Ok(None);
         }
         let mut candidates = reader.list_items()?;
         candidates.retain(|id| !is_restricted || self.deletion_targets.contains(id));
