@@ -14,6 +14,8 @@ mod step;
 mod topology;
 mod validation;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::action::{Action, EditIntent, MessageFaultPlan};
@@ -25,7 +27,7 @@ pub use self::topology::{
     TopologyError,
 };
 pub use self::validation::{PlanDefect, PlanError};
-use crate::id::{ClientId, NodeId, NotebookId, Seed, StepId};
+use crate::id::{ClientId, ItemId, NodeId, NotebookId, Seed, StepId};
 use crate::index::DeviceIndex;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -101,6 +103,17 @@ impl Plan {
             step.process = new_indexes.get(&process).copied();
             step.process.is_some()
         });
+    }
+
+    /// Gives each step that is a key of `new_ids` its new ID, also as the target of edits.
+    pub fn replace_step_ids(&mut self, new_ids: &BTreeMap<StepId, StepId>) {
+        let replace_id = |id| new_ids.get(&id).copied().unwrap_or(id);
+        for step in &mut self.steps {
+            step.id = replace_id(step.id);
+            if let Action::Edit(edit) = &mut step.action {
+                edit.target = (edit.target).map(|item| ItemId(replace_id(StepId(item.0)).0));
+            }
+        }
     }
 
     /// Returns the entry of `client` in `clients`.

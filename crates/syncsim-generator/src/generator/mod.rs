@@ -8,7 +8,9 @@ mod absences;
 mod bulk_import;
 mod client_classes;
 mod disabled_features;
+mod edit_ids;
 mod edit_kinds;
+mod fault_chains;
 mod fault_keys;
 mod fault_pairs;
 mod faults;
@@ -110,7 +112,7 @@ pub fn generate_plan(
             &scenario.settlement.quiescence_period,
         ),
     };
-    Ok(Plan {
+    let mut plan = Plan {
         version: PLAN_VERSION,
         seed,
         clients: notebooks.list_client_plans(client_count),
@@ -119,7 +121,11 @@ pub fn generate_plan(
         settlement,
         event_limit: scenario.event_limit,
         topology: generator.topology.finish(),
-    })
+    };
+    if scenario.swarm {
+        edit_ids::group_edit_ids_by_client(&mut plan, key);
+    }
+    Ok(plan)
 }
 
 struct Generator<'a> {
@@ -140,6 +146,7 @@ struct Generator<'a> {
 impl Generator<'_> {
     fn add_faults(&mut self, duration: VirtualDuration) {
         self.add_session_faults();
+        self.add_fault_chains();
         let longest_pause = self.insert_session_pauses(duration);
         self.add_absences(longest_pause);
         self.add_phases();

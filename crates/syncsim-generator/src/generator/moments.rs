@@ -201,6 +201,12 @@ impl<'a> FaultTargeting<'a> {
         *peers.nth(index as usize).unwrap_or(&author)
     }
 
+    /// Returns the members of `notebook` other than `author`.
+    pub fn list_peers(&self, author: ClientId, notebook: NotebookId) -> Vec<ClientId> {
+        let members = self.notebooks.get_members(notebook).iter().copied();
+        members.filter(|&member| member != author).collect()
+    }
+
     /// Returns the author of `edit`, or a peer that receives it.
     fn draw_participant(&self, edit: EditMoment, key: RandomKey) -> (VirtualTime, ClientId) {
         let key = key.derive_named("participant");

@@ -28,6 +28,9 @@ pub(super) const REVOKE: FaultGenerator = FaultGenerator {
     add_aimed_steps: None,
 };
 
+/// The most edits that are drawn to find one whose author is no owner.
+const MAX_EDIT_DRAW_COUNT: u64 = 4;
+
 type Owners = BTreeMap<NotebookId, ClientId>;
 /// The periods in which a client knows that it is no member of a notebook.
 type Exclusions = BTreeMap<(ClientId, NotebookId), Vec<RangeInclusive<VirtualTime>>>;
@@ -124,9 +127,17 @@ impl Generator<'_> {
         }
     }
 
-    /// Returns an edit, with another member in place of an author that owns the notebook.
+    /// Returns an edit, preferably not of an owner, because only an author has a request in flight.
+    /// Otherwise another member takes the owner's place.
     fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> Option<EditMoment> {
-        let edit = self.moments.draw_edit(key);
+        let mut edit = self.moments.draw_edit(key);
+        for index in 1..MAX_EDIT_DRAW_COUNT {
+            if edit.client == owners[&edit.notebook] {
+                edit = self
+                    .moments
+                    .draw_edit(key.derive_named("author").derive(index));
+            }
+        }
         let owner = owners[&edit.notebook];
         let client = match edit.client == owner {
             true => self.moments.draw_peer(owner, edit.notebook, key),

@@ -59,7 +59,9 @@ impl Generator<'_> {
                 step.action,
                 Action::Edit(_) | Action::Read(_) | Action::Crash(_)
             );
-            let node = step.action.find_node().filter(|_| is_process_step);
+            // A chain of faults may have selected the process.
+            let node =
+                (step.action.find_node()).filter(|_| is_process_step && step.process.is_none());
             let Some(tabs) = node.and_then(|node| client_tabs.get(&node)) else {
                 continue;
             };

@@ -1,0 +1,61 @@
+//! The `quick` preset reveals each defect of the outbox engine.
+
+use syncsim::{Engine, FaultKind, Seed};
+use syncsim_core::result::Outcome;
+use syncsim_core::simulator::execute_plan;
+use syncsim_core::trace::NullObserver;
+use syncsim_generator::generate_plan;
+use syncsim_generator::scenario::Scenario;
+
+use super::outbox_engine::{OutboxDefect, OutboxEngine};
+use crate::harness::QUICK;
+
+/// Asserts that some seeds fail with `defect`, and that those pass without it.
+#[track_caller]
+fn assert_quick_seeds_reveal(defect: OutboxDefect, optional_faults: &'static [FaultKind]) {
+    // One failing seed could be chance.
+    const MIN_FAILURE_COUNT: usize = 3;
+    let scenario = Scenario::get_preset(QUICK.scenario).unwrap();
+    let execute_seed = |defect, seed| {
+        let engine = OutboxEngine {
+            defect,
+            optional_faults,
+        };
+        let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        execute_plan(&engine, &plan, Box::new(NullObserver)).outcome
+    };
+    let failing_seeds = (0..QUICK.seed_count)
+        .filter(|&seed| matches!(execute_seed(Some(defect), seed), Outcome::Fail(_)));
+    if std::env::var_os("PRINT_FAILURE_RATES").is_some() {
+        println!("{defect:?}: {} failures", failing_seeds.clone().count());
+    }
+    let seeds: Vec<_> = failing_seeds.take(MIN_FAILURE_COUNT).collect();
+    assert_eq!(seeds.len(), MIN_FAILURE_COUNT, "failing seeds: {seeds:?}");
+    for seed in seeds {
+        assert_eq!(execute_seed(None, seed), Outcome::Pass, "seed {seed}");
+    }
+}
+
+#[test]
+fn engine_that_orders_writes_by_edit_id_fails() {
+    assert_quick_seeds_reveal(OutboxDefect::OrdersByEditId, &[]);
+}
+
+#[test]
+fn epoch_that_is_stored_before_the_reupload_fails() {
+    assert_quick_seeds_reveal(OutboxDefect::EpochStoredFirst, &[FaultKind::BackendRestore]);
+}
+
+#[test]
+fn reupload_that_is_only_in_memory_fails() {
+    assert_quick_seeds_reveal(
+        OutboxDefect::ReuploadNotStored,
+        &[FaultKind::BackendRestore],
+    );
+}
+
+#[test]
+fn retried_write_that_other_tabs_do_not_learn_of_fails() {
+    let faults = &[FaultKind::Tab, FaultKind::StorageError];
+    assert_quick_seeds_reveal(OutboxDefect::RetryWithoutNotification, faults);
+}
