@@ -6,7 +6,7 @@ use syncsim::{ConnectionId, Context, EditId, EngineResult, NotebookId};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Operation {
-    /// Globally unique, as a UUID would be. Unlike a UUID it is chronological, so never order by it.
+    /// Globally unique, as a UUID would be. It does not tell which of two clients' edits came first.
     pub id: EditId,
     pub notebook: NotebookId,
     pub edit: NoteEdit,

@@ -22,7 +22,11 @@ impl Generator<'_> {
             let edit = self.moments.draw_edit(key);
             let age = self.draw_backup_age(key);
             let restore_time = match self.moments.draw_is_aimed(key.derive_named("aimed")) {
-                true => edit.time + VirtualDuration(key.derive(0).draw_below(age.0)),
+                true => {
+                    // No fault or edit could follow a restore that is cut off at the barrier.
+                    let max_delay = age.min(self.end - edit.time);
+                    edit.time + VirtualDuration(key.derive(0).draw_below(max_delay.0))
+                }
                 false => self.draw_time(key),
             };
             let backup_time = VirtualTime(restore_time.0.saturating_sub(age.0));
