@@ -1,6 +1,6 @@
 //! The `release` preset has long sessions and imports among its first seeds, and few of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
 use syncsim_core::id::Seed;
@@ -91,4 +91,22 @@ fn assert_few_plans_have_imports(contract: &Contract) {
         })
     });
     assert!((1..=20).contains(&plan_count), "{plan_count} plans");
+}
+
+#[test]
+fn some_plans_have_edit_ids_that_ascend_only_within_each_client() {
+    let plan_count = count_release_plans(&Contract::default(), |plan| {
+        let edits: Vec<_> = (plan.steps.iter())
+            .filter_map(|step| Some((step.id, step.action.get_edit()?)))
+            .collect();
+        let mut latest_ids = BTreeMap::new();
+        let mut earlier_ids = BTreeSet::new();
+        for (id, edit) in &edits {
+            assert!(latest_ids.insert(edit.client, id) < Some(id), "{id}");
+            assert!(edit.target.is_none_or(|item| earlier_ids.contains(&item.0)));
+            assert!(earlier_ids.insert(id.0), "{id}");
+        }
+        !edits.is_sorted_by_key(|(id, _)| id)
+    });
+    assert!((50..=100).contains(&plan_count), "{plan_count} plans");
 }

@@ -275,7 +275,7 @@ fn correct_engine_that_waits_passes() {
 #[test]
 fn defects_of_an_engine_that_waits_fail() {
     for (design, bug, oracle) in [
-        (Design::SlowRead, Some(Bug::Utf16Index), Oracle::Model),
+        (Design::SlowRead, Some(Bug::Utf16Index), Oracle::Durability),
         (
             Design::SlowEdit,
             Some(Bug::AckBeforeSync),
