@@ -302,3 +302,88 @@ its outbox by ID and so relies on their order. The engine guide and the template
 | A raised `idle_budget` | It had changed from writes to sends, which hid that no budget admitted a write loop any more | The 17 s limit halves with each doubling of the budget. A test with a budget on each side of the limit, and with the check disabled |
 | A finite handler at a known hang | Stricter: a handler of 19 s must return, not one of 290 ms | None |
 | A stored record with a line end | It required a kind that 3 of 1,000 seeds had, while 448 failed | It requires two kinds, which 29 and 303 seeds have |
+
+## Round 4: the schema model and the optional faults
+
+### Problem
+
+No earlier round had the schema model, tabs, storage errors, evictions, grants, restores of the backend or error responses. Ten designs
+were written from the user docs and `cargo doc` alone, as options of one program. None switches a check off.
+
+| Design | Optional faults |
+| --- | --- |
+| Server order with rebase, text and lists; failed writes are retried | Tabs, storage errors, evictions, grants, revocations, error responses |
+| Server order on a journal file with compaction | Restores, error responses |
+| Server order, polling, unordered | Restores, error responses, storage errors |
+| Server order with deferred reads and lazy loading | Tabs, grants, revocations |
+| Server order; an edit whose write fails is rejected | Storage errors, evictions |
+| An operation CRDT with Lamport clocks, unordered | Tabs, grants, revocations |
+| Item states with Lamport clocks | Evictions, storage errors, restores |
+| Item states with hybrid clocks, polling, on the journal file | Grants, revocations |
+| Fields with wall clocks, unordered | Tabs, storage errors, error responses |
+| Whole rows with wall clocks | Restores, evictions |
+
+### Results
+
+Each design passed 1,000 `quick` and 30 `release` seeds. Before that, 1 of 300 seeds found a real defect in the first one: two tabs
+ordered their shared outbox differently, so list elements that a user had seen changed places.
+
+39 defects ran on 100 `quick`, 1,000 `quick` and 300 `release` seeds, until a step had a failure. The last 9 were written after the `quick` runs of the
+first 30, and most of them need two faults. 36 were found, and 3 got a wrong verdict. A scenario with only their faults showed that
+each of those 3 does damage. One further variant, equal clocks ordered by arrival, was again no defect.
+
+| First failure | Defects |
+| --- | --- |
+| 100 `quick` | 24: a text deletion by range, an insertion at a deleted anchor, a retry of only the sync, an acknowledgement on a full disk, an ignored sync error of the backend, IDs that expire, a 504 taken for a success, no reconnect after a 429, a stale close, a backoff on the wall clock, an operation above the batch limit, a short page taken for the last, an early removal from the outbox, outbox keys that collide between tabs, a subscription that outlives a revocation, no directory sync, a torn tail that is kept, a push from before a restore, deletions that are not uploaded again, a rejected edit that stays stored, a read error taken for an empty outbox, an eviction that keeps the cursor, a clock that ignores the outbox, a timestamp of 32 bits |
+| 1,000 `quick` | 9: a move that revives an element, a move that copies a counter, a write by index, no sync at the backend's start, a tab that clears the shared outbox, a cached membership, an eviction that loses the epoch, a write error during an eviction, a single retry of a write |
+| 300 `release` | 3: a window of 1,000 IDs, an outbox of 1,000 edits, a request that stays in flight across a new grant (1 seed) |
+| None | 3: the next table |
+
+| Defect | Mistake | Needs |
+| --- | --- | --- |
+| `reupload_not_stored` | After a restore the outbox is refilled only in memory | A lost upload, a crash, and no peer with the edit |
+| `epoch_change_split` | The new epoch is stored before the refilled outbox | A crash between two writes that occur once for each restore |
+| `tab_scan_missing` | Tabs learn of edits only from a notification, which a retried write does not send | A write error, an outage, a close, and no later restart |
+
+### Changes
+
+| Version | `reupload_not_stored` | `epoch_change_split` | `tab_scan_missing` | `regrant_keeps_request` |
+| --- | --- | --- | --- | --- |
+| Before, of 1,000 `quick` | 0 | 0 | 0 | 0 |
+| With chains of faults, and revocations aimed at authors, of 3,000 | 19 | 3 | 47 | 6 |
+| With aimed restores before the barrier too, of 3,000 | 26 | 9 | 47 | 6 |
+
+- **Pairs from the scenario's counts did not work.** The first version took its crashes and outages from the counts, as pairs do, and aimed
+  closes and storage errors at offline edits. The three defects in tests/verdicts then failed fewer than 3 of 3,000 `quick` seeds each. Swarm variation
+  enables four given faults mostly in seeds that have all the others, and those repair the damage. So a chain ignores that selection.
+- **Many aimed restores fell on the barrier.** A backup is up to a day old and half of the `quick` plans last at most 30 minutes, so the restore was
+  cut off there, and no edit or fault followed it.
+- **A revocation that was drawn for an owner's edit went to another member,** which had no request in flight. Now up to 4 edits are drawn.
+
+### Edit IDs
+
+Round 3 left IDs chronological, because the released guide keys an outbox by them. That needs only the IDs of one client to ascend. A quarter of the
+swarm seeds now number the edits client by client, in a random order of clients, so an engine that orders by ID always lets one client win.
+
+| Option | Result |
+| --- | --- |
+| A random permutation | Breaks an outbox that is keyed by ID. Not built. |
+| An offset for each client | The ledger and the item tables are indexed by ID, and would grow with the client count. Not built. |
+| The same IDs, sorted by client | Chosen. The core needed no change. |
+| That in every seed | Chronological IDs make an unshrunk trace easier to read. Not built. |
+
+When the shrinker gives one client's edits to another, it sorts their IDs again. Otherwise a shrunk plan could fail for an order that no generated plan has.
+
+With the new plans, the test of waiting reads found no `model` failure for `utf16_index` in its 100 seeds. That defect nearly always fails `durability`, which the
+test now expects.
+
+### A reused temporary file
+
+The chain for compactions arms both crashes of round 3's discarded attempt at once, in 3 of 16 preset seeds, and with tearing whatever the swarm selects.
+That defect in the backend of the journal design went from 1 to 3 of 300 `release` seeds, which is too few to prove a gain. The same defect in a client failed
+none of 100. Neither failed more than 1 of 3,000 `quick` seeds before or after, because that design compacts only after 32 KiB, and the defect needs two compactions.
+
+### What no check decides
+
+A freeze of a tab stops its device's timeouts, because a late acknowledgement then equals a wait for a frozen leader, which need not hold a lock. Every
+seed without a freeze still judges the timeout. The bound of 256 unsynced directory changes stays too, since real file systems commit them in the background.
