@@ -27,15 +27,15 @@ Only the last was built. The others were dropped for the reasons given, without 
 **Calls have names, not variant indexes.** `forward_call!` sends the method's name and its arguments, and the result's type is
 inferred on both sides. So a method costs one line and one row, and a release can add methods anywhere.
 
-**A guest's world is empty.** A method without its line panics at the first lookup of a process, instead of acting on a private
+**A remote engine's world is empty.** A method without its line panics at the first lookup of a process, instead of acting on a private
 world. A test also reads the sources for such methods.
 
 **Calls without a result are buffered.** Sends, writes and acknowledgements need no round trip.
 
 **`read_file` sends changed blocks.** It returns a whole file, and the SQLite file system calls it for each page. Both sides keep
-what the guest last read.
+what the remote engine last read.
 
-**The guest contains itself,** with the same heap, overrides and filter as a task. Its last message has the cause and the backtrace
+**The remote engine contains itself,** with the same heap, overrides and filter as a task. Its last message has the cause and the backtrace
 of a crash. The simulating runner ends with that cause, and tags the addresses with the part, so the executor finds the right line
 tables.
 
@@ -43,11 +43,11 @@ tables.
 
 ## Evidence
 
-The reference engine as a guest has the trace hashes of the linked one on `quick` plans, at the first attempt. So do a TypeScript
+The reference engine as a remote engine has the trace hashes of the linked one on `quick` plans, at the first attempt. So do a TypeScript
 client with a Rust and a Python service.
 
 One guess was wrong. A contained task reserves its memory limit twice, for the Rust and the C heap, and an uncontained task had set
-the hard `RLIMIT_DATA` to once that. The guest failed at its first `malloc`, which only the test with a leak reached.
+the hard `RLIMIT_DATA` to once that. The remote engine failed at its first `malloc`, which only the test with a leak reached.
 
 Two versions of a Python project on the process host exceeded the limit of a build, with 277 MB. Equal files of 64 KiB or more are
 now stored once.
@@ -62,7 +62,7 @@ is the same in all four.
 | Upgrades, services and the reference engine's support of both | 2,341.1 to 2,348.9 (+0.3%) |
 | The branch in each method of `Context` | 2,361.6 to 2,367.8 (+0.3%) |
 
-As two guests, the reference engine took 239 s of CPU time for 24 `release` seeds, against 7.4 s when linked. That is one run each, with
+As two remote engines, the reference engine took 239 s of CPU time for 24 `release` seeds, against 7.4 s when linked. That is one run each, with
 the test profile on an overloaded machine. Nearly all of it is one round trip for each event, and one more for each timer that is set.
-Letting the guest number its timers would save about a quarter, by a count of the round trips of a heartbeat. Shared memory would save
+Letting the remote engine number its timers would save about a quarter, by a count of the round trips of a heartbeat. Shared memory would save
 more. Neither is built.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use syncsim_core::contract::MAX_PREVIOUS_VERSION_COUNT;
 use syncsim_runner::composition::{
     COMPOSITION_KEY, Composition, MAX_PART_COUNT, PREVIOUS_PREFIX, Part, VersionParts,
-    get_guest_path, get_part_directory,
+    get_part_directory, get_part_runner_path,
 };
 
 use crate::ExecutorError::{self, InvalidInput};
@@ -77,7 +77,7 @@ impl Composer {
                 files.filter_map(|(path, bytes)| Some((path.strip_prefix(&directory)?, bytes)));
             self.insert_part(
                 part.metadata,
-                build.find_file(&get_guest_path(index)),
+                build.find_file(&get_part_runner_path(index)),
                 files,
             );
         }
@@ -106,15 +106,19 @@ impl Composer {
         if is_linked {
             build.get_runner_file().check_compatibility()?;
         }
-        let guest = is_linked.then(|| build.get_runner());
-        self.insert_part(build.get_metadata().clone(), guest, build.list_files());
+        let part_runner = is_linked.then(|| build.get_runner());
+        self.insert_part(
+            build.get_metadata().clone(),
+            part_runner,
+            build.list_files(),
+        );
         Ok(())
     }
 
     fn insert_part<'a>(
         &mut self,
         metadata: BTreeMap<String, String>,
-        guest: Option<&[u8]>,
+        part_runner: Option<&[u8]>,
         files: impl Iterator<Item = (&'a str, &'a [u8])>,
     ) {
         let index = self.composition.parts.len();
@@ -122,10 +126,11 @@ impl Composer {
         let files = files.chain([(MARKER_FILE_NAME, &[][..])]);
         let files = files.map(|(path, bytes)| (format!("{directory}/{path}"), bytes.to_vec()));
         self.content.files.extend(files);
-        (self.content.files).extend(guest.map(|bytes| (get_guest_path(index), bytes.to_vec())));
+        (self.content.files)
+            .extend(part_runner.map(|bytes| (get_part_runner_path(index), bytes.to_vec())));
         self.composition.parts.push(Part {
             metadata,
-            is_linked: guest.is_some(),
+            is_linked: part_runner.is_some(),
         });
     }
 

@@ -33,8 +33,8 @@ pub(crate) fn create_runner_command(
     };
     let mut policy = create_policy(build.get_metadata(), None);
     for part in find_composition(build).into_iter().flat_map(|it| it.parts) {
-        // A guest is a child process among the build's own files.
-        let part_policy = create_policy(&part.metadata, Some("./guest"));
+        // A remote engine is a child process among the build's own files.
+        let part_policy = create_policy(&part.metadata, Some("./runner"));
         policy.readable_paths.extend(part_policy.readable_paths);
         policy.has_child_processes = true;
     }

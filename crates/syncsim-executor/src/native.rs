@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use syncsim_runner::ContainmentLevel;
-use syncsim_runner::guest::split_guest_address;
 use syncsim_runner::layout::Codec;
 use syncsim_runner::protocol::{ContainmentReport, PlanRequest, TaskRequest};
+use syncsim_runner::remote::split_remote_address;
 use syncsim_runner::session::{TaskRunner, TaskStream};
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::Termination;
@@ -97,7 +97,7 @@ impl TaskRunner for NativeRunner {
             }
             let mut termination = process.run_task(request, stream)?;
             let addresses = termination.backtrace.iter_mut();
-            for address in addresses.filter(|address| split_guest_address(**address).is_none()) {
+            for address in addresses.filter(|address| split_remote_address(**address).is_none()) {
                 *address = address.saturating_sub(extraction.base_address);
             }
             Ok(termination)

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use object::{BinaryFormat, Object, ObjectSection, ObjectSymbol, SymbolKind};
-use syncsim_runner::composition::get_guest_path;
-use syncsim_runner::guest::split_guest_address;
+use syncsim_runner::composition::get_part_runner_path;
 use syncsim_runner::hang::{SAMPLE_END, merge_samples};
+use syncsim_runner::remote::split_remote_address;
 use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::{Termination, TerminationCause};
 
@@ -71,12 +71,14 @@ impl Symbolizer {
 
     /// Returns the tables of the runner in which `termination` happened.
     fn get_tables(&mut self, termination: &Termination) -> &Tables {
-        let guest_address = (termination.backtrace.first()).and_then(|&it| split_guest_address(it));
-        let part_index = guest_address.map(|(part_index, _)| part_index);
+        let remote_address =
+            (termination.backtrace.first()).and_then(|&it| split_remote_address(it));
+        let part_index = remote_address.map(|(part_index, _)| part_index);
         self.tables.entry(part_index).or_insert_with(|| {
-            let guest = part_index.and_then(|index| self.build.find_file(&get_guest_path(index)));
-            let guest = guest.filter(|bytes| RunnerFile::inspect(bytes).is_ok());
-            Tables::load(guest.unwrap_or(self.build.get_runner()))
+            let part_runner =
+                part_index.and_then(|index| self.build.find_file(&get_part_runner_path(index)));
+            let part_runner = part_runner.filter(|bytes| RunnerFile::inspect(bytes).is_ok());
+            Tables::load(part_runner.unwrap_or(self.build.get_runner()))
         })
     }
 
@@ -213,7 +215,7 @@ impl Tables {
 
     /// Returns the inlined frames at `address` and the function that contains them.
     pub fn resolve_address(&self, address: u64) -> Vec<(Origin, SourceFrame)> {
-        let address = split_guest_address(address).map_or(address, |(_, address)| address);
+        let address = split_remote_address(address).map_or(address, |(_, address)| address);
         let mut frames = self.list_source_lines(address).unwrap_or_default();
         let index = self
             .functions

@@ -25,7 +25,7 @@ pub struct Composition {
 pub struct Part {
     /// That of the part's own build.
     pub metadata: BTreeMap<String, String>,
-    /// Whether the engine is linked into the runner at [`get_guest_path`].
+    /// Whether the engine is linked into the runner at [`get_part_runner_path`].
     pub is_linked: bool,
 }
 
@@ -50,8 +50,8 @@ pub fn get_part_directory(part_index: usize) -> String {
 }
 
 /// Returns the path of a linked part's runner among the files of the build.
-pub fn get_guest_path(part_index: usize) -> String {
-    format!("guests/{part_index}")
+pub fn get_part_runner_path(part_index: usize) -> String {
+    format!("runners/{part_index}")
 }
 
 impl Composition {

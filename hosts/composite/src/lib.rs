@@ -5,10 +5,10 @@
 
 mod contract;
 mod engine;
-mod guest;
 mod node;
 mod part;
 mod process_host;
+mod remote;
 
 use syncsim::runner::{RunnerError, Task, TaskOutput};
 use syncsim_core::contract::Contract;

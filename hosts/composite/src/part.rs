@@ -11,15 +11,15 @@ use syncsim_process::manifest::is_process_build;
 use syncsim_runner::composition::{Part, get_part_directory};
 use syncsim_stdio::ChildSession;
 
-use crate::guest::GuestEngine;
 use crate::node::Host;
 use crate::process_host;
+use crate::remote::RemoteEngine;
 
 pub enum StartedPart {
     /// A TypeScript bundle, or any other engine on the stdio protocol.
     Child(ChildSession),
     /// A Rust engine that is linked into a runner of its own.
-    Guest(GuestEngine),
+    Remote(RemoteEngine),
     /// Unmodified executables, which start with their nodes.
     Process(ProcessPart),
 }
@@ -32,7 +32,7 @@ impl StartedPart {
         options: &EngineOptions,
     ) -> Result<Self, RunnerError> {
         if part.is_linked {
-            return GuestEngine::start(task, index, part, options).map(Self::Guest);
+            return RemoteEngine::start(task, index, part, options).map(Self::Remote);
         }
         let directory = PathBuf::from(get_part_directory(index));
         if is_process_build(&part.metadata) {
@@ -44,7 +44,7 @@ impl StartedPart {
     pub fn get_name(&self) -> &str {
         match self {
             Self::Child(child) => &child.name,
-            Self::Guest(guest) => &guest.description.engine_name,
+            Self::Remote(remote) => &remote.description.engine_name,
             Self::Process(part) => &part.manifest.name,
         }
     }
@@ -52,7 +52,7 @@ impl StartedPart {
     pub fn get_model_name(&self) -> &str {
         match self {
             Self::Child(child) => child.get_model_name(),
-            Self::Guest(guest) => &guest.description.model_name,
+            Self::Remote(remote) => &remote.description.model_name,
             Self::Process(part) => part.get_model_name(),
         }
     }
@@ -60,7 +60,7 @@ impl StartedPart {
     pub fn get_contract(&self) -> &Contract {
         match self {
             Self::Child(child) => &child.contract,
-            Self::Guest(guest) => &guest.description.contract,
+            Self::Remote(remote) => &remote.description.contract,
             Self::Process(part) => &part.contract,
         }
     }
@@ -68,14 +68,14 @@ impl StartedPart {
     pub fn find_child(&self) -> Option<&ChildSession> {
         match self {
             Self::Child(child) => Some(child),
-            Self::Guest(_) | Self::Process(_) => None,
+            Self::Remote(_) | Self::Process(_) => None,
         }
     }
 
     pub fn create_host<M: Model>(&self) -> Box<dyn Host<M>> {
         match self {
             Self::Child(child) => Box::new(child.create_engine(Box::new(M::new), false)),
-            Self::Guest(guest) => Box::new(guest.create_host()),
+            Self::Remote(remote) => Box::new(remote.create_host()),
             Self::Process(part) => process_host::create_host(part),
         }
     }

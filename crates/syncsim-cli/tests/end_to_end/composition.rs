@@ -13,13 +13,13 @@ use crate::workspace::{RUN, Workspace};
 const TWO_VERSIONS: &str = "--engine reference --previous-engine reference";
 
 #[test]
-fn guest_has_the_trace_hash_of_the_linked_engine() {
+fn remote_engine_has_the_trace_hash_of_the_linked_engine() {
     let linked_build = Build::open_reference().unwrap();
-    let guest_build = combine_versions(&linked_build, &linked_build).unwrap();
-    let extra_version = combine_versions(&guest_build, &linked_build).unwrap();
-    let added_bytes = extra_version.get_bytes().len() - guest_build.get_bytes().len();
+    let remote_build = combine_versions(&linked_build, &linked_build).unwrap();
+    let extra_version = combine_versions(&remote_build, &linked_build).unwrap();
+    let added_bytes = extra_version.get_bytes().len() - remote_build.get_bytes().len();
     assert!(added_bytes < 1_000, "an equal runner is stored once");
-    let mut executors = [linked_build, guest_build].map(|it| Executor::start(&it, None).unwrap());
+    let mut executors = [linked_build, remote_build].map(|it| Executor::start(&it, None).unwrap());
     let scenario = Scenario::get_preset("quick").unwrap();
     for seed in 0..16 {
         let mut plan = executors[0].generate_plan(&scenario, Seed(seed)).unwrap();
@@ -74,7 +74,7 @@ fn bug_of_the_previous_build_is_found_shrunk_replayed_and_traced() {
 }
 
 #[test]
-fn guest_is_contained_and_its_trap_names_the_source_line() {
+fn remote_engine_is_contained_and_its_trap_names_the_source_line() {
     let workspace = Workspace::new();
     let replay = format!("replay --seed 0 --scenario small.toml {TWO_VERSIONS} --engine-option");
     let leaks = "leak=wall_clock,entropy,hash_order,address,global_state";

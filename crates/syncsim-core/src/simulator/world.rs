@@ -84,7 +84,7 @@ pub(super) struct World {
     pub(super) missing_api: Option<String>,
     pub(super) tracer: Tracer,
     pub(super) scratch_buffer: Vec<u8>,
-    /// Set in the empty world of a guest.
+    /// Set in the empty world of a remote engine.
     pub(super) remote_link: Option<Box<RemoteLink>>,
 }
 

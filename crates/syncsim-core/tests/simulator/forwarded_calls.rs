@@ -1,4 +1,4 @@
-//! Every call of `Context` works in a guest.
+//! Every call of `Context` works in a remote engine.
 
 use std::fs;
 use std::path::Path;

@@ -11,7 +11,7 @@ use syncsim_runner::termination::TerminationCause;
 
 use super::allocator::is_stack_overflow;
 use super::breakpoints::handle_breakpoint;
-use super::guest_pipes::report_guest_termination;
+use super::remote_pipes::report_remote_termination;
 use super::role::is_task;
 use super::shared::is_stack_requested;
 use super::shared::{MAX_BACKTRACE_LENGTH, get_shared_state};
@@ -71,7 +71,7 @@ pub fn terminate_task(mut get_cause: impl FnMut() -> TerminationCause) -> ! {
             get_shared_state().set_cause(&cause);
             role::stop_if_debugging(&cause);
             record_backtrace();
-            report_guest_termination(&cause, || get_shared_state().get_backtrace());
+            report_remote_termination(&cause, || get_shared_state().get_backtrace());
         });
     }
     // SAFETY: `_exit` has no precondition. It skips the engine's exit handlers and destructors.

@@ -4,8 +4,6 @@ mod allocator;
 mod breakpoints;
 mod crash;
 mod debugger;
-mod guest;
-mod guest_pipes;
 mod interception;
 #[cfg(target_os = "linux")]
 #[path = "linux/mod.rs"]
@@ -15,6 +13,8 @@ mod platform;
 mod platform;
 mod polling;
 mod process;
+mod remote;
+mod remote_pipes;
 mod role;
 mod running_task;
 mod self_test;
@@ -29,7 +29,6 @@ use std::process::exit;
 pub use self::allocator::{Allocator, run_on_observer_heap};
 pub use self::crash::{terminate_task, terminate_task_with_backtrace};
 pub use self::debugger::DEBUG_ARGUMENT;
-pub use self::guest_pipes::{GuestPipes, find_guest_pipes};
 pub use self::platform::advise_huge_pages;
 #[doc(hidden)]
 pub use self::platform::overrides;
@@ -40,6 +39,7 @@ pub use self::platform::shared_memory::{
     report_guest_cpu_micros, report_guest_memory_bytes, run_in_shared_memory,
 };
 pub use self::process::{AbortHandle, RunnerProcess};
+pub use self::remote_pipes::{RemotePipes, find_remote_pipes};
 pub use self::role::{raise_debugger_trap, set_breakpoint_handler, stop_in_debugger};
 pub use self::shared::is_stack_requested;
 pub use self::shared::{get_progress, write_message};
@@ -64,11 +64,11 @@ pub fn run_main(definition: RunnerDefinition) {
         }
         [mode] if mode == SERVE_UNCONTAINED_ARGUMENT => server::serve_requests(definition),
         [mode]
-            if mode == syncsim_runner::guest::GUEST_ARGUMENT && !definition.has_child_process =>
+            if mode == syncsim_runner::remote::REMOTE_ARGUMENT && !definition.has_child_process =>
         {
             platform::disable_address_randomization();
             platform::move_thread_locals();
-            guest::run_guest(definition)
+            remote::run_remote_engine(definition)
         }
         [mode, path] if mode == DEBUG_ARGUMENT => {
             platform::move_thread_locals();

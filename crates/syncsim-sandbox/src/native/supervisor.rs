@@ -6,8 +6,8 @@ use std::mem;
 use std::os::fd::{OwnedFd, RawFd};
 
 use syncsim_runner::ContainmentLevel;
-use syncsim_runner::guest::split_guest_address;
 use syncsim_runner::protocol::TaskSettings;
+use syncsim_runner::remote::split_remote_address;
 use syncsim_runner::termination::{Termination, TerminationCause};
 
 use super::breakpoints::insert_breakpoints;
@@ -106,9 +106,10 @@ impl Supervisor {
         let server_micros = platform::read_cpu_micros(self.process_id).unwrap_or(0);
         let charged_micros = mem::replace(&mut self.charged_cpu_micros, server_micros);
         let backtrace = get_shared_state().get_backtrace();
-        let is_in_guest = (backtrace.first()).is_some_and(|&it| split_guest_address(it).is_some());
+        let is_in_remote_engine =
+            (backtrace.first()).is_some_and(|&it| split_remote_address(it).is_some());
         // At the level `sdk`, this process runs none of the engine's code.
-        let is_in_harness = self.level == ContainmentLevel::Sdk && !is_in_guest
+        let is_in_harness = self.level == ContainmentLevel::Sdk && !is_in_remote_engine
             || get_shared_state().progress.is_in_model();
         Termination {
             cause: cause.attribute_crash(is_in_harness),

@@ -62,7 +62,7 @@ fn prepare_memory(is_contained: bool, settings: &TaskSettings) -> io::Result<Ran
         let mut data_limit: libc::rlimit = std::mem::zeroed();
         libc::getrlimit(libc::RLIMIT_DATA, &mut data_limit);
         data_limit.rlim_cur = compute_data_bytes(if is_contained { 2 } else { 1 });
-        // An uncontained task may spawn a guest, which is contained.
+        // An uncontained task may spawn a remote engine, which is contained.
         data_limit.rlim_max = data_limit.rlim_max.min(compute_data_bytes(2));
         libc::setrlimit(libc::RLIMIT_DATA, &data_limit);
     }

@@ -1,8 +1,8 @@
 //! The `main` function of a runner: an executable that holds the simulator and one engine.
 
-#[cfg(unix)]
-mod guest;
 mod observer;
+#[cfg(unix)]
+mod remote;
 
 use std::collections::BTreeMap;
 use std::hash::RandomState;
@@ -13,9 +13,9 @@ use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
 use syncsim_core::simulator::execute_plan_without_cleanup;
 use syncsim_core::time::VirtualTime;
-use syncsim_runner::guest::GuestSetup;
 use syncsim_runner::protocol::{EngineConfiguration, TaskMessage, TaskSettings, decode_value};
 pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
+use syncsim_runner::remote::RemoteSetup;
 pub use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::TerminationCause;
 #[doc(hidden)]
@@ -108,10 +108,10 @@ impl Task {
         ])
     }
 
-    /// Returns the first message to a guest that takes part in this task.
+    /// Returns the first message to a remote engine that takes part in this task.
     #[doc(hidden)]
-    pub fn create_guest_setup(&self, configuration: EngineConfiguration) -> GuestSetup {
-        GuestSetup {
+    pub fn create_remote_setup(&self, configuration: EngineConfiguration) -> RemoteSetup {
+        RemoteSetup {
             configuration,
             memory_limit_bytes: self.get_memory_limit_bytes(),
             hash_seed: self.settings.hash_seed,
@@ -130,8 +130,8 @@ impl Task {
     pub fn run<E: Engine>(self, engine: &E, engine_name: &str) -> Result<TaskOutput, RunnerError> {
         let Some(plan) = self.plan else {
             #[cfg(unix)]
-            if let Some(pipes) = syncsim_sandbox::find_guest_pipes() {
-                guest::serve_requests(pipes, engine, engine_name, self.settings.streams_trace);
+            if let Some(pipes) = syncsim_sandbox::find_remote_pipes() {
+                remote::serve_requests(pipes, engine, engine_name, self.settings.streams_trace);
             }
             engine.get_contract().check_deployment().map_err(|error| {
                 RunnerError::InvalidInput(format!(
@@ -171,8 +171,8 @@ pub fn run_task(bytes: TaskBytes<'_>, function: TaskFunction) {
         function(task)
     });
     #[cfg(unix)]
-    if let (Some(pipes), Err(error)) = (syncsim_sandbox::find_guest_pipes(), &output) {
-        guest::report_setup_error(pipes, error.clone());
+    if let (Some(pipes), Err(error)) = (syncsim_sandbox::find_remote_pipes(), &output) {
+        remote::report_setup_error(pipes, error.clone());
     }
     write_message(&TaskMessage::Finished(output));
 }

@@ -1,4 +1,4 @@
-//! The change of a file since a guest last read it.
+//! The change of a file since a remote engine last read it.
 //!
 //! `read_file` returns a whole file, and engines call it for each record or page.
 

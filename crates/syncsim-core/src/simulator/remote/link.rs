@@ -1,4 +1,4 @@
-//! The guest's side of forwarded calls.
+//! The remote engine's side of forwarded calls.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use crate::engine::stream::{StreamId, StreamResult};
 use crate::plan::ProcessPlan;
 use crate::simulator::storage::FileId;
 
-/// Carries a guest's calls to the [`CallServer`](super::CallServer), in order.
+/// Carries a remote engine's calls to the [`CallServer`](super::CallServer), in order.
 pub trait CallChannel {
     /// The call may stay in a buffer until the next result is needed.
     fn send_call(&self, name: &str, arguments: &[u8]);
@@ -23,7 +23,7 @@ pub trait CallChannel {
 }
 
 /// Returns from a method of `Context` with the result of the same method in the real world, if the
-/// context is a guest's. The form with `mut` is for a method that takes `&mut self`.
+/// context is a remote engine's. The form with `mut` is for a method that takes `&mut self`.
 macro_rules! forward_call {
     (mut $context:ident.$name:ident($($argument:expr),*)) => {
         if let Some(link) = $context.world.remote_link.as_deref_mut() {

@@ -1,10 +1,10 @@
 //! A [`Context`] whose world is in another process.
 //!
-//! An engine that cannot be linked with the simulator runs as a *guest*. Its context has an empty
+//! An engine that cannot be linked with the simulator runs as a *remote engine*. Its context has an empty
 //! world, and each call begins with `forward_call!`, which sends the call's name and its arguments
 //! to a [`CallServer`] beside the real world. So both sides behave as if they were linked.
 //!
-//! Saved builds are guests of later releases: a call keeps its name and the encoding of its
+//! Saved builds are remote engines of later releases: a call keeps its name and the encoding of its
 //! arguments and its result.
 
 mod file_delta;
@@ -23,7 +23,7 @@ use crate::id::Seed;
 use crate::plan::{PLAN_VERSION, Plan, SettlementPlan, Topology};
 use crate::trace::NullObserver;
 
-/// The guest's substitute for the world.
+/// The remote engine's substitute for the world.
 pub struct RemoteWorld(World);
 
 impl RemoteWorld {

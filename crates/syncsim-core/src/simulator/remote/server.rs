@@ -1,4 +1,4 @@
-//! Answers a guest's calls with the context of the real world.
+//! Answers a remote engine's calls with the context of the real world.
 
 use std::collections::BTreeMap;
 
@@ -12,10 +12,10 @@ use crate::simulator::storage::FileId;
 /// No read of a stream returns more, because a stream's window is smaller.
 const MAX_STREAM_READ_BYTES: usize = 16 << 20;
 
-/// Why a guest's call has no answer.
+/// Why a remote engine's call has no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
-    /// The guest was built with a later release.
+    /// The remote engine was built with a later release.
     #[error("this release has no call `{0}`")]
     UnknownName(String),
     /// The arguments are not those of the call.
@@ -23,7 +23,7 @@ pub enum CallError {
     Arguments(#[from] postcard::Error),
 }
 
-/// Answers the calls of one guest.
+/// Answers the calls of one remote engine.
 #[derive(Default)]
 pub struct CallServer {
     /// What each instance last read of each file.
@@ -131,7 +131,7 @@ define_plain_calls! {
 }
 
 impl CallServer {
-    /// Returns the encoded result of a call by `instance`. An empty one is not sent to the guest.
+    /// Returns the encoded result of a call by `instance`. An empty one is not sent to the remote engine.
     pub fn answer_call(
         &mut self,
         context: &mut Context<'_>,

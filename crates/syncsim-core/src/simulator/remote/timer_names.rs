@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-/// A guest's engine passes static names, so their number is bounded.
+/// A remote engine passes static names, so their number is bounded.
 #[derive(Default)]
 pub struct TimerNames(BTreeSet<&'static str>);
 

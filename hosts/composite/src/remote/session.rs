@@ -1,30 +1,30 @@
-//! Requests to a guest, and the answers to its calls.
+//! Requests to a remote engine, and the answers to its calls.
 
 use syncsim::runner::{RunnerError, abandon_execution, report_unsupported_call};
 use syncsim_core::engine::{Context, EngineResult};
 use syncsim_core::simulator::remote::CallServer;
-use syncsim_runner::guest::{
-    GuestDescription, GuestHandler, GuestMessage, GuestRequest, GuestSetup,
-};
 use syncsim_runner::protocol::append_message;
+use syncsim_runner::remote::{
+    RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest, RemoteSetup,
+};
 use syncsim_runner::termination::TerminationCause;
 use syncsim_sandbox::get_progress;
 
-use super::process::GuestProcess;
+use super::process::RemoteProcess;
 
-pub struct GuestSession {
-    process: GuestProcess,
+pub struct RemoteSession {
+    process: RemoteProcess,
     server: CallServer,
     instance_count: u32,
     buffer: Vec<u8>,
 }
 
-impl GuestSession {
+impl RemoteSession {
     pub fn start(
         part_index: usize,
-        setup: &GuestSetup,
-    ) -> Result<(Self, GuestDescription), RunnerError> {
-        let mut process = GuestProcess::spawn(part_index).map_err(|error| {
+        setup: &RemoteSetup,
+    ) -> Result<(Self, RemoteDescription), RunnerError> {
+        let mut process = RemoteProcess::spawn(part_index).map_err(|error| {
             RunnerError::IncompatibleHost(format!("cannot start the runner of a part: {error}"))
         })?;
         let mut buffer = Vec::new();
@@ -38,8 +38,8 @@ impl GuestSession {
                 process.wait_for_exit()
             )));
         };
-        let GuestMessage::Configured(description) = process.decode_message(&bytes) else {
-            abandon_execution("a guest did not describe its engine");
+        let RemoteMessage::Configured(description) = process.decode_message(&bytes) else {
+            abandon_execution("a remote engine did not describe its engine");
         };
         let description = serde_json::from_str(&description?).map_err(|error| {
             RunnerError::InvalidInput(format!("a part is from a newer syncsim: {error}"))
@@ -61,7 +61,7 @@ impl GuestSession {
     pub fn stop_instance(&mut self, instance: u32) {
         self.server.remove_instance(instance);
         // A destructor returns no error.
-        let _ = self.run_handler(None, instance, GuestHandler::Stop);
+        let _ = self.run_handler(None, instance, RemoteHandler::Stop);
     }
 
     /// Returns the JSON of a read's result. Only `Stop` has no context.
@@ -69,9 +69,9 @@ impl GuestSession {
         &mut self,
         mut context: Option<&mut Context<'_>>,
         instance: u32,
-        handler: GuestHandler<'_>,
+        handler: RemoteHandler<'_>,
     ) -> EngineResult<String> {
-        let request = GuestRequest {
+        let request = RemoteRequest {
             instance,
             frame: get_progress().get_frame(),
             handler,
@@ -85,14 +85,14 @@ impl GuestSession {
                 (self.process).end_execution(TerminationCause::Crash(cause), &[])
             });
             match (self.process.decode_message(&bytes), context.as_deref_mut()) {
-                (GuestMessage::Returned(result), _) => return result,
-                (GuestMessage::Call { name, arguments }, Some(context)) => {
+                (RemoteMessage::Returned(result), _) => return result,
+                (RemoteMessage::Call { name, arguments }, Some(context)) => {
                     let result = self.server.answer_call(context, instance, name, arguments);
                     self.send_result(&result.unwrap_or_else(|error| {
                         report_unsupported_call(&format!("a part called `{name}`: {error}"))
                     }));
                 }
-                _ => abandon_execution("a guest sent a message out of turn"),
+                _ => abandon_execution("a remote engine sent a message out of turn"),
             }
         }
     }

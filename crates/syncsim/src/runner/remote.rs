@@ -9,10 +9,10 @@ use std::io::{BufReader, BufWriter, Read, Write};
 use serde::Serialize;
 use syncsim_core::model::Model;
 use syncsim_core::simulator::remote::{CallChannel, RemoteWorld, TimerNames};
-use syncsim_runner::guest::{GuestDescription, GuestHandler, GuestMessage, GuestRequest};
 use syncsim_runner::protocol::{LENGTH_PREFIX_BYTES, RunnerError, append_message, decode_value};
+use syncsim_runner::remote::{RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest};
 use syncsim_runner::termination::TerminationCause;
-use syncsim_sandbox::{GuestPipes, get_progress, run_on_observer_heap, terminate_task};
+use syncsim_sandbox::{RemotePipes, get_progress, run_on_observer_heap, terminate_task};
 
 use crate::{Client, Context, Engine, EngineError, EngineResult, Event, Node};
 
@@ -26,24 +26,26 @@ struct Channel {
 }
 
 fn abandon_after_error(error: impl fmt::Display) -> ! {
-    terminate_task(|| TerminationCause::Killed(format!("a guest lost its simulator: {error}")))
+    terminate_task(|| {
+        TerminationCause::Killed(format!("a remote engine lost its simulator: {error}"))
+    })
 }
 
-fn write_guest_message(mut output: impl Write, message: &GuestMessage<'_>) {
+fn write_remote_message(mut output: impl Write, message: &RemoteMessage<'_>) {
     let mut bytes = Vec::new();
     append_message(&mut bytes, message);
     (output.write_all(&bytes)).unwrap_or_else(|error| abandon_after_error(error));
 }
 
 impl Channel {
-    fn send_message(&self, message: &GuestMessage<'_>) {
-        write_guest_message(&mut *self.output.borrow_mut(), message);
+    fn send_message(&self, message: &RemoteMessage<'_>) {
+        write_remote_message(&mut *self.output.borrow_mut(), message);
     }
 }
 
 impl CallChannel for Channel {
     fn send_call(&self, name: &str, arguments: &[u8]) {
-        self.send_message(&GuestMessage::Call { name, arguments });
+        self.send_message(&RemoteMessage::Call { name, arguments });
     }
 
     fn receive_result(&self) -> Vec<u8> {
@@ -73,22 +75,22 @@ enum Instance<E: Engine> {
     Backend(E::Backend),
 }
 
-struct Guest<'a, E: Engine> {
+struct RemoteNodes<'a, E: Engine> {
     engine: &'a E,
     instances: BTreeMap<u32, Instance<E>>,
     timer_names: TimerNames,
 }
 
 /// Answers the setup with `error`.
-pub(super) fn report_setup_error(pipes: &GuestPipes, error: RunnerError) {
-    write_guest_message(&pipes.output, &GuestMessage::Configured(Err(error)));
+pub(super) fn report_setup_error(pipes: &RemotePipes, error: RunnerError) {
+    write_remote_message(&pipes.output, &RemoteMessage::Configured(Err(error)));
 }
 
 /// Describes `engine`, and answers requests until the process is killed.
 #[cold]
 #[inline(never)]
 pub(super) fn serve_requests<E: Engine>(
-    pipes: &'static GuestPipes,
+    pipes: &'static RemotePipes,
     engine: &E,
     engine_name: &str,
     records_logs: bool,
@@ -98,7 +100,7 @@ pub(super) fn serve_requests<E: Engine>(
         output: BufWriter::with_capacity(BUFFER_BYTES, &pipes.output).into(),
         records_logs,
     }));
-    let description = GuestDescription {
+    let description = RemoteDescription {
         engine_name: engine_name.into(),
         model_name: E::Model::NAME.into(),
         contract: engine.get_contract(),
@@ -107,26 +109,26 @@ pub(super) fn serve_requests<E: Engine>(
             .collect(),
     };
     let description = serde_json::json!(description).to_string();
-    channel.send_message(&GuestMessage::Configured(Ok(description)));
+    channel.send_message(&RemoteMessage::Configured(Ok(description)));
     let mut world = RemoteWorld::new(channel);
-    let mut guest = Guest {
+    let mut nodes = RemoteNodes {
         engine,
         instances: BTreeMap::new(),
         timer_names: TimerNames::default(),
     };
     loop {
         let bytes = channel.receive_result();
-        let request: GuestRequest<'_> =
+        let request: RemoteRequest<'_> =
             decode_value(&bytes).unwrap_or_else(|error| abandon_after_error(error));
         if let Some(frame) = &request.frame {
             get_progress().set_frame(frame);
         }
-        if matches!(request.handler, GuestHandler::Stop) {
+        if matches!(request.handler, RemoteHandler::Stop) {
             world.remove_instance(request.instance);
         }
         let context = &mut world.enter_handler(request.instance);
-        let result = guest.run_handler(context, request.instance, request.handler);
-        channel.send_message(&GuestMessage::Returned(result));
+        let result = nodes.run_handler(context, request.instance, request.handler);
+        channel.send_message(&RemoteMessage::Returned(result));
     }
 }
 
@@ -134,26 +136,26 @@ fn encode_json(value: impl Serialize) -> EngineResult<String> {
     Ok(serde_json::to_string(&value)?)
 }
 
-impl<E: Engine> Guest<'_, E> {
+impl<E: Engine> RemoteNodes<'_, E> {
     /// Returns the JSON of a read's result, and otherwise nothing.
     fn run_handler(
         &mut self,
         context: &mut Context<'_>,
         instance: u32,
-        handler: GuestHandler<'_>,
+        handler: RemoteHandler<'_>,
     ) -> EngineResult<String> {
         match handler {
-            GuestHandler::StartClient(config) => {
+            RemoteHandler::StartClient(config) => {
                 let client = (self.engine).start_client(context, &serde_json::from_str(config)?)?;
                 self.instances.insert(instance, Instance::Client(client));
             }
-            GuestHandler::StartBackend(config) => {
+            RemoteHandler::StartBackend(config) => {
                 let backend =
                     (self.engine).start_backend(context, &serde_json::from_str(config)?)?;
                 self.instances.insert(instance, Instance::Backend(backend));
             }
-            GuestHandler::Stop => drop(self.instances.remove(&instance)),
-            GuestHandler::Event {
+            RemoteHandler::Stop => drop(self.instances.remove(&instance)),
+            RemoteHandler::Event {
                 mut event,
                 timer_name,
             } => {
@@ -162,37 +164,37 @@ impl<E: Engine> Guest<'_, E> {
                 }
                 self.get_node(instance)?.handle_event(context, event)?;
             }
-            GuestHandler::StreamEvent(event) => {
+            RemoteHandler::StreamEvent(event) => {
                 (self.get_node(instance)?).handle_stream_event(context, event)?;
             }
-            GuestHandler::DeviceEvent(event) => {
+            RemoteHandler::DeviceEvent(event) => {
                 (self.get_node(instance)?).handle_device_event(context, event)?;
             }
-            GuestHandler::AccessChange(change) => {
+            RemoteHandler::AccessChange(change) => {
                 (self.get_node(instance)?).handle_access_change(context, change)?;
             }
-            GuestHandler::ErrorResponse(response) => {
+            RemoteHandler::ErrorResponse(response) => {
                 (self.get_node(instance)?).handle_error_response(context, response)?;
             }
-            GuestHandler::ApplyEdit(notebook, id, edit) => {
+            RemoteHandler::ApplyEdit(notebook, id, edit) => {
                 let edit = serde_json::from_str(edit)?;
                 (self.get_client(instance)?).apply_edit(context, notebook, id, &edit)?;
             }
-            GuestHandler::ReportState => {
+            RemoteHandler::ReportState => {
                 return encode_json(self.get_node(instance)?.report_state(context)?);
             }
-            GuestHandler::CheckInvariant(index, system) => {
+            RemoteHandler::CheckInvariant(index, system) => {
                 let invariant = &self.engine.list_invariants()[index as usize];
                 return encode_json(invariant.find_violation(&serde_json::from_str(system)?));
             }
-            GuestHandler::ListItems(notebook) => {
+            RemoteHandler::ListItems(notebook) => {
                 return encode_json(self.get_client(instance)?.list_items(context, notebook)?);
             }
-            GuestHandler::ReadItem(notebook, item) => {
+            RemoteHandler::ReadItem(notebook, item) => {
                 let client = self.get_client(instance)?;
                 return encode_json(client.read_item(context, notebook, item)?);
             }
-            GuestHandler::ReadNotebook(notebook) => {
+            RemoteHandler::ReadNotebook(notebook) => {
                 let client = self.get_client(instance)?;
                 return encode_json(client.read_notebook(context, notebook)?);
             }

@@ -1,6 +1,6 @@
-//! Runs the engine for another runner, which simulates. See `syncsim_runner::guest`.
+//! Runs the engine for another runner, which simulates. See `syncsim_runner::remote`.
 //!
-//! A guest serves one execution, so it needs no fork. It is contained as a task is.
+//! A remote engine serves one execution, so it needs no fork. It is contained as a task is.
 
 use std::hash::RandomState;
 use std::hint::black_box;
@@ -9,26 +9,26 @@ use std::os::fd::AsFd;
 
 use syncsim_core::random::RandomKey;
 use syncsim_runner::ContainmentLevel;
-use syncsim_runner::guest::GuestSetup;
 use syncsim_runner::protocol::{TaskSettings, decode_value, encode_value};
+use syncsim_runner::remote::RemoteSetup;
 
-use super::guest_pipes::{GuestPipes, set_guest_pipes};
+use super::remote_pipes::{RemotePipes, set_remote_pipes};
 use super::{crash, platform, server, shared, task};
 use crate::{RunnerDefinition, TaskBytes};
 
-pub fn run_guest(definition: RunnerDefinition) -> io::Result<()> {
+pub fn run_remote_engine(definition: RunnerDefinition) -> io::Result<()> {
     let output = io::stdout().as_fd().try_clone_to_owned()?.into();
     let mut input = server::take_socket()?;
     // What the engine prints must not reach the pipe.
     task::redirect_engine_output(true)?;
     let mut bytes = Vec::new();
     server::read_message(&mut input, &mut bytes)?;
-    let setup: GuestSetup = decode_value(&bytes).map_err(io::Error::other)?;
+    let setup: RemoteSetup = decode_value(&bytes).map_err(io::Error::other)?;
     server::fix_environment(ContainmentLevel::Reduced)?;
     platform::configure_server()?;
     shared::map_shared_state()?;
     crash::install_crash_handlers()?;
-    set_guest_pipes(GuestPipes { input, output });
+    set_remote_pipes(RemotePipes { input, output });
     let level = match platform::install_system_call_filter() {
         Ok(()) => ContainmentLevel::Full,
         Err(_) => ContainmentLevel::Reduced,

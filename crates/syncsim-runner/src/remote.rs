@@ -1,7 +1,7 @@
-//! The messages between a runner that simulates and a linked runner that is its *guest*.
+//! The messages between a runner that simulates and a linked runner that is its *remote engine*.
 //!
-//! They are framed and encoded as those of [`protocol`](crate::protocol), on the guest's stdin and
-//! stdout. A saved build is the guest of later releases, and there is no layout here: a new variant
+//! They are framed and encoded as those of [`protocol`](crate::protocol), on the remote engine's stdin and
+//! stdout. A saved build is the remote engine of later releases, and there is no layout here: a new variant
 //! goes last, no variant changes, and whatever may get further fields is JSON.
 
 use serde::{Deserialize, Serialize};
@@ -14,13 +14,13 @@ use crate::protocol::{EngineConfiguration, RunnerError};
 use crate::termination::TerminationCause;
 
 /// The runner's argument for this mode.
-pub const GUEST_ARGUMENT: &str = "guest-1";
-/// A backtrace from a guest has the index of its part, plus 1, in the bits from this one on.
+pub const REMOTE_ARGUMENT: &str = "remote-1";
+/// A backtrace from a remote engine has the index of its part, plus 1, in the bits from this one on.
 const PART_SHIFT: u32 = 56;
 
-/// The first message to a guest.
+/// The first message to a remote engine.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GuestSetup {
+pub struct RemoteSetup {
     pub configuration: EngineConfiguration,
     pub memory_limit_bytes: u64,
     pub hash_seed: u32,
@@ -29,9 +29,9 @@ pub struct GuestSetup {
     pub records_logs: bool,
 }
 
-/// What a guest says about its engine, as JSON.
+/// What a remote engine says about its engine, as JSON.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GuestDescription {
+pub struct RemoteDescription {
     pub engine_name: String,
     pub model_name: String,
     pub contract: syncsim_core::contract::Contract,
@@ -39,20 +39,20 @@ pub struct GuestDescription {
     pub invariant_names: Vec<String>,
 }
 
-/// Asks a guest to run one handler.
+/// Asks a remote engine to run one handler.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GuestRequest<'a> {
+pub struct RemoteRequest<'a> {
     /// Identifies one start of one process.
     pub instance: u32,
     /// The clocks and the key of the entropy that the handler sees.
     pub frame: Option<HandlerFrame>,
     #[serde(borrow)]
-    pub handler: GuestHandler<'a>,
+    pub handler: RemoteHandler<'a>,
 }
 
 /// A call of the engine.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum GuestHandler<'a> {
+pub enum RemoteHandler<'a> {
     /// With the JSON of a `ClientConfig`.
     StartClient(&'a str),
     /// With the JSON of a `BackendConfig`.
@@ -78,26 +78,26 @@ pub enum GuestHandler<'a> {
     CheckInvariant(u32, &'a str),
 }
 
-/// What a guest sends.
+/// What a remote engine sends.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum GuestMessage<'a> {
-    /// The answer to the setup: the JSON of a [`GuestDescription`].
+pub enum RemoteMessage<'a> {
+    /// The answer to the setup: the JSON of a [`RemoteDescription`].
     Configured(Result<String, RunnerError>),
     /// A call of `Context`. The answer is its encoded result, unless that is empty.
     Call { name: &'a str, arguments: &'a [u8] },
     /// The handler has returned. The result of a read is JSON, and any other is empty.
     Returned(Result<String, EngineError>),
-    /// The guest ends. The backtrace has addresses in its runner file.
+    /// The remote engine ends. The backtrace has addresses in its runner file.
     Terminated(TerminationCause, Vec<u64>),
 }
 
 /// Marks `address` as one in the runner file of the part `part_index`.
-pub fn tag_guest_address(part_index: usize, address: u64) -> u64 {
+pub fn tag_remote_address(part_index: usize, address: u64) -> u64 {
     (part_index as u64 + 1) << PART_SHIFT | address
 }
 
 /// Returns the part and the address of a tagged one, or `None` for one of the build's own runner.
-pub fn split_guest_address(address: u64) -> Option<(usize, u64)> {
+pub fn split_remote_address(address: u64) -> Option<(usize, u64)> {
     let part_index = (address >> PART_SHIFT).checked_sub(1)?;
     Some((part_index as usize, address & ((1 << PART_SHIFT) - 1)))
 }

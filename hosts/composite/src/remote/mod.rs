@@ -1,4 +1,4 @@
-//! The host of a Rust engine that is linked into another runner. See `syncsim_runner::guest`.
+//! The host of a Rust engine that is linked into another runner. See `syncsim_runner::remote`.
 
 mod process;
 mod session;
@@ -17,52 +17,52 @@ use syncsim_core::engine::{
 use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 use syncsim_runner::composition::Part;
-use syncsim_runner::guest::{GuestDescription, GuestHandler};
 use syncsim_runner::protocol::EngineConfiguration;
+use syncsim_runner::remote::{RemoteDescription, RemoteHandler};
 
-use self::session::GuestSession;
+use self::session::RemoteSession;
 use crate::node::Host;
 
-/// A guest that has configured its engine.
-pub struct GuestEngine {
-    session: Rc<RefCell<GuestSession>>,
-    pub description: GuestDescription,
+/// A remote engine that has been configured.
+pub struct RemoteEngine {
+    session: Rc<RefCell<RemoteSession>>,
+    pub description: RemoteDescription,
 }
 
-impl GuestEngine {
+impl RemoteEngine {
     pub fn start(
         task: &Task,
         part_index: usize,
         part: &Part,
         options: &EngineOptions,
     ) -> Result<Self, RunnerError> {
-        let setup = task.create_guest_setup(EngineConfiguration {
+        let setup = task.create_remote_setup(EngineConfiguration {
             options: options.clone(),
             metadata: part.metadata.clone(),
         });
-        let (session, description) = GuestSession::start(part_index, &setup)?;
+        let (session, description) = RemoteSession::start(part_index, &setup)?;
         Ok(Self {
             session: Rc::new(session.into()),
             description,
         })
     }
 
-    pub fn create_host(&self) -> GuestHost {
-        GuestHost {
+    pub fn create_host(&self) -> RemoteHost {
+        RemoteHost {
             session: self.session.clone(),
             invariant_names: self.description.invariant_names.clone(),
         }
     }
 }
 
-pub struct GuestHost {
-    session: Rc<RefCell<GuestSession>>,
+pub struct RemoteHost {
+    session: Rc<RefCell<RemoteSession>>,
     invariant_names: Vec<String>,
 }
 
-impl GuestHost {
+impl RemoteHost {
     fn check_invariant(&self, index: u32, system: &SystemState) -> EngineResult<Option<String>> {
-        let handler = GuestHandler::CheckInvariant(index, &serde_json::to_string(system)?);
+        let handler = RemoteHandler::CheckInvariant(index, &serde_json::to_string(system)?);
         let result = self.session.borrow_mut().run_handler(None, 0, handler)?;
         Ok(serde_json::from_str(&result)?)
     }
@@ -70,9 +70,9 @@ impl GuestHost {
     fn start_node(
         &self,
         context: &mut Context<'_>,
-        handler: GuestHandler<'_>,
-    ) -> EngineResult<GuestNode> {
-        let node = GuestNode {
+        handler: RemoteHandler<'_>,
+    ) -> EngineResult<RemoteNode> {
+        let node = RemoteNode {
             session: self.session.clone(),
             instance: self.session.borrow_mut().allocate_instance(),
         };
@@ -80,7 +80,7 @@ impl GuestHost {
     }
 }
 
-impl<M: Model> Host<M> for GuestHost {
+impl<M: Model> Host<M> for RemoteHost {
     fn list_part_invariants(&self) -> Vec<Invariant<'_>> {
         let invariants = (0..).zip(&self.invariant_names).map(|(index, name)| {
             Invariant::new(name, move |system: &SystemState| {
@@ -97,7 +97,7 @@ impl<M: Model> Host<M> for GuestHost {
         context: &mut Context<'_>,
         config: &ClientConfig,
     ) -> EngineResult<Box<dyn Client<M>>> {
-        let handler = GuestHandler::StartClient(&serde_json::to_string(config)?);
+        let handler = RemoteHandler::StartClient(&serde_json::to_string(config)?);
         Ok(Box::new(self.start_node(context, handler)?))
     }
 
@@ -106,22 +106,22 @@ impl<M: Model> Host<M> for GuestHost {
         context: &mut Context<'_>,
         config: &BackendConfig,
     ) -> EngineResult<Box<dyn Node>> {
-        let handler = GuestHandler::StartBackend(&serde_json::to_string(config)?);
+        let handler = RemoteHandler::StartBackend(&serde_json::to_string(config)?);
         Ok(Box::new(self.start_node(context, handler)?))
     }
 }
 
-/// One start of a process in a guest.
-struct GuestNode {
-    session: Rc<RefCell<GuestSession>>,
+/// One start of a process in a remote engine.
+struct RemoteNode {
+    session: Rc<RefCell<RemoteSession>>,
     instance: u32,
 }
 
-impl GuestNode {
+impl RemoteNode {
     fn run_handler(
         &self,
         context: &mut Context<'_>,
-        handler: GuestHandler<'_>,
+        handler: RemoteHandler<'_>,
     ) -> EngineResult<()> {
         let mut session = self.session.borrow_mut();
         (session.run_handler(Some(context), self.instance, handler)).map(drop)
@@ -130,23 +130,23 @@ impl GuestNode {
     fn run_read<T: DeserializeOwned>(
         &self,
         context: &mut Context<'_>,
-        handler: GuestHandler<'_>,
+        handler: RemoteHandler<'_>,
     ) -> EngineResult<T> {
         let result = (self.session.borrow_mut()).run_handler(Some(context), self.instance, handler);
         Ok(serde_json::from_str(&result?)?)
     }
 }
 
-impl Drop for GuestNode {
+impl Drop for RemoteNode {
     fn drop(&mut self) {
         self.session.borrow_mut().stop_instance(self.instance);
     }
 }
 
 #[deny(clippy::missing_trait_methods)]
-impl Node for GuestNode {
+impl Node for RemoteNode {
     fn report_state(&mut self, context: &mut Context<'_>) -> EngineResult<JsonValue> {
-        self.run_read(context, GuestHandler::ReportState)
+        self.run_read(context, RemoteHandler::ReportState)
     }
 
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
@@ -154,7 +154,7 @@ impl Node for GuestNode {
             Event::Timer { name, .. } => name,
             _ => "",
         };
-        self.run_handler(context, GuestHandler::Event { event, timer_name })
+        self.run_handler(context, RemoteHandler::Event { event, timer_name })
     }
 
     fn handle_device_event(
@@ -162,7 +162,7 @@ impl Node for GuestNode {
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
-        self.run_handler(context, GuestHandler::DeviceEvent(event))
+        self.run_handler(context, RemoteHandler::DeviceEvent(event))
     }
 
     fn handle_access_change(
@@ -170,7 +170,7 @@ impl Node for GuestNode {
         context: &mut Context<'_>,
         change: AccessChange,
     ) -> EngineResult<()> {
-        self.run_handler(context, GuestHandler::AccessChange(change))
+        self.run_handler(context, RemoteHandler::AccessChange(change))
     }
 
     fn handle_error_response(
@@ -178,7 +178,7 @@ impl Node for GuestNode {
         context: &mut Context<'_>,
         response: ErrorResponse,
     ) -> EngineResult<()> {
-        self.run_handler(context, GuestHandler::ErrorResponse(response))
+        self.run_handler(context, RemoteHandler::ErrorResponse(response))
     }
 
     fn handle_stream_event(
@@ -186,12 +186,12 @@ impl Node for GuestNode {
         context: &mut Context<'_>,
         event: StreamEvent,
     ) -> EngineResult<()> {
-        self.run_handler(context, GuestHandler::StreamEvent(event))
+        self.run_handler(context, RemoteHandler::StreamEvent(event))
     }
 }
 
 #[deny(clippy::missing_trait_methods)]
-impl<M: Model> Client<M> for GuestNode {
+impl<M: Model> Client<M> for RemoteNode {
     fn apply_edit(
         &mut self,
         context: &mut Context<'_>,
@@ -200,7 +200,7 @@ impl<M: Model> Client<M> for GuestNode {
         edit: &M::Edit,
     ) -> EngineResult<()> {
         let edit = serde_json::to_string(edit)?;
-        self.run_handler(context, GuestHandler::ApplyEdit(notebook, id, &edit))
+        self.run_handler(context, RemoteHandler::ApplyEdit(notebook, id, &edit))
     }
 
     fn list_items(
@@ -208,7 +208,7 @@ impl<M: Model> Client<M> for GuestNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        self.run_read(context, GuestHandler::ListItems(notebook))
+        self.run_read(context, RemoteHandler::ListItems(notebook))
     }
 
     fn read_item(
@@ -217,7 +217,7 @@ impl<M: Model> Client<M> for GuestNode {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        self.run_read(context, GuestHandler::ReadItem(notebook, item))
+        self.run_read(context, RemoteHandler::ReadItem(notebook, item))
     }
 
     fn read_notebook(
@@ -225,6 +225,6 @@ impl<M: Model> Client<M> for GuestNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        self.run_read(context, GuestHandler::ReadNotebook(notebook))
+        self.run_read(context, RemoteHandler::ReadNotebook(notebook))
     }
 }
