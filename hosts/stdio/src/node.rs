@@ -15,6 +15,7 @@ use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
 
 use crate::calls::{CallTarget, HandleTable, borrow_batch};
+use crate::edit::split_edit;
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
 use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result};
@@ -374,9 +375,7 @@ impl<M: Model> Client<M> for ChildNode {
         id: EditId,
         edit: &M::Edit,
     ) -> EngineResult<()> {
-        // The edits of every model serialize as `{kind: arguments}`.
-        let tagged: BTreeMap<String, _> = serde_json::from_value(serde_json::to_value(edit)?)?;
-        for (kind, arguments) in tagged {
+        for (kind, arguments) in split_edit(edit)? {
             let request = Request::ApplyEdit {
                 notebook,
                 edit: id,

@@ -6,11 +6,9 @@ use std::process::{Command, Stdio};
 
 use serde::Deserialize;
 
+use super::manifest::{UnsupportedVersion, check_version, read_manifest};
 use crate::ExecutorError::{self, InvalidInput};
 use crate::{Build, BuildContent, MAX_BUILD_BYTES, read_bundled_runner};
-
-pub const MANIFEST_NAME: &str = "syncsim.toml";
-pub const MANIFEST_VERSION: u32 = 1;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,11 +25,7 @@ struct Manifest {
 #[derive(Debug, thiserror::Error)]
 enum ManifestError {
     #[error(transparent)]
-    Unreadable(#[from] std::io::Error),
-    #[error(transparent)]
-    Malformed(#[from] toml::de::Error),
-    #[error("version is {0}, expected {MANIFEST_VERSION}")]
-    UnsupportedVersion(u32),
+    Version(#[from] UnsupportedVersion),
     #[error("command is empty, expected a program and its arguments")]
     EmptyCommand,
     #[error("files has {file:?}, expected a relative path without `..`")]
@@ -39,30 +33,23 @@ enum ManifestError {
 }
 
 pub fn build_command_project(directory: &Path) -> Result<Build, ExecutorError> {
-    let manifest_path = directory.join(MANIFEST_NAME);
-    let manifest = read_manifest(&manifest_path)
-        .map_err(|problem| InvalidInput(format!("{}: {problem}", manifest_path.display())))?;
-    if let Some((program, arguments)) = manifest.build_command.split_first() {
-        run_tool(Command::new(program).args(arguments).current_dir(directory))?;
-    }
+    let manifest = read_manifest(directory, validate_manifest)?;
+    run_build_command(&manifest.build_command, directory)?;
     create_stdio_build(&manifest.command, directory, &manifest.files)
 }
 
-fn read_manifest(path: &Path) -> Result<Manifest, ManifestError> {
-    let text = std::fs::read_to_string(path)?;
-    let manifest: Manifest = toml::from_str(&text)?;
+fn validate_manifest(manifest: &Manifest) -> Result<(), ManifestError> {
     let is_outside = |file: &&String| {
         let mut components = Path::new(file).components();
         components.any(|component| !matches!(component, Component::Normal(_) | Component::CurDir))
     };
-    if manifest.version != MANIFEST_VERSION {
-        Err(ManifestError::UnsupportedVersion(manifest.version))
-    } else if manifest.command.is_empty() {
+    check_version(manifest.version)?;
+    if manifest.command.is_empty() {
         Err(ManifestError::EmptyCommand)
     } else if let Some(file) = manifest.files.iter().find(is_outside) {
         Err(ManifestError::OutsideFile { file: file.clone() })
     } else {
-        Ok(manifest)
+        Ok(())
     }
 }
 
@@ -101,6 +88,16 @@ pub fn create_stdio_build(
     })
 }
 
+/// Runs a manifest's `build_command` in `directory`, unless it is empty.
+pub fn run_build_command(command: &[String], directory: &Path) -> Result<(), ExecutorError> {
+    match command.split_first() {
+        Some((program, arguments)) => {
+            run_tool(Command::new(program).args(arguments).current_dir(directory))
+        }
+        None => Ok(()),
+    }
+}
+
 /// Runs a build tool. All its output goes to stderr, because stdout is for `--json`.
 pub fn run_tool(command: &mut Command) -> Result<(), ExecutorError> {
     let status = command
@@ -121,6 +118,7 @@ pub fn run_tool(command: &mut Command) -> Result<(), ExecutorError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::project::manifest::MANIFEST_NAME;
 
     #[test]
     fn invalid_manifests_name_the_value() {

@@ -2,6 +2,7 @@
 
 mod cargo;
 mod command;
+mod manifest;
 mod process;
 mod services;
 mod typescript;
@@ -48,7 +49,7 @@ fn build_engine_project(
         return process::build_process_project(directory, cargo_options);
     }
     let has_file = |name: &str| directory.join(name).is_file();
-    let has_manifest = has_file(command::MANIFEST_NAME) && !services::has_services(directory);
+    let has_manifest = has_file(manifest::MANIFEST_NAME) && !services::has_services(directory);
     let build_child_project = if has_manifest {
         command::build_command_project
     } else if has_file("Cargo.toml") {
@@ -59,7 +60,7 @@ fn build_engine_project(
         return Err(ExecutorError::InvalidInput(format!(
             "{} is not a project directory: it has no Cargo.toml, package.json or {}",
             directory.display(),
-            command::MANIFEST_NAME
+            manifest::MANIFEST_NAME
         )));
     };
     if target == BuildTarget::Wasm {

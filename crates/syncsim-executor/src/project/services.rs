@@ -8,9 +8,12 @@ use syncsim_core::contract::{DeploymentError, Service};
 use syncsim_runner::composition::VersionParts;
 use toml::Spanned;
 
-use super::command::{MANIFEST_NAME, MANIFEST_VERSION};
+use super::manifest::{
+    UnsupportedVersion, check_version, read_manifest_table, read_manifest_text,
+    report_manifest_problem,
+};
 use crate::Build;
-use crate::ExecutorError::{self, InvalidInput};
+use crate::ExecutorError;
 use crate::composition::{combine_services, find_composition};
 
 #[derive(Deserialize)]
@@ -33,8 +36,8 @@ struct ServiceEntry {
 enum Problem {
     #[error("{}", .0.message())]
     Malformed(toml::de::Error),
-    #[error("version is {0}, expected {MANIFEST_VERSION}")]
-    UnsupportedVersion(u32),
+    #[error(transparent)]
+    Version(UnsupportedVersion),
     #[error("services is empty, expected at least one `[[services]]` table")]
     NoService,
     #[error(transparent)]
@@ -47,10 +50,8 @@ enum Problem {
 
 /// Returns whether the manifest in `directory` names other projects.
 pub fn has_services(directory: &Path) -> bool {
-    let text = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap_or_default();
-    text.parse::<toml::Table>().is_ok_and(|table| {
-        table.contains_key("services") || table.get("client").is_some_and(toml::Value::is_str)
-    })
+    let table = read_manifest_table(directory);
+    table.contains_key("services") || table.get("client").is_some_and(toml::Value::is_str)
 }
 
 /// `build_part` builds the project in a directory.
@@ -58,15 +59,10 @@ pub fn build_service_project(
     directory: &Path,
     build_part: impl Fn(&Path) -> Result<Build, ExecutorError>,
 ) -> Result<Build, ExecutorError> {
-    let manifest_path = directory.join(MANIFEST_NAME);
-    let text = std::fs::read_to_string(&manifest_path)
-        .map_err(|error| InvalidInput(format!("{}: {error}", manifest_path.display())))?;
+    let text = read_manifest_text(directory)?;
     let report = |(span, problem): (Range<usize>, Problem)| {
         let line_number = text[..span.start].matches('\n').count() + 1;
-        InvalidInput(format!(
-            "{}: line {line_number}: {problem}",
-            manifest_path.display()
-        ))
+        report_manifest_problem(directory, format_args!("line {line_number}: {problem}"))
     };
     let manifest = parse_manifest(&text).map_err(report)?;
     let services = manifest.services.get_ref();
@@ -104,14 +100,10 @@ pub fn build_service_project(
 fn parse_manifest(text: &str) -> Result<Manifest, (Range<usize>, Problem)> {
     let manifest: Manifest = toml::from_str(text)
         .map_err(|error| (error.span().unwrap_or(0..0), Problem::Malformed(error)))?;
-    let version = *manifest.version.get_ref();
+    check_version(*manifest.version.get_ref())
+        .map_err(|error| (manifest.version.span(), Problem::Version(error)))?;
     let entries = manifest.services.get_ref();
-    if version != MANIFEST_VERSION {
-        return Err((
-            manifest.version.span(),
-            Problem::UnsupportedVersion(version),
-        ));
-    } else if entries.is_empty() {
+    if entries.is_empty() {
         return Err((manifest.services.span(), Problem::NoService));
     }
     let services = entries.iter().map(|it| Service::new(it.name.get_ref()));
@@ -143,6 +135,8 @@ fn resolve_project(directory: &Path, project: &Spanned<PathBuf>) -> Result<PathB
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ExecutorError::InvalidInput;
+    use crate::project::manifest::MANIFEST_NAME;
 
     #[test]
     fn invalid_manifests_name_the_line_and_the_value() {

@@ -10,7 +10,7 @@ use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{AccessChange, Client, Context, DeviceEvent, EngineResult, Event, Node};
 use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
-use syncsim_stdio::{parse_item, parse_notebook};
+use syncsim_stdio::{parse_item, parse_notebook, split_edit};
 
 use crate::linux::crash::describe_ending;
 use crate::linux::driver::{
@@ -213,9 +213,7 @@ impl<M: Model> Client<M> for ProcessNode {
         id: EditId,
         edit: &M::Edit,
     ) -> EngineResult<()> {
-        // The edits of every model serialize as `{kind: arguments}`.
-        let tagged: BTreeMap<String, _> = serde_json::from_value(serde_json::to_value(edit)?)?;
-        for (kind, arguments) in tagged {
+        for (kind, arguments) in split_edit(edit)? {
             let request = Request::ApplyEdit {
                 notebook,
                 edit: id,

@@ -6,7 +6,6 @@ mod runtime;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use serde::Deserialize;
 use syncsim_process::manifest::{
@@ -15,11 +14,12 @@ use syncsim_process::manifest::{
 
 use self::file_set::FileSet;
 use super::cargo::{CargoOptions, build_executables};
-use super::command::{MANIFEST_NAME, run_tool};
-use crate::ExecutorError::{self, IncompatibleHost, InvalidInput};
+use super::command::run_build_command;
+use super::manifest::{
+    UnsupportedVersion, check_version, read_manifest, read_manifest_table, report_manifest_problem,
+};
+use crate::ExecutorError::{self, IncompatibleHost};
 use crate::{Build, BuildContent, read_bundled_runner};
-
-const MANIFEST_VERSION: u32 = 1;
 
 /// A `syncsim.toml` with `host = "process"`.
 #[derive(Deserialize)]
@@ -50,11 +50,7 @@ struct ProjectManifest {
 #[derive(Debug, thiserror::Error)]
 enum ManifestError {
     #[error(transparent)]
-    Unreadable(#[from] std::io::Error),
-    #[error(transparent)]
-    Malformed(#[from] toml::de::Error),
-    #[error("version is {0}, expected {MANIFEST_VERSION}")]
-    UnsupportedVersion(u32),
+    Version(#[from] UnsupportedVersion),
     #[error("it has neither `[backend]` nor `[client]`")]
     NoProgram,
     #[error("the process host has no model `custom`; declare a schema instead")]
@@ -69,9 +65,10 @@ enum ManifestError {
 
 /// Returns true if the `syncsim.toml` in `directory` selects the process host.
 pub fn is_process_project(directory: &Path) -> bool {
-    let text = std::fs::read_to_string(directory.join(MANIFEST_NAME)).unwrap_or_default();
-    let table: toml::Table = text.parse().unwrap_or_default();
-    table.get(HOST_KEY).and_then(toml::Value::as_str) == Some(HOST_NAME)
+    read_manifest_table(directory)
+        .get(HOST_KEY)
+        .and_then(toml::Value::as_str)
+        == Some(HOST_NAME)
 }
 
 pub fn build_process_project(
@@ -81,20 +78,11 @@ pub fn build_process_project(
     if !cfg!(all(target_os = "linux", target_arch = "x86_64")) {
         return Err(IncompatibleHost(PLATFORM_REQUIREMENT.into()));
     }
-    let manifest_path = directory.join(MANIFEST_NAME);
-    let report =
-        |problem: ManifestError| InvalidInput(format!("{}: {problem}", manifest_path.display()));
-    let mut project = read_manifest(&manifest_path).map_err(report)?;
+    let mut project = read_manifest(directory, validate_manifest)?;
     let directory = directory
         .canonicalize()
-        .map_err(|error| report(error.into()))?;
-    if let Some((program, arguments)) = project.build_command.split_first() {
-        run_tool(
-            Command::new(program)
-                .args(arguments)
-                .current_dir(&directory),
-        )?;
-    }
+        .map_err(|error| report_manifest_problem(directory, error))?;
+    run_build_command(&project.build_command, &directory)?;
     let cargo_executables = match directory.join("Cargo.toml").is_file() {
         true => build_executables(&directory, cargo_options)?,
         false => Vec::new(),
@@ -143,8 +131,7 @@ pub fn build_process_project(
     })
 }
 
-fn read_manifest(path: &Path) -> Result<ProjectManifest, ManifestError> {
-    let manifest: ProjectManifest = toml::from_str(&std::fs::read_to_string(path)?)?;
+fn validate_manifest(manifest: &ProjectManifest) -> Result<(), ManifestError> {
     let programs = Vec::from_iter(manifest.backend.iter().chain(&manifest.client));
     let is_host_name = |name: &str| {
         !name.is_empty()
@@ -152,9 +139,8 @@ fn read_manifest(path: &Path) -> Result<ProjectManifest, ManifestError> {
                 .bytes()
                 .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
     };
-    if manifest.version != MANIFEST_VERSION {
-        Err(ManifestError::UnsupportedVersion(manifest.version))
-    } else if manifest.model == Some(ModelName::Custom) {
+    check_version(manifest.version)?;
+    if manifest.model == Some(ModelName::Custom) {
         Err(ManifestError::CustomModel)
     } else if programs.is_empty() {
         Err(ManifestError::NoProgram)
@@ -165,13 +151,15 @@ fn read_manifest(path: &Path) -> Result<ProjectManifest, ManifestError> {
     } else if let Some(name) = manifest.host_names.iter().find(|name| !is_host_name(name)) {
         Err(ManifestError::InvalidHostName(name.clone()))
     } else {
-        Ok(manifest)
+        Ok(())
     }
 }
 
 #[cfg(all(test, target_os = "linux", target_arch = "x86_64"))]
 mod tests {
     use super::*;
+    use crate::ExecutorError::InvalidInput;
+    use crate::project::manifest::MANIFEST_NAME;
 
     #[test]
     fn invalid_manifests_name_the_value() {
