@@ -36,7 +36,7 @@ pub(super) fn convert_to_normal(bits: u64) -> i64 {
 }
 
 /// Returns the base-2 logarithm of `value`, or 0 if `value` is 0.
-pub(super) fn compute_log2(value: u64) -> i64 {
+pub fn compute_log2(value: u64) -> i64 {
     let value = value.max(1);
     let mut logarithm = i64::from(value.ilog2());
     // The mantissa is in [1, 2) with 31 fractional bits. Each squaring yields one bit.
@@ -52,7 +52,7 @@ pub(super) fn compute_log2(value: u64) -> i64 {
 
 /// Returns `value * 2^exponent`, rounded and saturated, with a relative error below 0.02%.
 #[inline(always)]
-pub(super) fn multiply_by_exp2(value: i64, exponent: i64) -> i64 {
+pub fn multiply_by_exp2(value: i64, exponent: i64) -> i64 {
     let fraction = exponent as u64 & 0xffff;
     // A cubic approximation of 2^fraction that is exact at both ends of [0, 1].
     let mut power = 5_184;

@@ -3,14 +3,13 @@
 mod fixed_point;
 mod format;
 mod quantity;
-mod weighted;
 
 use std::fmt;
 use std::marker::PhantomData;
 
-use self::fixed_point::{NORMAL_P99, compute_log2, convert_to_normal, multiply_by_exp2};
+use self::fixed_point::{NORMAL_P99, convert_to_normal};
+pub use self::fixed_point::{compute_log2, multiply_by_exp2};
 pub use self::quantity::{Exponent, Quantity};
-pub use self::weighted::WeightedIndex;
 use crate::random::RandomKey;
 
 /// The highest number of values of a `Choice`.
@@ -288,19 +287,6 @@ mod tests {
             samples.dedup();
             assert_eq!(samples, [3, 4, 5]);
         }
-    }
-
-    #[test]
-    fn weighted_index_follows_zipf_and_skips_zero_weights() {
-        let zipf = WeightedIndex::from_zipf(Exponent(1_000), 10);
-        let keys = (0..30_000).map(|id| RandomKey(2).derive(id));
-        let first_count = keys
-            .clone()
-            .filter(|&key| zipf.draw_index_below(key, 2) == 0)
-            .count();
-        assert!((19_600..20_400).contains(&first_count));
-        let sparse = WeightedIndex::new([0, 5, 0]);
-        assert!(keys.into_iter().all(|key| sparse.draw_index(key) == 1));
     }
 
     proptest! {

@@ -1,10 +1,10 @@
 //! The assignment of clients to the `[[client_classes]]` of a scenario.
 
-use syncsim_core::distribution::WeightedIndex;
 use syncsim_core::id::ClientId;
 use syncsim_core::random::{Probability, RandomKey};
 
 use super::features::FeatureSelection;
+use super::weighted_index::WeightedIndex;
 use crate::scenario::{ClientClass, MAX_WEIGHT, Scenario};
 
 pub(super) struct ClientClasses<'a> {

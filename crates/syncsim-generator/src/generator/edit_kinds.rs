@@ -2,10 +2,10 @@
 
 use syncsim_core::contract::schema::SchemaEditKind;
 use syncsim_core::contract::{EditKind, ItemEffect, OptionalEditKind, get_item_effect};
-use syncsim_core::distribution::WeightedIndex;
 use syncsim_core::random::{Probability, RandomKey};
 
 use super::features::FeatureSelection;
+use super::weighted_index::WeightedIndex;
 use crate::error::GenerationError;
 use crate::scenario::{MAX_WEIGHT, Workload};
 

@@ -1,8 +1,9 @@
 //! The generator's estimate of the items of one collection of a notebook, from which it picks edit targets.
 
-use syncsim_core::distribution::WeightedIndex;
 use syncsim_core::id::ItemId;
 use syncsim_core::random::RandomKey;
+
+use super::weighted_index::WeightedIndex;
 
 /// The number of edits of a notebook for which a deleted item remains a target. Authors who have not
 /// seen the deletion then edit the item concurrently.

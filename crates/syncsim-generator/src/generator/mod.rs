@@ -23,6 +23,7 @@ mod phases;
 mod reads;
 mod sessions;
 mod topology;
+mod weighted_index;
 mod workload;
 
 use syncsim_core::contract::{Contract, FaultKind};

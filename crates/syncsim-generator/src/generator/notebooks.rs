@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use syncsim_core::distribution::WeightedIndex;
 use syncsim_core::id::{ClientId, NotebookId};
 use syncsim_core::plan::{ClientPlan, MAX_MEMBERSHIP_COUNT};
 use syncsim_core::random::{Probability, RandomKey};
 
 use super::features::FeatureSelection;
 use super::shuffle_clients;
+use super::weighted_index::WeightedIndex;
 use crate::scenario::{MAX_NOTEBOOK_COUNT, MAX_WEIGHT, Scenario};
 
 pub(super) struct Notebooks {

@@ -3,7 +3,7 @@
 use syncsim_core::contract::schema::SchemaEditKind;
 use syncsim_core::contract::{Contract, EditKind, OptionalEditKind};
 use syncsim_core::contract::{ItemEffect, SizeMeaning, get_item_effect};
-use syncsim_core::distribution::{Distribution, Sampler, WeightedIndex};
+use syncsim_core::distribution::{Distribution, Sampler};
 use syncsim_core::id::{ClientId, ItemId, NotebookId, StepId};
 use syncsim_core::plan::{Action, EditIntent, MAX_EDIT_BYTES, Step};
 use syncsim_core::random::{Probability, RandomKey};
@@ -13,6 +13,7 @@ use super::edit_kinds::EditKinds;
 use super::features::FeatureSelection;
 use super::items::NotebookItems;
 use super::notebooks::Notebooks;
+use super::weighted_index::WeightedIndex;
 use crate::error::GenerationError;
 use crate::scenario::{MAX_EDIT_COUNT, MAX_ENTRY_COUNT, Scenario, Workload};
 

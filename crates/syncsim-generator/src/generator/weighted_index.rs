@@ -1,8 +1,7 @@
 //! The choice of an index by weight.
 
-use super::Exponent;
-use super::fixed_point::{compute_log2, multiply_by_exp2};
-use crate::random::RandomKey;
+use syncsim_core::distribution::{Exponent, compute_log2, multiply_by_exp2};
+use syncsim_core::random::RandomKey;
 
 /// Cumulative weights, from which an index is drawn by binary search.
 #[derive(Clone, Debug, Default)]
@@ -40,5 +39,23 @@ impl WeightedIndex {
                 totals.partition_point(|&total| total <= point)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn weighted_index_follows_zipf_and_skips_zero_weights() {
+        let zipf = WeightedIndex::from_zipf(Exponent(1_000), 10);
+        let keys = (0..30_000).map(|id| RandomKey(2).derive(id));
+        let first_count = keys
+            .clone()
+            .filter(|&key| zipf.draw_index_below(key, 2) == 0)
+            .count();
+        assert!((19_600..20_400).contains(&first_count));
+        let sparse = WeightedIndex::new([0, 5, 0]);
+        assert!(keys.into_iter().all(|key| sparse.draw_index(key) == 1));
     }
 }
