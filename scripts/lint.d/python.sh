@@ -15,6 +15,7 @@ run_mypy() { "$environment/bin/mypy" --strict --cache-dir "$environment/cache" "
 run_mypy tests/audit
 run_mypy tests/conformance/python tests/conformance/misbehaving
 run_mypy tests/conformance/access
+run_mypy tests/conformance/deployment
 run_mypy tests/conformance/streams
 run_mypy tests/conformance/storage-faults
 run_mypy examples/schema/python

@@ -222,6 +222,9 @@ pub enum HarnessErrorReason {
 
 implement_open_enum!(HarnessErrorReason);
 
+/// The key in [`Coverage::check_counts`] of the evaluations of an engine's invariants with `is_settled`.
+pub const SETTLED_INVARIANTS_CHECK: &str = "settled_invariants";
+
 /// Counters that show what executions exercised. They add up over a campaign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {

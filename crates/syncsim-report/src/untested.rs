@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
-use syncsim_core::result::Coverage;
+use syncsim_core::result::{Coverage, SETTLED_INVARIANTS_CHECK};
 use syncsim_generator::scenario::Scenario;
 use syncsim_generator::{is_fault_stated, list_disabled_features};
 use syncsim_runner::EngineDescription;
@@ -148,6 +148,10 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
     } else if has_checked_nothing(engine, coverage) {
         entries.push(("durability".to_owned(), "had nothing to judge"));
     }
+    if coverage.check_counts.get(SETTLED_INVARIANTS_CHECK) == Some(&0) {
+        let reason = "no execution settled with every device on the newest build";
+        entries.push((SETTLED_INVARIANTS_CHECK.to_owned(), reason));
+    }
     for &check in Check::ALL {
         let name = check.to_string();
         let reason = match coverage.check_counts.get(&name) {
@@ -286,6 +290,7 @@ mod tests {
         let contract = &mut engine.contract;
         contract.disabled_checks.insert(Check::ReadRegressed);
         coverage.check_counts.insert("invalid_read".into(), 0);
+        (coverage.check_counts).insert(SETTLED_INVARIANTS_CHECK.into(), 0);
         contract
             .acknowledgement_levels
             .remove(&AcknowledgementLevel::Backend);
@@ -304,6 +309,7 @@ mod tests {
             describe_untested_features(&features),
             [
                 "Untested check (had nothing to judge): invalid_read",
+                "Untested check (no execution settled with every device on the newest build): settled_invariants",
                 "Untested check (switched off by the contract): read_regressed",
                 "Untested acknowledgement level (not declared in the contract): backend",
                 "Untested faults (never fired): offline, torn_write",

@@ -10,6 +10,7 @@ mod confinement;
 #[expect(dead_code, reason = "the tests of the runner use the rest")]
 mod container_filter;
 mod declared_faults;
+mod deployment;
 mod engines;
 mod misbehavior;
 #[cfg(target_os = "linux")]

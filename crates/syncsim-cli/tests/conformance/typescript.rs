@@ -9,6 +9,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_core::trace::TraceEvent;
 use syncsim_executor::{Build, BuildTarget, Executor, ExecutorError, PlanSource, build_project};
+use syncsim_generator::scenario::Scenario;
 use syncsim_runner::ExecutionLimits;
 
 use crate::project::{
@@ -37,9 +38,12 @@ fn find_location(misuse: &str) -> String {
 
 /// Returns the messages that the engine logs in the first seed of the minimal scenario.
 pub fn read_log(executor: &mut Executor) -> Vec<String> {
-    let scenario = create_minimal_scenario();
+    read_scenario_log(executor, &create_minimal_scenario())
+}
+
+pub fn read_scenario_log(executor: &mut Executor, scenario: &Scenario) -> Vec<String> {
     let mut messages = Vec::new();
-    let source = PlanSource::Seed(&scenario, Seed(0));
+    let source = PlanSource::Seed(scenario, Seed(0));
     let attempt = executor.trace(source, ExecutionLimits::default(), &mut |record| {
         if let TraceEvent::Log { message } = record.event {
             messages.push(message.to_string());

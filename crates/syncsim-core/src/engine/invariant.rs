@@ -40,11 +40,13 @@ impl<'a> Invariant<'a> {
 }
 
 /// What [`Node::report_state`](super::Node::report_state) returned on each process at one instant. A
-/// process that is stopped, suspended or waiting for a read or a blocking sync is left out.
+/// process that is stopped, suspended or waiting for a read or a blocking sync is left out, and so is
+/// one that runs a separate previous build.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct SystemState {
-    /// Whether all faults have ended and the clients have had the time to converge.
+    /// Whether all faults have ended and the clients have had the time to converge. It stays false
+    /// while a device runs a separate previous build.
     pub is_settled: bool,
     /// The state of the backend's main process.
     pub backend: Option<JsonValue>,

@@ -9,7 +9,7 @@ use crate::engine::invariant::{ClientState, EditStatus, Invariant, JsonValue, Sy
 use crate::engine::{Engine, EngineError, Node};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
-use crate::result::{Oracle, Violation};
+use crate::result::{Oracle, SETTLED_INVARIANTS_CHECK, Violation};
 use crate::time::{VirtualDuration, VirtualTime};
 
 /// The most steps after which invariants are evaluated. That bounds their cost in a long plan.
@@ -47,10 +47,15 @@ impl<E: Engine> Simulation<'_, E> {
         invariants: &[Invariant<'_>],
         is_settled: bool,
     ) -> Result<(), Abort> {
-        // The invariants are written for the states that their own build reports.
-        if invariants.is_empty() || self.world.runs_separate_build() {
+        if invariants.is_empty() {
             return Ok(());
         }
+        // An invariant may require the state of every process once the system has settled.
+        let world = &mut self.world;
+        let is_settled = is_settled
+            && !(world.processes.list_indexes()).any(|process| world.runs_separate_build(process));
+        let counts = &mut world.counters.coverage.check_counts;
+        *counts.entry(SETTLED_INVARIANTS_CHECK.into()).or_default() += u64::from(is_settled);
         let state = self.collect_system_state(is_settled)?;
         self.world.tracer.observer.enter_model();
         for invariant in invariants {
@@ -103,10 +108,11 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(system)
     }
 
-    /// Returns `None` if `process` cannot run a handler now.
+    /// Returns `None` if `process` cannot run a handler now, or runs a separate build, whose state
+    /// the invariants were not written for.
     fn report_state(&mut self, process: ProcessIndex) -> Result<Option<JsonValue>, Abort> {
         let world = &mut self.world;
-        if !world.processes[process].accepts_any_input() {
+        if !world.processes[process].accepts_any_input() || world.runs_separate_build(process) {
             return Ok(None);
         }
         let node: &mut dyn Node = match &mut self.instances[process] {

@@ -43,11 +43,9 @@ impl World {
         Some(&self.contract.previous_versions[index as usize])
     }
 
-    /// Returns whether any device runs a previous version that is a build of its own.
-    pub(super) fn runs_separate_build(&self) -> bool {
-        let processes = self.processes.list_indexes();
-        let mut versions = processes.filter_map(|process| self.find_previous_version(process));
-        versions.any(|version| version.is_separate_build)
+    /// Returns whether `process` runs a previous version that is a build of its own.
+    pub(super) fn runs_separate_build(&self, process: ProcessIndex) -> bool {
+        (self.find_previous_version(process)).is_some_and(|version| version.is_separate_build)
     }
 
     /// Returns the edit that `process` makes in place of `intent`, if its version lacks that kind.

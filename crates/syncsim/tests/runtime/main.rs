@@ -2,6 +2,7 @@
 
 mod declared_faults;
 mod device;
+mod invariants;
 mod script;
 mod slow_start;
 mod waiting;

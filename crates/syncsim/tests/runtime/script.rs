@@ -35,7 +35,7 @@ pub async fn do_nothing() -> EngineResult<()> {
 struct Script<C, B>(C, B);
 
 /// Shows no rows, and records its edits in the log.
-struct EmptyClient;
+pub struct EmptyClient;
 
 impl<C, B> AsyncEngine for Script<C, B>
 where
