@@ -1,9 +1,10 @@
 //! `syncsim check`: a few short executions that show whether a campaign is worth starting.
 
+mod report;
+
 use std::path::Path;
 
 use rayon::prelude::*;
-use serde::Serialize;
 use syncsim::runtime::tokio_calls::find_tokio_calls;
 use syncsim_core::id::Seed;
 use syncsim_core::plan::{Action, Plan};
@@ -11,59 +12,21 @@ use syncsim_core::result::{Coverage, HarnessError, HarnessErrorReason, Outcome};
 use syncsim_core::time::VirtualDuration;
 use syncsim_executor::{Executor, PlanSource};
 use syncsim_generator::scenario::Scenario;
-use syncsim_report::html::describe_containment;
 use syncsim_report::summary::list_contract_exclusions;
-use syncsim_report::text::{
-    escape_lines, format_count, format_quantity, format_seconds, join_items,
-};
 use syncsim_runner::hang::retry_after_hang;
-use syncsim_runner::{
-    Attempt, AttemptFailureCause, EngineDescription, ExecutionLimits, ExecutionReport,
-};
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport};
 use walkdir::WalkDir;
 
+use self::report::{CheckReport, SAMPLE_SEED_COUNT, SampleReport, format_report};
 use crate::arguments::CheckArguments;
 use crate::engine::Engine;
 use crate::error::{CliResult, ExitStatus};
-use crate::local_farm::count_cores;
-use crate::replay::format_finding;
 use crate::terminal::print_result;
 
 const CHECK_VERSION: u32 = 1;
 const FAULT_FREE_EDIT_COUNT: usize = 100;
-const SAMPLE_SEED_COUNT: u64 = 8;
 /// It exceeds the default handler timeout, so that a hang is located.
 const DEFAULT_CPU_TIMEOUT_MILLIS: u64 = 15_000;
-const ESTIMATED_CAMPAIGN_SEED_COUNT: u64 = 50_000;
-
-#[derive(Serialize)]
-struct CheckReport {
-    version: u32,
-    outcome: &'static str,
-    engine: EngineDescription,
-    contract_exclusions: Vec<String>,
-    /// The calls in a Rust project that need a tokio runtime, each with its line and replacement.
-    tokio_calls: Vec<String>,
-    /// The containment mechanisms that failed their self-test on this host.
-    missing_mechanisms: Vec<String>,
-    fault_free_outcome: Outcome,
-    /// `None` if the fault-free run did not pass.
-    sample: Option<SampleReport>,
-}
-
-/// What the first seeds of the scenario gave.
-#[derive(Default, Serialize)]
-struct SampleReport {
-    /// The seeds that were stopped at the CPU timeout. They make the estimates lower bounds.
-    timeout_count: u64,
-    mean_cpu_seconds: f64,
-    peak_memory_bytes: u64,
-    event_count: u64,
-    busiest_timer: Option<String>,
-    busiest_timer_count: u64,
-    /// The worst outcome other than a pass, and its seed.
-    finding: Option<(Seed, Outcome)>,
-}
 
 pub fn run_check(arguments: &CheckArguments) -> CliResult<ExitStatus> {
     arguments.jobs.start_thread_pool()?;
@@ -201,22 +164,6 @@ fn sample_seeds(
     Ok(summarize_attempts(attempts))
 }
 
-impl SampleReport {
-    fn get_status(&self) -> ExitStatus {
-        match &self.finding {
-            Some((_, outcome)) => outcome.into(),
-            None if self.timeout_count == SAMPLE_SEED_COUNT => ExitStatus::Incomplete,
-            None => ExitStatus::Success,
-        }
-    }
-
-    fn record_outcome(&mut self, seed: Seed, outcome: Outcome) {
-        if ExitStatus::from(&outcome) > self.get_status() {
-            self.finding = Some((seed, outcome));
-        }
-    }
-}
-
 /// `attempts` are those of the seeds from 0 on.
 fn summarize_attempts(attempts: Vec<Attempt>) -> SampleReport {
     let mut sample = SampleReport::default();
@@ -255,115 +202,6 @@ fn summarize_attempts(attempts: Vec<Attempt>) -> SampleReport {
         (sample.busiest_timer, sample.busiest_timer_count) = (Some(name), count);
     }
     sample
-}
-
-fn format_report(report: &CheckReport) -> String {
-    let engine = &report.engine;
-    let contract = &report.engine.contract;
-    let format_row = |label: &str, text: &str| {
-        format!(
-            "{label:<16}{}",
-            escape_lines(text, &" ".repeat(16)).trim_start()
-        )
-    };
-    let mut contract_lines = vec![format!(
-        "{} transport, converges within {}, edit kinds {}",
-        format!("{:?}", contract.transport_mode).to_lowercase(),
-        contract.max_convergence_time,
-        join_items(&contract.edit_kinds),
-    )];
-    contract_lines.extend(report.contract_exclusions.iter().cloned());
-    let missing_checks = engine.unknown_members.list_missing_checks();
-    if !missing_checks.is_empty() {
-        contract_lines.push(format!(
-            "Checks that need a new build: {}",
-            join_items(missing_checks)
-        ));
-    }
-    let containment_lines = [
-        &[describe_containment(engine.containment_level).to_owned()],
-        &report.missing_mechanisms[..],
-    ]
-    .concat();
-    let mut lines = vec![
-        format_row(
-            "Engine",
-            &format!(
-                "{} on {}, model {}",
-                engine.engine_name, engine.platform, engine.model_name
-            ),
-        ),
-        format_row("Contract", &contract_lines.join("\n")),
-        format_row("Containment", &containment_lines.join("\n")),
-        format!(
-            "{:<16}{}",
-            "Fault-free run",
-            format_finding(&report.fault_free_outcome, engine)
-        ),
-    ];
-    if !report.tokio_calls.is_empty() {
-        lines.push(format_row("Tokio calls", &report.tokio_calls.join("\n")));
-    }
-    if let Some(sample) = &report.sample {
-        lines.push(format_row("Cost", &describe_cost(sample)));
-        lines.push(format_row("Busiest timer", &describe_busiest_timer(sample)));
-        let (label, outcome) = match &sample.finding {
-            Some((seed, outcome)) => (format!("Seed {seed}"), outcome),
-            None => (
-                format_quantity(SAMPLE_SEED_COUNT - sample.timeout_count, "seed"),
-                &Outcome::Pass,
-            ),
-        };
-        if sample.timeout_count < SAMPLE_SEED_COUNT {
-            lines.push(format!("{label:<16}{}", format_finding(outcome, engine)));
-        } else {
-            let text = "INCOMPLETE: raise --cpu-timeout, or choose a smaller --scenario";
-            lines.push(format_row(
-                &format_quantity(SAMPLE_SEED_COUNT, "seed"),
-                text,
-            ));
-        }
-    }
-    lines.join("\n")
-}
-
-fn describe_cost(sample: &SampleReport) -> String {
-    let campaign_seconds = sample.mean_cpu_seconds * 2.0 * ESTIMATED_CAMPAIGN_SEED_COUNT as f64;
-    let bound = if sample.timeout_count > 0 {
-        "at least"
-    } else {
-        "about"
-    };
-    let mut text = format!(
-        "{bound} {} of CPU time an execution (mean of {SAMPLE_SEED_COUNT} seeds), up to {} MiB\n\
-         {} seeds, each executed twice: {bound} {} of CPU time, or {} on {}",
-        format_seconds(sample.mean_cpu_seconds),
-        sample.peak_memory_bytes >> 20,
-        format_count(ESTIMATED_CAMPAIGN_SEED_COUNT),
-        format_seconds(campaign_seconds),
-        format_seconds(campaign_seconds / f64::from(count_cores())),
-        format_quantity(count_cores().into(), "core"),
-    );
-    if sample.timeout_count > 0 {
-        text += &format!(
-            "\n{} had no result within --cpu-timeout",
-            format_quantity(sample.timeout_count, "seed")
-        );
-    }
-    text
-}
-
-fn describe_busiest_timer(sample: &SampleReport) -> String {
-    sample
-        .busiest_timer
-        .as_ref()
-        .map_or("none fired".to_owned(), |name| {
-            format!(
-                "{name}: {} of {}",
-                format_count(sample.busiest_timer_count),
-                format_quantity(sample.event_count, "event")
-            )
-        })
 }
 
 #[cfg(test)]
