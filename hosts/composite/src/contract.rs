@@ -9,13 +9,36 @@ use syncsim_core::contract::{
 };
 use syncsim_runner::composition::VersionParts;
 
-/// The faults that only a client's code meets.
-const CLIENT_FAULTS: [FaultKind; 4] = [
-    FaultKind::ClientCrash,
-    FaultKind::ErrorResponse,
-    FaultKind::Eviction,
-    FaultKind::Tab,
-];
+/// Returns whether only a client's code meets the fault, so that no service has to declare it.
+fn is_client_fault(kind: FaultKind) -> bool {
+    match kind {
+        FaultKind::ClientCrash
+        | FaultKind::ErrorResponse
+        | FaultKind::Eviction
+        | FaultKind::Tab => true,
+        FaultKind::MessageLoss
+        | FaultKind::MessageDuplication
+        | FaultKind::MessageReordering
+        | FaultKind::Offline
+        | FaultKind::ConnectionReset
+        | FaultKind::HalfOpenConnection
+        | FaultKind::BackendCrash
+        | FaultKind::TornWrite
+        | FaultKind::Suspension
+        | FaultKind::LateJoin
+        | FaultKind::Wipe
+        | FaultKind::Restore
+        | FaultKind::ClockOffset
+        | FaultKind::ClockDrift
+        | FaultKind::ClockJump
+        | FaultKind::Grant
+        | FaultKind::Revoke
+        | FaultKind::BackendRestore
+        | FaultKind::Upgrade
+        | FaultKind::ServiceCrash
+        | FaultKind::StorageError => false,
+    }
+}
 
 /// Why two versions cannot run together.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,7 +88,8 @@ pub fn combine_contracts<'a>(
     }
     for &(_, part) in &version.services {
         let mut service_contract = get_contract(part).clone();
-        service_contract.survived_faults.extend(CLIENT_FAULTS);
+        let client_faults = FaultKind::KNOWN.iter().filter(|&&it| is_client_fault(it));
+        service_contract.survived_faults.extend(client_faults);
         weaken_contract(&mut contract, &service_contract);
     }
     let names = version.services.iter().map(|service| &service.0);

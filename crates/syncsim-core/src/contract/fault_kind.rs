@@ -63,16 +63,26 @@ define_fault_kinds! {
         /// A wall clock moves after its device has started.
         ClockJump,
     }
-optional { /// A client becomes a member of a notebook.
-Grant, /// A client stops being a member of a notebook.
-Revoke, /// The backend restarts from an older backup, or without any data.
-BackendRestore, /// A proxy answers a request with an error, before or after the backend has handled it.
-ErrorResponse, /// A device runs a previous version, and restarts on its disk with the next one.
-Upgrade, /// One of several services crashes, or is partitioned from the others.
-ServiceCrash, /// The disk is full, or its reads, writes or syncs fail.
-StorageError, /// A client's storage is cleared while its processes run.
-Eviction, /// Further processes of a client open, freeze, reload and close on its device.
-Tab, }
+    optional {
+        /// A client becomes a member of a notebook.
+        Grant,
+        /// A client stops being a member of a notebook.
+        Revoke,
+        /// The backend restarts from an older backup, or without any data.
+        BackendRestore,
+        /// A proxy answers a request with an error, before or after the backend has handled it.
+        ErrorResponse,
+        /// A device runs a previous version, and restarts on its disk with the next one.
+        Upgrade,
+        /// One of several services crashes, or is partitioned from the others.
+        ServiceCrash,
+        /// The disk is full, or its reads, writes or syncs fail.
+        StorageError,
+        /// A client's storage is cleared while its processes run.
+        Eviction,
+        /// Further processes of a client open, freeze, reload and close on its device.
+        Tab,
+    }
 }
 
 impl fmt::Display for FaultKind {
