@@ -31,8 +31,7 @@ impl World {
             };
         let copy_disk = |service| {
             let mut disk = self.get_device(service).disk.clone();
-            disk.commit_old_directory_changes(self.now);
-            disk.crash(unsynced_writes, cause.key);
+            disk.crash(unsynced_writes, cause.key, self.now);
             disk
         };
         let backup = Backup {

@@ -10,6 +10,7 @@ use crate::id::StepId;
 use crate::index::ProcessIndex;
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
+use crate::time::VirtualTime;
 
 /// The version of one device.
 #[derive(Clone, Copy, Default)]
@@ -118,9 +119,9 @@ impl Device {
     }
 
     /// Copies the synced data for `step`.
-    pub(super) fn back_up_disk(&mut self, step: StepId, key: RandomKey) {
+    pub(super) fn back_up_disk(&mut self, step: StepId, key: RandomKey, now: VirtualTime) {
         let mut backup = self.disk.clone();
-        backup.crash(UnsyncedWrites::Lose, key);
+        backup.crash(UnsyncedWrites::Lose, key, now);
         let earlier_backup = self.backups.insert(step, backup);
         assert!(earlier_backup.is_none(), "a step makes one backup");
     }

@@ -15,7 +15,7 @@ use crate::engine::file_system::{
 
 /// Paths. All of them start at the root of the device's disk, with or without a leading slash. Each
 /// call fails as the Linux call that it names does. Its change of a directory is sure to be durable only
-/// after a sync of that directory.
+/// after a sync of that directory, or after the background writeback 35 s later.
 impl Context<'_> {
     /// Like `mkdir`.
     pub fn create_directory(&mut self, path: &str) -> StorageResult<()> {
@@ -24,6 +24,7 @@ impl Context<'_> {
         self.check_storage_call(StorageCall::Allocation)?;
         let directory = self.get_disk_mut().create_directory(entry);
         self.emit_directory_change(StorageOperation::Create, directory, path);
+        self.schedule_writeback();
         Ok(())
     }
 
@@ -33,6 +34,7 @@ impl Context<'_> {
         let (entry, directory) = self.get_disk().check_directory_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, directory, path, EntryDurability::DirectorySync);
+        self.schedule_writeback();
         Ok(())
     }
 
@@ -42,6 +44,7 @@ impl Context<'_> {
         let (entry, file) = self.get_disk().check_file_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, file, path, EntryDurability::DirectorySync);
+        self.schedule_writeback();
         Ok(())
     }
 
@@ -51,6 +54,7 @@ impl Context<'_> {
         if let Some(rename) = self.get_disk().check_rename(from, to)? {
             self.check_storage_call(StorageCall::Change)?;
             self.rename_entry(rename, to, EntryDurability::DirectorySync);
+            self.schedule_writeback();
         }
         Ok(())
     }
@@ -83,11 +87,14 @@ impl Context<'_> {
         let file = match self.get_disk().check_open(path, access, mode)? {
             OpenTarget::Missing(entry) => {
                 self.check_storage_call(StorageCall::Allocation)?;
-                self.create_entry(entry, path, EntryDurability::DirectorySync)
+                let file = self.create_entry(entry, path, EntryDurability::DirectorySync);
+                self.schedule_writeback();
+                file
             }
             OpenTarget::Existing(file) if mode == OpenMode::CreateOrTruncate => {
                 self.check_storage_call(StorageCall::Change)?;
                 self.set_inode_length(file, 0);
+                self.schedule_writeback();
                 file
             }
             OpenTarget::Existing(file) => file,
@@ -179,6 +186,7 @@ impl Context<'_> {
             check_length(end)?;
             self.check_storage_call(self.classify_write(file, end))?;
             self.write_inode(file, offset, data);
+            self.schedule_writeback();
         }
         Ok(())
     }
@@ -194,6 +202,7 @@ impl Context<'_> {
         let file = open_file.file;
         self.check_storage_call(StorageCall::Change)?;
         self.set_inode_length(file, length);
+        self.schedule_writeback();
         Ok(())
     }
 
@@ -250,6 +259,11 @@ impl Context<'_> {
         self.get_disk_mut().set_lock(owner, handle, range, None)?;
         self.report_released_lock();
         Ok(())
+    }
+
+    fn schedule_writeback(&mut self) {
+        let now = self.world.now;
+        self.get_disk_mut().schedule_writeback(now);
     }
 
     fn report_released_lock(&mut self) {

@@ -106,8 +106,9 @@ impl World {
             // The changes that are not issued belong to another process, which keeps running.
             return false;
         }
-        device.disk.commit_old_directory_changes(now);
-        let had_unsynced_writes = device.disk.crash(crash.unsynced_writes, crash.cause.key);
+        let had_unsynced_writes = device
+            .disk
+            .crash(crash.unsynced_writes, crash.cause.key, now);
         self.activity
             .record_crash(process, crash.unsynced_writes, had_unsynced_writes);
         self.apply_pending_eviction(process);

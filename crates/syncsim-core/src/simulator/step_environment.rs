@@ -160,8 +160,7 @@ impl Environment for StepEnvironment<'_> {
     fn back_up_disk(&mut self) {
         let now = self.world.now;
         let device = self.world.get_device_mut(self.get_process());
-        device.disk.commit_old_directory_changes(now);
-        device.back_up_disk(self.step.id, self.cause.key);
+        device.back_up_disk(self.step.id, self.cause.key, now);
     }
 
     fn restore_disk(&mut self, downtime: VirtualDuration) {

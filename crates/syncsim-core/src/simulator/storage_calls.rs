@@ -326,8 +326,6 @@ impl Context<'_> {
         file: FileId,
         name: &str,
     ) {
-        let now = self.world.now;
-        self.get_disk_mut().set_directory_change_time(now);
         self.emit_storage_change(operation, file, 0, 0, xxh3_64(name.as_bytes()));
     }
 

@@ -147,8 +147,8 @@ fn rename_is_durable_only_after_a_sync_of_its_own_directory() {
 }
 
 #[test]
-fn rename_is_durable_without_a_sync_after_30_seconds() {
-    for (crash_millis, expected) in [(30_000, "next"), (32_000, "current")] {
+fn rename_is_durable_without_a_sync_after_the_writeback() {
+    for (crash_millis, expected) in [(35_000, "next"), (38_000, "current")] {
         let before = |context: &mut Context<'_>| {
             let handle = create_file(context, "next");
             context.sync_handle_blocking(handle).unwrap();

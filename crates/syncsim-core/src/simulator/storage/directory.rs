@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::file::File;
 use super::{Disk, FileId, SyncScope};
-use crate::time::{VirtualDuration, VirtualTime};
 
 /// The root directory, which has no element in `Disk::inodes`.
 pub(in crate::simulator) const ROOT: FileId = FileId(u32::MAX);
@@ -24,9 +23,6 @@ pub(in crate::simulator) struct EntryName<'a> {
 
 /// A sync leaves at most this many changes in the journal, as a file system commits old ones anyway.
 const MAX_UNSYNCED_CHANGE_COUNT: usize = 256;
-/// A change that needs a sync of its directory is durable without one at this age. ext4 commits its
-/// journal every 5 s, and XFS and btrfs every 30 s.
-const COMMIT_INTERVAL: VirtualDuration = VirtualDuration::from_secs(30);
 
 /// Which syncs make a change of a directory durable.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +46,6 @@ pub(super) struct DirectoryChange {
     /// The file that `name` refers to afterwards.
     file: Option<FileId>,
     durability: EntryDurability,
-    time: VirtualTime,
 }
 
 impl DirectoryChange {
@@ -174,25 +169,6 @@ impl Disk {
         }
     }
 
-    /// Records when the latest change of a directory was made.
-    pub(in crate::simulator) fn set_directory_change_time(&mut self, time: VirtualTime) {
-        if let Some(change) = self.directory_changes.last_mut() {
-            change.time = time;
-        }
-    }
-
-    /// Commits what a file system would have by `now` on its own. Call it before a crash.
-    pub(in crate::simulator) fn commit_old_directory_changes(&mut self, now: VirtualTime) {
-        let last_old_change = self.directory_changes.iter().rfind(|change| {
-            change.durability == EntryDurability::DirectorySync
-                && change.sequence < self.issued_count
-                && change.time + COMMIT_INTERVAL <= now
-        });
-        if let Some(change) = last_old_change {
-            self.commit_directories(SyncScope::Directory, change.sequence + 1);
-        }
-    }
-
     /// Returns whether a sync of `scope` commits each of the first `count` changes, the latest first.
     /// Those that it leaves can still be undone, because no committed change depends on them.
     fn select_durable_changes(&self, scope: SyncScope, count: usize) -> Vec<bool> {
@@ -277,7 +253,6 @@ impl Disk {
             source,
             file,
             durability,
-            time: VirtualTime::default(),
         });
         self.change_count += 1;
     }

@@ -10,6 +10,7 @@ mod key_value;
 mod path;
 #[cfg(test)]
 mod tests;
+mod writeback;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,10 @@ pub(super) use self::handles::OpenFile;
 use self::key_value::KeyValueIndex;
 pub(super) use self::key_value::describe_batch;
 pub(super) use self::path::{OpenTarget, Rename};
+use self::writeback::Writebacks;
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
+use crate::time::VirtualTime;
 
 /// An open file. It follows renames, and is valid until the file is deleted or the node stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ pub(super) struct Disk {
     dirty_files: Vec<FileId>,
     key_value_index: KeyValueIndex,
     handles: Handles,
+    writebacks: Writebacks,
     /// `change_count` at the latest call of [`Disk::take_has_new_changes`].
     reported_change_count: u64,
     /// The number of changes made.
@@ -96,6 +100,7 @@ impl Disk {
             root: Entries::new(),
             has_subdirectories: false,
             handles: Handles::default(),
+            writebacks: Writebacks::default(),
             directory_changes: Vec::new(),
             dirty_files: Vec::new(),
             key_value_index: KeyValueIndex::default(),
@@ -220,7 +225,13 @@ impl Disk {
     }
 
     /// Applies a process crash or a power loss. Returns whether an issued change was unsynced.
-    pub(super) fn crash(&mut self, unsynced_writes: UnsyncedWrites, key: RandomKey) -> bool {
+    pub(super) fn crash(
+        &mut self,
+        unsynced_writes: UnsyncedWrites,
+        key: RandomKey,
+        now: VirtualTime,
+    ) -> bool {
+        self.complete_writebacks(now);
         let dirty_files = self
             .dirty_files
             .iter()

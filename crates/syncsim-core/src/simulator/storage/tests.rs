@@ -82,7 +82,11 @@ fn create_unsynced_disk(seed: u64) -> (Disk, Vec<Image>) {
 
 fn crash_copy(disk: &Disk, unsynced_writes: UnsyncedWrites, seed: u64) -> Image {
     let mut disk = disk.clone();
-    disk.crash(unsynced_writes, RandomKey(seed).derive(0));
+    disk.crash(
+        unsynced_writes,
+        RandomKey(seed).derive(0),
+        Default::default(),
+    );
     read_image(&disk)
 }
 
@@ -168,7 +172,7 @@ fn process_crash_leaves_writes_unsynced_and_power_loss_does_not() {
     for seed in 0..300 {
         let (mut disk, images) = create_unsynced_disk(seed);
         disk.issued_count -= 5;
-        disk.crash(UnsyncedWrites::Keep, RandomKey(seed));
+        disk.crash(UnsyncedWrites::Keep, RandomKey(seed), Default::default());
         assert_eq!(read_image(&disk), images[7]);
         assert_eq!(crash_copy(&disk, UnsyncedWrites::Lose, seed), images[0]);
         assert!(images[..8].contains(&crash_copy(&disk, UnsyncedWrites::KeepPrefix, seed)));
@@ -180,7 +184,7 @@ fn process_crash_leaves_writes_unsynced_and_power_loss_does_not() {
             images[7]
         );
 
-        disk.crash(UnsyncedWrites::Tear, RandomKey(seed));
+        disk.crash(UnsyncedWrites::Tear, RandomKey(seed), Default::default());
         assert_eq!(
             crash_copy(&disk, UnsyncedWrites::Lose, seed),
             read_image(&disk)
@@ -270,7 +274,7 @@ fn power_loss_after_syncs_of_single_directories_keeps_their_entries_in_a_valid_t
         disk.issued_count = disk.change_count;
         for unsynced_writes in [UnsyncedWrites::Lose, UnsyncedWrites::KeepPrefix] {
             let mut crashed = disk.clone();
-            crashed.crash(unsynced_writes, RandomKey(seed));
+            crashed.crash(unsynced_writes, RandomKey(seed), Default::default());
             assert_eq!(
                 crashed.get_entries(synced_directory),
                 disk.get_entries(synced_directory),
@@ -288,4 +292,25 @@ fn power_loss_after_syncs_of_single_directories_keeps_their_entries_in_a_valid_t
         lossy_count > 300,
         "only {lossy_count} crashes lost a change"
     );
+}
+
+#[test]
+fn power_loss_keeps_only_the_changes_that_were_written_back() {
+    let at_second = |second: u64| crate::time::VirtualTime(second * 1_000_000);
+    for (crash_second, expected) in [(34, None), (37, Some(&b"old"[..])), (57, Some(b"new"))] {
+        let mut disk = Disk::new();
+        let entry = EntryName {
+            directory: ROOT,
+            name: "current",
+        };
+        let file = disk.create_file(entry, EntryDurability::DirectorySync);
+        for (second, content) in [(0, b"old"), (20, b"new")] {
+            disk.write_file(file, 0, content);
+            disk.schedule_writeback(at_second(second));
+        }
+        disk.issued_count = disk.change_count;
+        disk.crash(UnsyncedWrites::Lose, RandomKey(0), at_second(crash_second));
+        let content = disk.find_entry(entry).map(|file| disk.read_file(file));
+        assert_eq!(content, expected, "at {crash_second} s");
+    }
 }
