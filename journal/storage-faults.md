@@ -96,5 +96,5 @@ directories. A move or removal of a directory is a barrier, so that no power los
 random histories. At most 256 changes stay unsynced, which keeps a sync's cost bounded.
 
 LevelDB renames `CURRENT` without a sync of the directory. On this model it failed `recovery` in every seed, because the rename was
-still lost 18 minutes later, which no Linux file system does. A change through the calls on paths is now durable at the age of 30 s,
-the longest default commit interval of ext4, XFS and btrfs. A power loss within that time still finds the omitted sync.
+still lost 18 minutes later, which no Linux file system does. Committing only old changes of directories would keep a renamed file and lose its
+content. So every change through paths and handles is written back after 35 s, as Linux does by default. A power loss within that time still finds the omitted sync.

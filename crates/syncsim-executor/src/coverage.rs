@@ -14,8 +14,9 @@ use crate::executor::create_settings;
 use crate::symbols::{Origin, Tables};
 use crate::{Build, Executor, ExecutorError, PlanSource};
 
-/// The crates of the SDK that an engine calls. Like other dependencies, they count by function.
-const SDK_PATTERNS: [&str; 4] = [
+/// Vendored crates, and those of the SDK that an engine calls. Like other dependencies, they count by function.
+const DEPENDENCY_PATTERNS: [&str; 5] = [
+    "vendor/",
     "syncsim/src/",
     "syncsim-relay/src/",
     "syncsim-sqlite/src/",
@@ -23,7 +24,7 @@ const SDK_PATTERNS: [&str; 4] = [
 ];
 
 /// The allocator of the engine's heap, whose calls depend on everything that ran before.
-const ALLOCATOR_PATTERN: &str = "/dlmalloc-";
+const ALLOCATOR_PATTERN: &str = "/dlmalloc";
 
 /// By its index in a [`CoverageMap`], the time at which a line first ran.
 pub type ExecutedLines = BTreeMap<usize, VirtualTime>;
@@ -76,8 +77,9 @@ impl CoverageMap {
     fn from_line_tables(build: &Build) -> Self {
         let tables = Tables::load(build.get_runner());
         let is_engine_frame = |origin, frame: &SourceFrame| {
-            let is_in_sdk = |path: &str| SDK_PATTERNS.iter().any(|part| path.contains(part));
-            origin == Origin::Engine && frame.get_file().is_some_and(|path| !is_in_sdk(path))
+            let is_dependency =
+                |path: &str| DEPENDENCY_PATTERNS.iter().any(|part| path.contains(part));
+            origin == Origin::Engine && frame.get_file().is_some_and(|path| !is_dependency(path))
         };
         let mut lines_by_address = BTreeMap::new();
         for address in tables.list_function_addresses() {

@@ -15,6 +15,7 @@ const PASSING_WEIGHT: f64 = 3.0;
 const NEUTRAL_SCORE: f64 = 0.5;
 /// Serializers and collections run whenever the engine's code does, and must not displace it.
 const DEPENDENCY_FACTOR: f64 = 0.9;
+const MAX_DEPENDENCY_COUNT: usize = 2;
 /// Of two functions with equal scores, the one with more lines this close to its best is first.
 const SCORE_TOLERANCE: f64 = 0.02;
 
@@ -52,6 +53,11 @@ pub fn rank_suspects(evidence: &[&Evidence], lines: &[SourceFrame]) -> Vec<Suspe
     }
     let mut ranking: Vec<_> = functions.into_values().map(score_function).collect();
     ranking.sort_by(|first, second| second.0.total_cmp(&first.0));
+    let mut dependency_count = 0;
+    ranking.retain(|(_, line)| {
+        dependency_count += usize::from(!line.is_engine_code);
+        line.is_engine_code || dependency_count <= MAX_DEPENDENCY_COUNT
+    });
     let create_suspect = |(_, line): (f64, &SourceFrame)| {
         Some(Suspect {
             file: line.get_file()?.to_owned(),

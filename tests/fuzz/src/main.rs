@@ -15,6 +15,8 @@ mod targets;
 #[path = "../../../crates/syncsim-executor/src/build.rs"]
 #[allow(dead_code)]
 mod build;
+#[path = "../../../crates/syncsim-executor/src/file_aliases.rs"]
+mod file_aliases;
 #[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
 mod runner_file;
 #[path = "../../../hosts/stdio/src/protocol/mod.rs"]
