@@ -28,7 +28,8 @@ that use it.
 | Import through the re-exports of `mod.rs` | **Wrong guess.** `idle/mod.rs` did that, and it only hid three more cycles behind one. |
 | A file for the state, and one for what changes it | Chosen. The pinned trace hashes are unchanged. |
 
-No linter of the project finds such a cycle, so the rule is in CONTRIBUTING.md.
+No linter of the project finds such a cycle, so the rule is in CONTRIBUTING.md. During the review one new method of `Plan` closed a
+cycle of 36 files, because `contract` took two limits from `plan`, and `plan` took `ErrorStatus` through `engine/mod.rs`. Both imports are gone.
 
 `WeightedIndex` was in the core, but only the generator used it, so it moved. The descriptions and the simpler forms of steps run
 outside an execution too. They stay, because [one module for each fault](fault-modules.md) needs them there.

@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::id::define_id;
 
+/// The limit of a client's processes, and of the backend's services.
+pub const MAX_NODE_PROCESS_COUNT: usize = 256;
+/// The limit of the name of a process, which is that of a host name.
+pub const MAX_PROCESS_NAME_BYTES: usize = 255;
+
 /// The index type of an [`IndexedVec`].
 pub(crate) trait TableIndex: Copy {
     fn from_usize(index: usize) -> Self;

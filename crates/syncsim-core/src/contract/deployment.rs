@@ -8,7 +8,7 @@ use super::{
     ConflictPolicy, ConflictScope, Contract, DeletionPolicy, EditKind, FaultKind, ItemEffect,
     OptionalEditKind,
 };
-use crate::plan::{MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES};
+use crate::index::{MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES};
 
 /// The limit of a contract's `previous_versions`.
 pub const MAX_PREVIOUS_VERSION_COUNT: usize = 8;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::ConnectionId;
+use super::event::ConnectionId;
 
 /// The value of `Retry-After`. No oracle requires a client to wait that long.
 const RETRY_DELAY: Duration = Duration::from_secs(5);

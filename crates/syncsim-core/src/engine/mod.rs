@@ -7,7 +7,7 @@
 mod access;
 mod device;
 pub(crate) mod error;
-mod error_response;
+pub(crate) mod error_response;
 mod event;
 pub mod file_system;
 pub mod invariant;

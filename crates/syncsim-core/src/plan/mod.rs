@@ -22,10 +22,7 @@ pub use self::action::{Action, EditIntent, MessageFaultPlan};
 pub use self::limits::*;
 pub use self::parameters::*;
 pub use self::step::Step;
-pub use self::topology::{
-    DevicePlan, MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES, ProcessPlan, Topology,
-    TopologyError,
-};
+pub use self::topology::{DevicePlan, ProcessPlan, Topology, TopologyError};
 pub use self::validation::{PlanDefect, PlanError};
 use crate::id::{ClientId, ItemId, NodeId, NotebookId, Seed, StepId};
 use crate::index::DeviceIndex;

@@ -5,12 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ClientId, NodeId};
-use crate::index::{DeviceIndex, ProcessIndex, TableIndex};
-
-/// The limit of a client's processes, and of the backend's services.
-pub const MAX_NODE_PROCESS_COUNT: usize = 256;
-/// The limit of the name of a process, which is that of a host name.
-pub const MAX_PROCESS_NAME_BYTES: usize = 255;
+use crate::index::{
+    DeviceIndex, MAX_NODE_PROCESS_COUNT, MAX_PROCESS_NAME_BYTES, ProcessIndex, TableIndex,
+};
 
 /// The devices of an execution, and the processes that run on them.
 ///

@@ -1,6 +1,5 @@
 /** Finds the realm of the running handler, for the built-ins that all realms share. */
 
-import type { CookieJar } from "./browser/cookie-jar.js";
 import type { Lifetime } from "./browser/lifetime.js";
 import type { Bundle } from "./bundle.js";
 import type { Network, ProcessIdentity } from "./network/network.js";
@@ -8,6 +7,13 @@ import { getActiveRuntime, type Runtime } from "./runtime.js";
 import type { Disk } from "./storage.js";
 import type { Timers } from "./timers.js";
 import type { WebCrypto } from "./web/crypto.js";
+
+/** The cookies of a device, as requests and `document.cookie` use them. */
+export interface Cookies {
+  /** Returns the `Cookie` header of a request to `url`, which may be empty. */
+  formatHeader(url: URL, isForScript?: boolean): string;
+  storeCookies(realm: RealmServices, url: URL, headers: string[]): void;
+}
 
 /** The parts of a realm that built-ins and modules use. */
 export interface RealmServices {
@@ -24,7 +30,7 @@ export interface RealmServices {
   /** Whether an API that both platforms have behaves as in a browser, and not as in Node. */
   readonly isBrowser: boolean;
   /** Only a browser keeps cookies. */
-  getCookieJar(): CookieJar | undefined;
+  getCookieJar(): Cookies | undefined;
   createWorkerRealm(bundle: Bundle): RealmServices & { evaluateBundle(): Promise<unknown> };
 }
 

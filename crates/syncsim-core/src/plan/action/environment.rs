@@ -2,7 +2,7 @@
 
 use crate::contract::FaultKind;
 use crate::distribution::Distribution;
-use crate::engine::ErrorStatus;
+use crate::engine::error_response::ErrorStatus;
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::plan::parameters::{
     CrashTrigger, MessageFault, MessageSelector, NetworkCondition, StorageCondition, UnsyncedWrites,

@@ -8,7 +8,7 @@ use super::environment::Environment;
 use super::kind::{ActionKind, Fields, WeakerFault};
 use super::{Action, ResetConnections};
 use crate::contract::FaultKind;
-use crate::engine::ErrorStatus;
+use crate::engine::error_response::ErrorStatus;
 use crate::id::{ClientId, NodeId, StepId};
 use crate::time::{VirtualDuration, VirtualTime};
 

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use syncsim_core::contract::FaultKind;
 use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, NodeId};
-use syncsim_core::index::ProcessIndex;
+use syncsim_core::index::{MAX_NODE_PROCESS_COUNT, ProcessIndex};
+use syncsim_core::plan::Action;
 use syncsim_core::plan::action::{Tab, TabChange};
-use syncsim_core::plan::{Action, MAX_NODE_PROCESS_COUNT};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 

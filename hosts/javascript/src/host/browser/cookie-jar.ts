@@ -3,7 +3,7 @@
  * All hosts are one site, so `SameSite` has no effect.
  */
 
-import type { RealmServices } from "../active-realm.js";
+import type { Cookies, RealmServices } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
 import { getWallClockMillis } from "../web/clocks.js";
 import { getTab, type Profile } from "./profile.js";
@@ -62,7 +62,7 @@ function parseCookie(header: string, url: URL, nowMillis: number): Cookie {
   };
 }
 
-export class CookieJar {
+export class CookieJar implements Cookies {
   readonly #snapshots = new SnapshotStore("cookies", () => this.#savedText);
   #cookies: Cookie[] = [];
   #savedText = "[]";
@@ -85,7 +85,6 @@ export class CookieJar {
     return this;
   }
 
-  /** Returns the `Cookie` header of a request to `url`, which may be empty. */
   formatHeader(url: URL, isForScript = false): string {
     return this.#cookies
       .filter((cookie) => this.#isCurrent(cookie) && matchesUrl(url, cookie))
