@@ -51,3 +51,33 @@ the guest's stack it would differ between machines.
   sum of their private pages.
 - `SCHED_BATCH` was to save a switch for each wake-up. It gave 3.3 and 2.7 s of CPU time, against 2.8 and 2.8 s without, and was
   removed.
+
+## Measurements
+
+All are CPU times with an optimized runner, on a 32-core AMD VM whose load average was 100 to 200. `tools/process-benchmark` is a
+relay on multi-threaded tokio, and its own time is included. A figure is the difference between two values of
+`--engine-option heartbeat_seconds`, or between 2 and 200 clients.
+
+| | Target | Measured |
+| --- | --- | --- |
+| An event, 2 clients | | 9.7 µs |
+| An event, 200 clients | 12 µs | 61 µs |
+| A client's start and end, with its 12 events | 2 ms | 4.3 ms |
+| A client's private memory, the program's included | 1 MiB | 0.76 MiB |
+
+The profile with 200 clients is flat: 43% in the kernel, 35% in the runner, 20% in the guest. The hottest single place is the
+return from the futex. The likely cause is that each event begins with an empty TLB and cold caches, which the shared heap's
+4 KiB pages make worse; that was not confirmed with counters. An idle machine, huge pages for the shared heap and a comparison
+with Shadow remain to be tried.
+
+| Campaign | Result, with every seed executed twice |
+| --- | --- |
+| The template, Go and Python on the template's scenario | 200 seeds each pass |
+| Node on the same | 60 seeds pass |
+| The template with tabs and error responses, `quick` | 40 seeds pass |
+| The template, 200 crashes a seed | 100 seeds with 14,146 crashes pass. In one plan, 162 of 198 crashes were power losses. |
+| PostgreSQL 15 with two API instances | 100 seeds pass, at 1.2 s an execution |
+| TaskChampion 3.1, `quick` | 1 of 132 seeds fails. With an upgrade from 3.0, 49 pass. |
+| Y-Sweet without crashes of the backend | 11 seeds pass |
+
+No two executions differed. All ran on one machine, so equality across processors rests on the fixed `cpuid` alone.

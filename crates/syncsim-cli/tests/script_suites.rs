@@ -36,6 +36,7 @@ define_suites! {
     farm_load: "farm-load.sh",
     installation: "installation.sh",
     mutation: "mutation.sh",
+    process_host: "process-host.sh",
     released_engines: "released-engines.sh",
     report_browser: "report-browser.sh",
     sqlite_rows: "sqlite-rows.sh",

@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Tests the process host's template, the TaskChampion adapter and the backend on PostgreSQL through the
+# command line. They are compiled without optimization, which is faster for so few seeds.
+set -euo pipefail
+[[ $(uname -sm) == "Linux x86_64" ]] || exit 0
+syncsim="$PWD/target/release/syncsim"
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+scenario=tests/conformance/scenario.toml
+
+# Usage: build_project NAME PROJECT [ARGUMENT]...
+build_project() {
+  CARGO_TARGET_DIR="$PWD/target/process-host/$1" "$syncsim" build "${@:2}" --debug --output "$directory/$1.build"
+}
+
+# Usage: expect_output STATUS PATTERN ARGUMENT...
+expect_output() {
+  local status=0 output
+  output=$("$syncsim" "${@:3}") || status=$?
+  if [[ $status -ne $1 ]] || ! grep -qE "$2" <<<"$output"; then
+    printf 'syncsim %s exited with status %s, expected %s and /%s/:\n%s\n' "${*:3}" "$status" "$1" "$2" "$output" >&2
+    return 1
+  fi
+}
+
+# Usage: expect_campaign STATUS PATTERN NAME SEED_COUNT OUTPUT_NAME [ARGUMENT]...
+expect_campaign() {
+  expect_output "$1" "$2" run --engine "$directory/$3.build" --scenario "$scenario" --seed-count "$4" --timeout 10m \
+    --max-shrink-count 1 --output-directory "$directory/$5" "${@:6}"
+}
+
+test_template() {
+  "$syncsim" init --language process "$directory/notes" >/dev/null
+  build_project template "$directory/notes"
+  expect_campaign 0 "^PASS" template 20 synced
+  expect_campaign 1 "1 shrunk" template 4 unsynced --engine-option synchronous=off
+  expect_output 1 "^[1-9] failure files?: 0 passed" replay "$directory/unsynced"
+  expect_output 0 'POST /push' trace --engine "$directory/template.build" --scenario "$scenario" --seed 0
+}
+
+test_taskchampion() {
+  build_project taskchampion adapters/taskchampion
+  expect_output 1 "^FAIL convergence" replay adapters/taskchampion/failures/rejected_version.json \
+    --engine "$directory/taskchampion.build"
+}
+
+test_postgres() {
+  compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || scripts/require-program initdb postgresql
+  build_project postgres examples/postgres
+  expect_campaign 0 "^PASS" postgres 3 postgres-synced
+  expect_output 1 "^FAIL" replay --engine "$directory/postgres.build" --scenario "$scenario" --seed 0 \
+    --engine-option database:fsync=off
+}
+
+process_ids=()
+for name in template taskchampion postgres; do
+  "test_$name" &
+  process_ids+=($!)
+done
+status=0
+for process_id in "${process_ids[@]}"; do
+  wait "$process_id" || status=1
+done
+exit "$status"
