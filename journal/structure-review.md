@@ -15,6 +15,8 @@ the architecture page still leads to the right files, that no imports form a cyc
 | Command | A file, and two registrations | That, and its options. |
 
 `syncsim-problems` and `syncsim-composite` were missing from the table of crates. The page and CONTRIBUTING.md now have all of this.
+The [trial fault](fault-modules.md) was then applied again. The compiler asked for `register_faults!`, then for `is_client_fault`, and
+then accepted it.
 
 ## Import cycles
 
