@@ -65,6 +65,8 @@ relay on multi-threaded tokio, and its own time is included. A figure is the dif
 | A client's start and end, with its 12 events | 2 ms | 4.3 ms |
 | A client's private memory, the program's included | 1 MiB | 0.76 MiB |
 
+200 clients and 5,000 edits pass under a memory limit of 3 GiB: 1.2 million events in 202 s.
+
 The profile with 200 clients is flat: 43% in the kernel, 35% in the runner, 20% in the guest. The hottest single place is the
 return from the futex. The likely cause is that each event begins with an empty TLB and cold caches, which the shared heap's
 4 KiB pages make worse; that was not confirmed with counters. An idle machine, huge pages for the shared heap and a comparison
@@ -81,3 +83,7 @@ with Shadow remain to be tried.
 | Y-Sweet without crashes of the backend | 11 seeds pass |
 
 No two executions differed. All ran on one machine, so equality across processors rests on the fixed `cpuid` alone.
+
+Shrinking TaskChampion's failing seed, of about 360 steps, was stopped unfinished after 33 minutes on the loaded machine. Each
+candidate pays for PBKDF2 at every start of a client, and the race needs two syncs within about 20 ms. A plan of 6 steps was
+written by hand instead. 70 seeds of two scenarios with dense conflicts did not find the defect.

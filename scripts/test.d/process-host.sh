@@ -2,7 +2,7 @@
 # Tests the process host's template, the TaskChampion adapter and the backend on PostgreSQL through the
 # command line. They are compiled without optimization, which is faster for so few seeds.
 set -euo pipefail
-[[ $(uname -sm) == "Linux x86_64" ]] || exit 0
+[[ $(uname -sm) == "Linux x86_64" ]] || exec echo "skipped: the process host needs Linux on x86_64"
 syncsim="$PWD/target/release/syncsim"
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
