@@ -58,4 +58,6 @@ increment followed it. After the restart the relay applies its log before its ou
 is filled. Our reading is that the same updates, in the other order, wait behind the pending one. That was not reproduced without syncsim.
 
 The relay now writes each local update into its log as well, so a restart replays the order that the library first got. The shrunk plan of
-that seed fails on the earlier relay and passes on this one, and the plans of the library's known bugs still fail.
+that seed fails on the earlier relay and passes on this one. So does the 4-step `recovery` plan of yrs 0.27.4, which needed a restart to
+reorder the client's own updates. That version still fails `recovery` in 1 of 300 seeds of `scenarios/small.toml`, and the shrunk plan
+of that seed (15 steps) is now the regression test.
