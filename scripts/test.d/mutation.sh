@@ -1,3 +1,3 @@
 #!/usr/bin/env bash
 # Fails if a mutant of a fixed sample survives (docs/bug-detection.md).
-exec scripts/mutation run --sample 16
+exec scripts/mutation run --sample

@@ -95,7 +95,8 @@ fn prepare_engine(
         stale_keys.is_empty(),
         "survivors/{engine}.toml lists mutants that do not exist; update or delete {stale_keys:#?}"
     );
-    Ok((project, selection.select_mutants(mutants, &classification)))
+    let selected_mutants = selection.select_mutants(engine, mutants, repository)?;
+    Ok((project, selected_mutants))
 }
 
 fn run_mutants(arguments: &RunArguments, repository: &Path) -> Result<Vec<Record>> {

@@ -16,11 +16,11 @@ use crate::process::run_command;
 
 const PACKAGE_DIRECTORY: &str = "engine";
 const REFERENCE_PACKAGE: &str = "syncsim-reference";
-/// A mutant recompiles only the changed part of its crate, and may leave code unused.
+/// A mutant may leave code unused. Builds are not incremental, because rustc 1.95 crashes in an
+/// optimized incremental build of the Rust template.
 const CARGO_CONFIG: &str = r#"
 build.rustflags = ["--cap-lints=allow"]
 term.quiet = true
-profile.release.incremental = true
 "#;
 
 #[derive(Deserialize)]

@@ -1,17 +1,16 @@
 //! Selects the mutants that one run tests.
 
+use std::fs;
+use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Error, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::classification::Classification;
 use crate::engine::Engine;
 use crate::mutant::Mutant;
 
-/// Parts of the keys that every sample has, because only well-aimed crashes catch their mutants.
-const SYNC_DELETIONS: [&str; 2] = ["«context.sync_blocking(", "storage.sync(); → ;»"];
+const SAMPLE_DIRECTORY: &str = "tests/mutation/samples";
 
 #[derive(Clone, Copy)]
 pub struct Shard {
@@ -38,33 +37,40 @@ pub struct Selection {
     /// Select the mutants whose key contains one of these texts
     #[arg(long = "filter", value_name = "TEXT")]
     filters: Vec<String>,
-    /// Select a fixed sample of each engine's mutants that are not listed as survivors
-    #[arg(long, value_name = "COUNT")]
-    sample: Option<usize>,
+    /// Select the mutants that are listed in tests/mutation/samples
+    #[arg(long)]
+    sample: bool,
     /// Select every COUNT-th mutant; INDEX counts from 0
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     shard: Shard,
 }
 
 impl Selection {
+    /// Returns the selected ones of `mutants`, which must be all mutants of `engine`.
     pub fn select_mutants(
         &self,
+        engine: Engine,
         mut mutants: Vec<Mutant>,
-        classification: &Classification,
-    ) -> Vec<Mutant> {
+        repository: &Path,
+    ) -> Result<Vec<Mutant>> {
+        if self.sample {
+            let path = (repository.join(SAMPLE_DIRECTORY)).join(format!("{engine}.txt"));
+            let text = fs::read_to_string(&path);
+            let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+            let keys: Vec<_> = text.lines().collect();
+            let stale_keys: Vec<_> = (keys.iter())
+                .filter(|&&key| !mutants.iter().any(|mutant| mutant.key == key))
+                .collect();
+            ensure!(
+                stale_keys.is_empty(),
+                "samples/{engine}.txt lists mutants that do not exist; replace {stale_keys:#?}"
+            );
+            mutants.retain(|mutant| keys.contains(&mutant.key.as_str()));
+        }
         if !self.filters.is_empty() {
             mutants.retain(|mutant| self.filters.iter().any(|text| mutant.key.contains(text)));
         }
-        if let Some(count) = self.sample {
-            // With the lowest hashes, an edit of the engine changes few members of the sample.
-            mutants.retain(|mutant| classification.find_class(&mutant.key).is_none());
-            mutants.sort_by_key(|mutant| {
-                let deletes_sync = SYNC_DELETIONS.iter().any(|text| mutant.key.contains(text));
-                (!deletes_sync, xxh3_64(mutant.key.as_bytes()))
-            });
-            mutants.truncate(count);
-        }
         let Shard { index, count } = self.shard;
-        mutants.into_iter().skip(index).step_by(count).collect()
+        Ok(mutants.into_iter().skip(index).step_by(count).collect())
     }
 }
