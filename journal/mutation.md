@@ -13,9 +13,10 @@ one that passes is either harmless or a missing check, and each harmless one tha
 | Only their operators | They never delete one statement, so no mutant lacked a sync, a timer or an acknowledgement. Statement deletions and constant conditions were added with `syn` and Babel. The weak aim below is such a mutant. |
 | cargo-mutants' return values as they are | It does not know the alias `EngineResult` and guesses constructors, none of which compiles. Mapping one to `Ok` cut the reference engine from 879 mutants to 686. |
 | Keys of file, line and column | Any edit above a survivor would invalidate it. A key is the function and the text of the line. |
-| A committed list as CI's sample | Each edit of an engine would need a new list. The lowest hashes of the keys need none. |
+| The lowest hashes of the keys as CI's sample | They need no list, but new code brings untested mutants into the sample, and a survivor among them fails CI after all its seeds. The sample is now a committed list, which changes only with the line of a listed mutant. |
 
-Each thread builds in its own copy of the project, incrementally. At first a thread also ran all `quick` seeds of its mutant; a
+Each thread builds in its own copy of the project. The builds were incremental until rustc 1.95 crashed in LLVM on the unmodified
+Rust template, in two of two builds; the same source builds without that setting. At first a thread also ran all `quick` seeds of its mutant; a
 surviving TypeScript mutant then took over 11 minutes while seven cores idled. Now all threads share the seeds after the 20th.
 
 ## What it found
