@@ -8,6 +8,8 @@ use serde_json::{Map, Value};
 use syncsim_core::id::NodeId;
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
+use crate::explanation::NumberedSteps;
+
 const TRACE_LINE_VERSION: u32 = 1;
 
 #[derive(Serialize)]
@@ -23,7 +25,11 @@ struct TraceJsonLine<'a> {
     version: u32,
 }
 
-pub fn write_trace_json(record: &TraceRecord<'_>, mut writer: impl Write) -> io::Result<()> {
+pub fn write_trace_json(
+    record: &TraceRecord<'_>,
+    steps: &NumberedSteps,
+    mut writer: impl Write,
+) -> io::Result<()> {
     let mut event = record.event.clone();
     // As an array of numbers, a payload would be three times as long and slow to convert.
     let payload = match &mut event {
@@ -51,6 +57,11 @@ pub fn write_trace_json(record: &TraceRecord<'_>, mut writer: impl Write) -> io:
             "content_hash".to_owned(),
             format!("{content_hash:016x}").into(),
         );
+    }
+    if let TraceEvent::Step { step } = event
+        && let Some((_, step)) = steps.find_step(step)
+    {
+        fields.insert("action".to_owned(), serde_json::to_value(&step.action)?);
     }
     let line = TraceJsonLine {
         event_index: record.event_index,

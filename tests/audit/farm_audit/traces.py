@@ -4,6 +4,7 @@ import hashlib
 import json
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from .engine.notebook import Notebook, apply_edit
 from .history import Json, Trace
@@ -21,11 +22,26 @@ def _hash_state(state: Notebook) -> str:
     return hashlib.sha256(json.dumps(state, sort_keys=True).encode()).hexdigest()[:16]
 
 
+class _PendingEdit(NamedTuple):
+    """An edit that its process must still acknowledge."""
+
+    client: int
+    notebook: int
+    process: str | None
+
+
+def _excuse_edits(pending_edits: dict[int, _PendingEdit], **fields: object) -> None:
+    for edit_id, edit in list(pending_edits.items()):
+        if fields.items() <= edit._asdict().items():
+            del pending_edits[edit_id]
+
+
 def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states: bool) -> Trace:
     """With `has_states`, the expected states come from applying the edits in trace order."""
     behavior, edit_count, is_recovery = None, 0, False
-    # Maps each edit that its client must still acknowledge to that client.
-    pending_edits: dict[int, int] = {}
+    pending_edits: dict[int, _PendingEdit] = {}
+    # The pairs of a client and a notebook whose access is revoked.
+    revoked: set[tuple[int, int]] = set()
     authors: set[tuple[int, int]] = set()
     readers: set[tuple[int, int]] = set()
     digests: dict[str, set[str]] = defaultdict(set)
@@ -36,15 +52,26 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
         match event["event"]:
             case "edit":
                 edit_count += 1
-                pending_edits[event["id"]] = client
-                authors.add((client, event["notebook"]))
+                membership = (client, event["notebook"])
+                authors.add(membership)
+                if membership not in revoked:
+                    pending_edits[event["id"]] = _PendingEdit(*membership, event.get("process"))
                 if has_states:
                     [(kind, arguments)] = json.loads(event["edit"]).items()
                     apply_edit(notebooks[str(event["notebook"])], kind, arguments)
             case "acknowledged" if event["level"] == "backend" and not is_recovery:
                 pending_edits.pop(event["edit"], None)
-            case "started" if not is_recovery:
-                pending_edits = {key: item for key, item in pending_edits.items() if item != client}
+            case "access_changed" if client == -1 and event["is_member"]:
+                revoked.discard((event["client"], event["notebook"]))
+            case "step" if revocation := event["action"].get("revoke"):
+                revoked.add((revocation["client"], revocation["notebook"]))
+                _excuse_edits(
+                    pending_edits, client=revocation["client"], notebook=revocation["notebook"]
+                )
+            case "started" | "closed" if not is_recovery:
+                _excuse_edits(pending_edits, client=client, process=event.get("process"))
+            case "evicted":
+                _excuse_edits(pending_edits, client=client)
             case "phase" if event["name"] == "recovery":
                 is_recovery = True
             case "digest":
@@ -65,7 +92,7 @@ def summarize_trace(workload: str, seed: int, events: Iterable[Json], has_states
         trace_hash=event["trace_hash"],
         edit_count=edit_count,
         unacknowledged_edits=sorted(pending_edits),
-        unread_authors=sorted({client for client, _ in authors - readers}),
+        unread_authors=sorted({client for client, _ in authors - revoked - readers}),
         digests={key: sorted(values) for key, values in digests.items()},
         states={key: sorted(values) for key, values in states.items()},
         expected_states={key: [_hash_state(notebooks[key])] for key in notebook_ids},

@@ -36,7 +36,7 @@ pub fn run_trace(arguments: &TraceArguments) -> CliResult<ExitStatus> {
             let decoded_payload = decoder.decode_record(&record);
             if filter.select_record(&record) {
                 write_result = match arguments.json {
-                    true => write_trace_json(&record, &mut writer),
+                    true => write_trace_json(&record, &steps, &mut writer),
                     false => writeln!(
                         writer,
                         "{}",

@@ -66,6 +66,19 @@ class ConvergenceTest(CheckTestCase):
         self.set_trace(EDITS + create_read(1))
         self.assert_violation(convergence.check_traces, "clients [0] have no digest")
 
+    def test_only_a_client_without_access_need_not_be_read(self) -> None:
+        membership = {"client": 0, "notebook": 0}
+        events = [*EDITS[:-1], create_event("step", action={"revoke": membership})]
+        self.set_trace(events + create_read(1))
+        self.assert_no_violation()
+        grant = {"event": "access_changed", "node": "backend", "is_member": True, **membership}
+        self.set_trace([*events, grant, *READS[2:]])
+        self.assert_violation(convergence.check_traces, "clients [0] have no digest")
+
+    def test_start_of_another_tab_excuses_no_edit(self) -> None:
+        self.set_trace([*EDITS[:-1], create_event("started", process="tab-1"), *READS])
+        self.assert_violation(convergence.check_traces, "edits [2] were not acknowledged")
+
     def test_no_edit(self) -> None:
         self.set_trace([])
         self.assert_violation(convergence.check_traces, "no edit ran")
