@@ -65,3 +65,12 @@ take hundreds of rounds for a bug that every tenth edit triggers. So steps are r
 
 The first version shrank every remainder. With `duplicate_applied` known, 500 `quick` seeds had not finished after 6 minutes on 8 shared
 cores. Now only 200 remainders with a known symptom are shrunk; the others lose the steps of the frequent known variants instead.
+
+## On new bugs
+
+docs/problems.md has the figures, which miss the goals of 1.25 problems and no hidden bug. `grant_skips_backfill` and
+`restore_not_reuploaded` both leave a client without a note, and are merged. A penalty for two clusters whose steps have no line in common
+did not separate them, and raised the problems of the reference mixtures from 1.17 to 1.29 for each bug, so it was dropped.
+
+On an engine with vendored dependencies, serde and xxhash filled the suspects, because their paths looked like the engine's. Vendored crates
+now count as dependencies, of which at most two are suspects.

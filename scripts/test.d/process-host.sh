@@ -3,9 +3,12 @@
 # command line. They are compiled without optimization, which is faster for so few seeds.
 set -euo pipefail
 [[ $(uname -sm) == "Linux x86_64" ]] || exec echo "skipped: the process host needs Linux on x86_64"
-syncsim="$PWD/target/release/syncsim"
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
+# Another script may link target/release again while this one runs.
+mkdir "$directory/bin"
+cp target/release/syncsim{,-reference-runner,-stdio-runner} "$directory/bin"
+syncsim="$directory/bin/syncsim"
 scenario=tests/conformance/scenario.toml
 
 # Usage: build_project NAME PROJECT [ARGUMENT]...

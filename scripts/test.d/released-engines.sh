@@ -2,10 +2,13 @@
 # Runs the Rust and TypeScript templates and the Python engine of the first release, unchanged, on this SDK.
 set -euo pipefail
 
-readonly syncsim="$PWD/target/release/syncsim"
 export CARGO_TARGET_DIR="$PWD/target/released-engines"
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
+# Another script may link target/release again while this one runs.
+mkdir "$directory/bin"
+cp target/release/syncsim{,-reference-runner,-stdio-runner} "$directory/bin"
+syncsim="$directory/bin/syncsim"
 scripts/extract-release "$directory"
 cd "$directory"
 

@@ -16,6 +16,7 @@ mod targets;
 #[allow(dead_code)]
 mod build;
 #[path = "../../../crates/syncsim-executor/src/file_aliases.rs"]
+#[allow(dead_code)]
 mod file_aliases;
 #[path = "../../../crates/syncsim-executor/src/runner_file.rs"]
 mod runner_file;
