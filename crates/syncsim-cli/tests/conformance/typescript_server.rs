@@ -16,9 +16,16 @@ const FAULT_SCENARIO: &str = r#"
     network = { loss_probability = 0.05, error_response_count = 2 }
 "#;
 const QUIET_SCENARIO: &str = "client_count = 1\nedit_count = 1\nduration = '10s'";
-/// Every crash is sooner after an edit than the background writeback.
-const POWER_LOSS_SCENARIO: &str =
-    "client_count = 1\nedit_count = 10\nduration = '20s'\ncrashes = { backend_crash_count = 4 }";
+/// Every crash precedes the background writeback, and a wiped client cannot send its cards again.
+const POWER_LOSS_SCENARIO: &str = r#"
+    client_count = 1
+    edit_count = 10
+    duration = "20s"
+    aimed_fault_probability = 1.0
+    crashes = { backend_crash_count = 2, downtime = "100ms" }
+    services = { crash_count = 4 }
+    devices = { wipe_count = 4 }
+"#;
 const OFFLINE_SCENARIO: &str = r#"
     client_count = 1
     edit_count = 3
@@ -50,8 +57,7 @@ fn file_that_is_never_synced_loses_data() {
     let mut executor = ENGINE.start_executor(&[("defect", "no_fsync")]).unwrap();
     let scenario = Scenario::parse(POWER_LOSS_SCENARIO).unwrap();
     let (_, violation) = find_failure(&mut executor, &scenario, 5);
-    let oracles = [Oracle::Convergence, Oracle::Durability, Oracle::Recovery];
-    assert!(oracles.contains(&violation.oracle), "{violation:?}");
+    assert_eq!(violation.oracle, Oracle::Durability);
 }
 
 #[test]
