@@ -97,7 +97,7 @@ impl LoadedFarm {
             self.campaign
         );
         program.run_command(&export, 4);
-        program.read_verdicts("load")
+        read_released_fields(&program, "load")
     }
 }
 
@@ -119,7 +119,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
         &format!("run {small_spec} --jobs 2 --output-directory expected"),
         1,
     );
-    let expected = released.read_verdicts("expected");
+    let expected = read_released_fields(&released, "expected");
     let mut farm = LoadedFarm::start(released.clone());
     // This campaign waits behind the large one, and its client stays connected throughout.
     let queued_run = format!("run --farm farm {small_spec} --output-directory queued");
@@ -155,7 +155,7 @@ fn released_farm_upgrades_node_by_node_under_load() {
 
     released.run_command(&format!("campaign cancel {} --farm farm", farm.campaign), 0);
     released_client.wait_for_exit(Some(1));
-    assert_eq!(released.read_verdicts("queued"), expected);
+    assert_eq!(read_released_fields(&released, "queued"), expected);
     current.run_command(&format!("campaign wait {new_campaign} --farm farm"), 0);
     let verdicts = farm.export_verdicts(&released);
     assert!(verdicts.iter().all(|it| it["verdict"] != "harness_error"));
@@ -187,7 +187,16 @@ fn interrupted_run_of_the_released_program_resumes() {
     assert_eq!(summary["campaign_id"], interrupted["campaign_id"]);
     assert_eq!(summary["shrunk_count"], json!(2));
     assert_eq!(
-        current.read_verdicts("out"),
-        current.read_verdicts("expected")
+        read_released_fields(&current, "out"),
+        read_released_fields(&current, "expected")
     );
+}
+
+/// Returns the verdicts without `problem`, which the first release does not write.
+fn read_released_fields(workspace: &Workspace, directory: &str) -> Vec<serde_json::Value> {
+    let mut verdicts = workspace.read_verdicts(directory);
+    for verdict in &mut verdicts {
+        verdict.as_object_mut().unwrap().remove("problem");
+    }
+    verdicts
 }
