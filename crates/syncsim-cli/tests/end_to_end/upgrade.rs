@@ -97,7 +97,7 @@ impl LoadedFarm {
             self.campaign
         );
         program.run_command(&export, 4);
-        read_released_fields(&program, "load")
+        read_released_fields(program, "load")
     }
 }
 
