@@ -3,15 +3,16 @@
 //! Postcard writes neither names nor tags, so both sides must agree on a [`ProtocolVersion`]. One
 //! set of types serves all versions:
 //!
-//! - A field that a released version lacks has `#[serde(default, with = "since_version_2")]`.
+//! - A field that a released version lacks has `#[serde(default, with = "since_version_N")]`,
+//!   where `N` is the version that adds it.
 //! - A field whose type belongs to `syncsim-core` has `#[serde(with = "core_value")]`. That type may
 //!   then gain variants, and fields with `#[serde(default)]`, with no change in the farm.
 //! - A new variant goes last, and is sent only to a peer whose version has it.
 //!
 //! JSON is self-describing, and always has every field.
 
+mod added_field;
 pub mod core_value;
-pub mod since_version_2;
 mod version_1;
 
 use std::cell::Cell;
@@ -20,6 +21,8 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+pub use self::added_field::{since_version_2, since_version_3};
 
 /// The layout of messages and stored data, and the verdicts that they can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,7 +38,7 @@ impl ProtocolVersion {
     /// The version of release 0.1.0.
     pub const FIRST: Self = Self(1);
     /// The highest version that this program knows.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
 
     /// Returns the versions that this program knows, newest first.
     pub fn list_known() -> impl Iterator<Item = Self> {
