@@ -2,22 +2,31 @@
 //!
 //! The backend learns of a change at once, and a client's device when it is next online. A running
 //! process then gets an input, and any other finds the result in the configuration of its next start.
+//!
+//! A late revocation reaches the device just before its next message. So it still precedes whatever the
+//! backend sends after the change, such as a refusal.
 
 use std::collections::BTreeMap;
 
 use super::access_state::update_set;
 use super::context::Context;
-use super::pending::{Cause, Input};
+use super::pending::{Cause, Input, PendingKind};
 use super::simulation::{Abort, Simulation};
 use super::world::World;
-use crate::engine::{AccessChange, Engine};
+use crate::engine::{AccessChange, CloseReason, Engine};
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::trace::{Handler, TraceEvent};
 
 impl World {
-    /// Begins or ends one exclusion. Returns true if that changes the members.
-    pub(super) fn change_access(&mut self, change: AccessChange, cause: Cause) -> bool {
+    /// Begins or ends one exclusion. Returns true if that changes the members. With `is_late`, the
+    /// client is told with its next message.
+    pub(super) fn change_access(
+        &mut self,
+        change: AccessChange,
+        is_late: bool,
+        cause: Cause,
+    ) -> bool {
         let AccessChange {
             client, notebook, ..
         } = change;
@@ -29,6 +38,9 @@ impl World {
         if has_changed {
             self.notify_processes(NodeId::Backend, change, cause);
             let changes = self.access.undelivered_changes.entry(client).or_default();
+            let unnotified_clients = &mut self.access.unnotified_clients;
+            let is_late = is_late && (changes.is_empty() || unnotified_clients.contains(&client));
+            update_set(unnotified_clients, client, is_late);
             changes.push(change);
             self.deliver_access_changes(self.table.get_main_process(client.into()), cause);
         }
@@ -40,7 +52,8 @@ impl World {
         let NodeId::Client(client) = self.get_node_id(process) else {
             return;
         };
-        if !self.get_device(process).is_online() {
+        if !self.get_device(process).is_online() || self.access.unnotified_clients.contains(&client)
+        {
             return;
         }
         let access = &mut self.access;
@@ -50,10 +63,20 @@ impl World {
             let access = &mut self.access;
             update_set(&mut access.device_exclusions, exclusion, !change.is_member);
             if !change.is_member {
+                access.notification_times.insert(exclusion, self.now);
                 let edit_count = self.activity.get_edit_count();
                 (access.memberships).record_discard(client, change.notebook, edit_count);
             }
             self.notify_processes(client.into(), change, cause.derive(index));
+        }
+    }
+
+    /// Stops waiting for the next message of any client.
+    pub(super) fn deliver_all_late_revocations(&mut self) {
+        let key = self.seed_key.derive_named("late revocation");
+        for client in std::mem::take(&mut self.access.unnotified_clients) {
+            let cause = Cause::from_key(key.derive(client.0.into()));
+            self.deliver_access_changes(self.table.get_main_process(client.into()), cause);
         }
     }
 
@@ -76,6 +99,45 @@ impl World {
 }
 
 impl<E: Engine> Simulation<'_, E> {
+    /// Tells the device of `process` its late revocations ahead of `input`, which is arriving, if that
+    /// may be the backend's reaction to them.
+    #[cold]
+    pub(super) fn deliver_late_revocations(
+        &mut self,
+        process: ProcessIndex,
+        input: Input,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let is_from_peer = match input {
+            Input::Closed(_, CloseReason::Unreachable | CloseReason::TimedOut) => false,
+            Input::Message { .. } | Input::Closed(..) => true,
+            _ => false,
+        };
+        let world = &mut self.world;
+        let node = world.get_node_id(process);
+        let NodeId::Client(client) = node else {
+            return Ok(());
+        };
+        if !is_from_peer
+            || !world.get_device(process).is_online()
+            || !world.access.unnotified_clients.remove(&client)
+        {
+            return Ok(());
+        }
+        world.deliver_access_changes(process, cause);
+        let is_change = |kind| matches!(kind, PendingKind::Input(Input::AccessChanged { .. }));
+        for (time, pending) in world.scheduler.take_matching(world.now, is_change) {
+            match pending.kind {
+                PendingKind::Input(change) if world.get_node_id(pending.process) == node => {
+                    let inbox = &mut world.processes[pending.process].inbox;
+                    inbox.push_back((change, pending.cause));
+                }
+                _ => world.scheduler.push(time, pending),
+            }
+        }
+        self.advance_device(process)
+    }
+
     /// Returns the current members of every notebook of the plan.
     pub(super) fn list_members(&self) -> BTreeMap<NotebookId, Vec<ClientId>> {
         let memberships = &self.world.access.memberships;
@@ -126,6 +188,9 @@ impl<E: Engine> Simulation<'_, E> {
                 let edit_count = world.activity.get_edit_count();
                 (access.memberships).record_discard(client, notebook, edit_count);
             }
+        }
+        if !is_member && world.get_node_id(process) != NodeId::Backend {
+            (world.access.notification_times).insert((client, notebook), world.now);
         }
         let input = u64::from(client.0) << 33 | u64::from(notebook.0) << 1 | u64::from(is_member);
         world.enter_handler(process, Handler::AccessChanged, cause, input);

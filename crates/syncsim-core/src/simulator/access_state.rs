@@ -6,16 +6,21 @@ use crate::engine::AccessChange;
 use crate::id::{ClientId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::membership::Memberships;
+use crate::time::VirtualTime;
 
 #[derive(Default)]
 pub(super) struct AccessState {
     pub(super) memberships: Memberships,
-    /// The changes of each offline client, in their order.
+    /// The changes that the device of each client has not been told of, in their order.
     pub(super) undelivered_changes: BTreeMap<ClientId, Vec<AccessChange>>,
+    /// The clients whose undelivered changes are all revocations that wait for the next message.
+    pub(super) unnotified_clients: BTreeSet<ClientId>,
     /// The exclusions that the device of each client has learned of.
     pub(super) device_exclusions: BTreeSet<(ClientId, NotebookId)>,
     /// The exclusions that the engine of each process has learned of since its start.
     pub(super) process_exclusions: BTreeSet<(ProcessIndex, NotebookId)>,
+    /// When the device of each client, or any of its processes, last learned of each exclusion.
+    pub(super) notification_times: BTreeMap<(ClientId, NotebookId), VirtualTime>,
     /// The changes that an `Input::AccessChanged` refers to.
     pub(super) delivered_changes: Vec<AccessChange>,
 }

@@ -137,6 +137,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
         {
             debug_assert!(time >= self.world.now, "virtual time never goes back");
             self.world.now = time;
+            if !self.world.access.unnotified_clients.is_empty()
+                && let PendingKind::Input(input) = kind
+            {
+                self.deliver_late_revocations(process, input, cause)?;
+            }
             match kind {
                 PendingKind::Input(input) if self.world.processes[process].accepts_any_input() => {
                     self.handle_input(process, input, cause)?;

@@ -40,13 +40,13 @@ impl StepEnvironment<'_> {
             .push_back((input, cause));
     }
 
-    fn change_access(&mut self, notebook: NotebookId, is_member: bool) -> bool {
+    fn change_access(&mut self, notebook: NotebookId, is_member: bool, is_late: bool) -> bool {
         let change = AccessChange {
             client: self.world.get_client_id(self.get_process()),
             notebook,
             is_member,
         };
-        self.world.change_access(change, self.cause)
+        self.world.change_access(change, is_late, self.cause)
     }
 
     fn notify_connectivity(&mut self, is_online: bool) {
@@ -184,12 +184,12 @@ impl Environment for StepEnvironment<'_> {
         self.world.access.withhold_access(client, notebook);
     }
 
-    fn revoke_access(&mut self, notebook: NotebookId) -> bool {
-        self.change_access(notebook, false)
+    fn revoke_access(&mut self, notebook: NotebookId, is_notification_late: bool) -> bool {
+        self.change_access(notebook, false, is_notification_late)
     }
 
     fn grant_access(&mut self, notebook: NotebookId) -> bool {
-        self.change_access(notebook, true)
+        self.change_access(notebook, true, false)
     }
 
     fn enable_proxy(&mut self) {

@@ -119,6 +119,7 @@ impl World {
     /// Ends every fault now. Returns the time at which the last delayed message or sync arrives.
     pub(super) fn stop_faults(&mut self, plan: &Plan) -> VirtualTime {
         self.faults = AmbientFaults::default();
+        self.deliver_all_late_revocations();
         self.processes
             .iter_mut()
             .for_each(|process| process.armed_crashes.clear());

@@ -19,6 +19,7 @@ fn execute_revocation(
         client: READER,
         notebook: NotebookId(0),
         duration,
+        is_notification_late: false,
     };
     let plan = create_plan([(1_000, create_edit(AUTHOR)), (10_000, revocation.into())]);
     let mut contract = create_contract(TransportMode::Ordered);
@@ -63,6 +64,7 @@ fn edits_that_a_revocation_forbids_do_not_count_as_rejections() {
         client: AUTHOR,
         notebook: NotebookId(0),
         duration: None,
+        is_notification_late: false,
     };
     let mut steps = vec![(500, suspension.into())];
     steps.extend((0..30).map(|index| (1_000 + index, create_edit(AUTHOR))));

@@ -161,6 +161,7 @@ fn create_revocation(seconds: Option<u64>) -> Action {
         client: GUEST,
         notebook: NOTEBOOK,
         duration: seconds.map(to_duration),
+        is_notification_late: false,
     })
 }
 

@@ -80,7 +80,7 @@ pub trait Environment {
     fn withhold_access(&mut self, notebook: NotebookId);
 
     /// Excludes the client from `notebook`. Returns false if another step had done so.
-    fn revoke_access(&mut self, notebook: NotebookId) -> bool;
+    fn revoke_access(&mut self, notebook: NotebookId, is_notification_late: bool) -> bool;
 
     /// Ends one exclusion. Returns true after the last one, when the client becomes a member.
     fn grant_access(&mut self, notebook: NotebookId) -> bool;

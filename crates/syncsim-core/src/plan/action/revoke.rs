@@ -22,6 +22,10 @@ pub struct Revoke {
     /// The time until it is granted access again, unless the barrier is earlier. With `None` it is
     /// no member at the barrier.
     pub duration: Option<VirtualDuration>,
+    /// Whether the device is told only just before the next message that it receives, so that it can
+    /// upload edits without access. Otherwise it is told as soon as it is online.
+    #[serde(default)]
+    pub is_notification_late: bool,
 }
 
 impl ActionKind for Revoke {
@@ -47,6 +51,9 @@ impl ActionKind for Revoke {
 
     fn write_description(&self, output: &mut Formatter<'_>, _: StepId) -> fmt::Result {
         write!(output, "{} loses access to {}", self.client, self.notebook)?;
+        if self.is_notification_late {
+            write!(output, ", is told only with its next message")?;
+        }
         match self.duration {
             Some(duration) => write!(output, ", and is granted it again after {duration}"),
             None => Ok(()),
@@ -54,7 +61,7 @@ impl ActionKind for Revoke {
     }
 
     fn begin(&self, environment: &mut dyn Environment) {
-        let has_changed = environment.revoke_access(self.notebook);
+        let has_changed = environment.revoke_access(self.notebook, self.is_notification_late);
         environment.count_fault(FaultKind::Revoke, has_changed.into());
         if let Some(duration) = self.duration {
             environment.schedule_end(duration);
@@ -73,7 +80,14 @@ impl ActionKind for Revoke {
     fn list_simpler_actions(&self) -> Vec<Action> {
         let duration = None;
         let permanent = self.duration.map(|_| Self { duration, ..*self }.into());
-        permanent.into_iter().collect()
+        let prompt = self.is_notification_late.then_some(Self {
+            is_notification_late: false,
+            ..*self
+        });
+        permanent
+            .into_iter()
+            .chain(prompt.map(Action::from))
+            .collect()
     }
 
     fn find_weaker_fault(&self, at: VirtualTime) -> Option<WeakerFault> {

@@ -35,6 +35,13 @@ type Owners = BTreeMap<NotebookId, ClientId>;
 /// The periods in which a client knows that it is no member of a notebook.
 type Exclusions = BTreeMap<(ClientId, NotebookId), Vec<RangeInclusive<VirtualTime>>>;
 
+/// The time from a revocation until its client probably knows of it.
+struct UnawarePeriod {
+    start: VirtualTime,
+    end: VirtualTime,
+    is_notification_late: bool,
+}
+
 impl Generator<'_> {
     fn add_grants(&mut self) {
         let count = &self.scenario.access.grant_count;
@@ -70,45 +77,51 @@ impl Generator<'_> {
             let Some(edit) = self.draw_member_edit(owners, key) else {
                 continue;
             };
-            let (at, known_at) = self.add_unaware_period(edit, key).unwrap_or_else(|| {
-                let at = self.draw_change_time(edit, key);
-                (at, at)
-            });
+            let period = self.add_unaware_period(edit, key);
+            let at = period.start;
             let revoke = action::Revoke {
                 client: edit.client,
                 notebook: edit.notebook,
                 duration: self.draw_revocation_duration(key),
+                is_notification_late: period.is_notification_late,
             };
             self.add_step(at, revoke.into());
             let end = revoke.duration.map_or(self.end, |duration| at + duration);
             self.moments.record_return(end, edit.client);
             let periods = exclusions.entry((edit.client, edit.notebook)).or_default();
-            periods.push(known_at..=end);
+            periods.push(period.end..=end);
         }
         if let Some(owners) = owners {
             self.reassign_edits(&owners, &exclusions);
         }
     }
 
-    /// Half of the aimed revocations come just before `edit`, with its author offline, so that it
-    /// edits without access. Returns the time of such a revocation, and that of the author's return.
-    fn add_unaware_period(
-        &mut self,
-        edit: EditMoment,
-        key: RandomKey,
-    ) -> Option<(VirtualTime, VirtualTime)> {
-        let key = key.derive_named("unaware");
-        if !self.features.is_fault_allowed(FaultKind::Offline)
-            || !self.moments.draw_is_aimed(key)
-            || key.derive(0).draw_below(2) == 0
-        {
-            return None;
+    /// Two in three aimed revocations come just before `edit`, so that its author edits without access:
+    /// it is offline, or its notification is late, or both.
+    fn add_unaware_period(&mut self, edit: EditMoment, key: RandomKey) -> UnawarePeriod {
+        let unaware_key = key.derive_named("unaware");
+        let form = unaware_key.derive(0).draw_below(6);
+        if !self.moments.draw_is_aimed(unaware_key) || form < 2 {
+            let start = self.draw_change_time(edit, key);
+            return UnawarePeriod {
+                start,
+                end: start,
+                is_notification_late: false,
+            };
         }
-        let lead_time = self.moments.draw_reaction_delay(key);
-        let start = VirtualTime(edit.time.0.saturating_sub(lead_time.0));
-        let end = edit.time + self.draw_outage_duration(key);
-        self.add_offline_period(start, edit.client, end - start, key);
-        Some((edit.time, end))
+        let reaction_delay = self.moments.draw_reaction_delay(unaware_key);
+        let is_offline = form < 4 && self.features.is_fault_allowed(FaultKind::Offline);
+        let mut end = edit.time + reaction_delay;
+        if is_offline {
+            let start = VirtualTime(edit.time.0.saturating_sub(reaction_delay.0));
+            end = edit.time + self.draw_outage_duration(unaware_key);
+            self.add_offline_period(start, edit.client, end - start, unaware_key);
+        }
+        UnawarePeriod {
+            start: edit.time,
+            end,
+            is_notification_late: !is_offline || form == 3,
+        }
     }
 
     fn draw_revocation_duration(&self, key: RandomKey) -> Option<VirtualDuration> {
