@@ -9,13 +9,12 @@ use syncsim_core::contract::Contract;
 use syncsim_core::id::NodeId;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation};
-use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use syncsim_runner::hang::{HANG_KIND, Hang};
 use syncsim_runner::protocol::TaskSettings;
 use syncsim_runner::session::Session;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits, FailedAttempt};
-use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::executor::create_settings;
 use crate::shrink::{Interruption, ShrinkResult, convert_interruption, execute_plan};
@@ -175,9 +174,9 @@ impl HangCandidates<'_> {
     fn execute_and_compare(
         &mut self,
         plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
-        match execute_plan(self.session, plan, self.settings, fired_faults).map_err(Err)? {
+        match execute_plan(self.session, plan, self.settings, recording).map_err(Err)? {
             Attempt::Completed(report) => Ok(Some(ExecutionResult {
                 outcome: Outcome::Pass,
                 ..report.result
@@ -207,13 +206,13 @@ impl CandidateExecutor for HangCandidates<'_> {
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
         // A few candidates without a result use up the budget of the search.
         if Instant::now() >= self.deadline || !self.session.is_plan_supported(plan) {
             return Ok(None);
         }
-        self.execute_and_compare(plan, fired_faults)
+        self.execute_and_compare(plan, recording)
     }
 
     fn execute_failing_plan(

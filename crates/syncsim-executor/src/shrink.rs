@@ -3,11 +3,10 @@
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
-use syncsim_core::trace::FiredFault;
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_runner::session::Session;
 use syncsim_runner::{Attempt, ExecutionLimits, FailedAttempt};
-use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::executor::create_settings;
 use crate::{Executor, ExecutorError, PlanSource};
@@ -46,17 +45,19 @@ pub(crate) fn convert_interruption(result: Result<ShrinkOutcome, Interruption>) 
     result.map(Ok).or_else(|interruption| interruption.map(Err))
 }
 
-/// Executes `plan`. If `fired_faults` is given, it receives the faults that fired.
 pub(crate) fn execute_plan(
     session: &mut Session,
     plan: &Plan,
     mut settings: TaskSettings,
-    mut fired_faults: Option<&mut Vec<FiredFault>>,
+    mut recording: Option<&mut Recording>,
 ) -> Result<Attempt, ExecutorError> {
-    settings.streams_fired_faults = fired_faults.is_some();
+    settings.streams_fired_faults = matches!(recording, Some(Recording::FiredFaults(_)));
+    settings.streams_trace = matches!(recording, Some(Recording::Edits(_)));
     session.execute_to_end(PlanSource::Plan(plan), settings, |message| {
-        if let (TaskMessage::FiredFault(fault), Some(faults)) = (message, &mut fired_faults) {
-            faults.push(fault);
+        match (message, &mut recording) {
+            (TaskMessage::FiredFault(fault), Some(recording)) => recording.add_fired_fault(fault),
+            (TaskMessage::Trace(record), Some(recording)) => recording.add_trace_record(&record),
+            _ => {}
         }
     })
 }
@@ -88,7 +89,7 @@ impl CandidateExecutor for Candidates<'_> {
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
         if !self.session.is_plan_supported(plan) {
             return Ok(None);
@@ -96,7 +97,7 @@ impl CandidateExecutor for Candidates<'_> {
         let mut settings = self.settings;
         let limit_millis = &mut settings.limits.cpu_timeout_millis;
         *limit_millis = (*limit_millis).min(self.candidate_timeout_millis.unwrap_or(u64::MAX));
-        let attempt = execute_plan(self.session, plan, settings, fired_faults);
+        let attempt = execute_plan(self.session, plan, settings, recording);
         match attempt.map_err(Err)? {
             Attempt::Completed(report) => Ok(Some(report.result)),
             // A candidate that hangs does not fail in the same way. But a kill says nothing about

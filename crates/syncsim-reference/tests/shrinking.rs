@@ -5,32 +5,41 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use syncsim::{Contract, Engine, EngineOptions, Seed};
+use syncsim_core::contract::EditKind;
+use syncsim_core::id::{EditId, ItemId, StepId};
 use syncsim_core::index::ProcessIndex;
-use syncsim_core::plan::{Plan, Topology};
+use syncsim_core::plan::{Action, Plan, Step, Topology};
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_core::simulator::execute_plan;
-use syncsim_core::trace::{FiredFault, Interest, NullObserver, Observer};
+use syncsim_core::trace::{FiredFault, Interest, NullObserver, Observer, TraceRecord};
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::{Bug, ReferenceEngine};
 use syncsim_runner::failure::{Failure, ShrinkStatus, ShrunkFailure};
-use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_shrink::{
+    CandidateExecutor, ExecutedEdit, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan,
+};
 
 const MAX_SEED_COUNT: u64 = 3_000;
 const FAILURES_PER_BUG: usize = 2;
 
-struct FaultRecorder(Rc<RefCell<Vec<FiredFault>>>);
+struct Recorder(Rc<RefCell<Recording>>);
 
-impl Observer for FaultRecorder {
+impl Observer for Recorder {
     fn get_interest(&self) -> Interest {
         Interest {
             fired_faults: true,
+            trace: true,
             ..Interest::default()
         }
     }
 
     fn record_fired_fault(&mut self, fault: &FiredFault) {
-        self.0.borrow_mut().push(*fault);
+        self.0.borrow_mut().add_fired_fault(*fault);
+    }
+
+    fn record_trace(&mut self, record: &TraceRecord<'_>) {
+        self.0.borrow_mut().add_trace_record(record);
     }
 }
 
@@ -46,15 +55,78 @@ impl CandidateExecutor for InProcessExecutor<'_> {
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Infallible> {
-        let recorded = Rc::new(RefCell::default());
-        let result = execute_plan(self.0, plan, Box::new(FaultRecorder(recorded.clone())));
-        if let Some(fired_faults) = fired_faults {
-            *fired_faults = recorded.take();
-        }
+        let Some(recording) = recording else {
+            return Ok(Some(execute_plan(self.0, plan, Box::new(NullObserver))));
+        };
+        let recorded = Rc::new(RefCell::new(recording.clone()));
+        let result = execute_plan(self.0, plan, Box::new(Recorder(recorded.clone())));
+        recording.clone_from(&recorded.borrow());
         Ok(Some(result))
     }
+}
+
+/// Asserts that each edit step of `plan` names the kind and the target that the engine receives.
+fn assert_edits_are_stated(engine: &ReferenceEngine, plan: &Plan, context: &str) {
+    let mut recording = Recording::Edits(Vec::new());
+    let Ok(result) = InProcessExecutor(engine).execute_candidate(plan, Some(&mut recording));
+    let Recording::Edits(edits) = recording else {
+        panic!("the recording changed its kind")
+    };
+    // These counts omit substitutes and rejected edits.
+    let coverage = result.unwrap().coverage;
+    assert!(
+        coverage.edit_counts.values().sum::<u64>() <= edits.len() as u64,
+        "{context}"
+    );
+    for edit in edits {
+        let intent = plan
+            .find_step(StepId(edit.id.0))
+            .unwrap()
+            .action
+            .get_edit()
+            .unwrap();
+        assert_eq!(
+            (&intent.kind, intent.target),
+            (&edit.kind, edit.target),
+            "{context}"
+        );
+    }
+}
+
+#[test]
+fn impossible_edit_is_recorded_with_the_kind_and_target_of_its_substitute() {
+    let engine = ReferenceEngine::default();
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let mut plan = generate_plan(&scenario, &engine.get_contract(), Seed(0)).unwrap();
+    let first = plan
+        .steps
+        .iter()
+        .find(|step| step.action.get_edit().is_some())
+        .unwrap();
+    let mut intent = first.action.get_edit().unwrap().clone();
+    intent.kind = EditKind::DeleteText;
+    intent.target = Some(ItemId(99));
+    let create_step = |id| Step {
+        id: StepId(id),
+        at: first.at,
+        action: Action::Edit(intent.clone()),
+        process: None,
+    };
+    plan.steps = vec![create_step(1), create_step(2)];
+    let mut recording = Recording::Edits(Vec::new());
+    let Ok(_) = InProcessExecutor(&engine).execute_candidate(&plan, Some(&mut recording));
+    let expected = [
+        (1, EditKind::CreateNote, None),
+        (2, EditKind::InsertText, Some(ItemId(1))),
+    ];
+    let expected = expected.map(|(id, kind, target)| ExecutedEdit {
+        id: EditId(id),
+        kind,
+        target,
+    });
+    assert_eq!(recording, Recording::Edits(expected.into()));
 }
 
 fn check_shrinking(bug: Bug) {
@@ -91,6 +163,7 @@ fn check_shrinking(bug: Bug) {
             (violation.oracle, violation.kind),
             "{context}"
         );
+        assert_edits_are_stated(&engine, &shrunk.plan, &context);
         let is_random = |kind: &str| kind == "latency" || kind.starts_with("random_");
         assert!(
             !shrunk

@@ -2,6 +2,7 @@
 
 mod candidate;
 mod passes;
+mod recording;
 mod reduction;
 mod search;
 
@@ -9,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
-use syncsim_core::trace::FiredFault;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 
+pub use self::recording::{ExecutedEdit, Recording};
 use self::search::{Execute, ExecutionKind, Mismatch, Search, Stopped};
 
 /// Executes candidate plans for the shrinker.
@@ -21,12 +22,11 @@ pub trait CandidateExecutor {
     /// Candidates contain only the faults and edit kinds that this contract allows.
     fn get_contract(&self) -> Contract;
 
-    /// Returns `None` if the execution ended without a result. If `fired_faults` is given, it
-    /// receives the faults that fired.
+    /// Returns `None` if the execution ended without a result.
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Self::Error>;
 
     /// Executes a plan that has failed before: the original at first, and the shrunk plan at last.
@@ -93,6 +93,8 @@ fn run_search(
     let status = if search.run_with_budget(100, |search| passes::run_passes(search, options)) {
         ShrinkStatus::Complete
     } else {
+        search.renew_budget();
+        search.run_with_budget(100, passes::restate_edits);
         ShrinkStatus::Partial
     };
     search.verify_result(status)

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::ShrinkOptions;
 use super::candidate::is_edit;
+use super::recording::{ExecutedEdit, Recording};
 
 /// The work of an execution is its event count plus these costs, which are in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
@@ -21,6 +22,8 @@ const WORK_PER_STEP: u64 = 4;
 const WORK_BUDGET_FACTOR: u64 = 50;
 const BASE_WORK_BUDGET: u64 = 40_000_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 3;
+/// Making a partial plan readable may use this multiple of the best plan's work.
+const FINAL_BUDGET_FACTOR: u64 = 40;
 /// A candidate may take this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`. Without a
 /// limit, deleting one suspension could add months of heartbeats.
 const EVENT_LIMIT_FACTOR: u64 = 3;
@@ -31,8 +34,7 @@ pub(super) struct Stopped;
 
 pub(super) type SearchResult<T = ()> = Result<T, Stopped>;
 pub(super) enum ExecutionKind<'a> {
-    /// The vector, if there is one, receives the faults that fired.
-    Candidate(Option<&'a mut Vec<FiredFault>>),
+    Candidate(Option<&'a mut Recording>),
     FailingPlan,
 }
 
@@ -254,15 +256,34 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Executes `plan` only to learn which faults fire in it.
     pub fn list_fired_faults(&mut self, mut plan: Plan) -> SearchResult<Vec<FiredFault>> {
-        let mut fired_faults = Vec::new();
-        self.execute_bounded(&mut plan, Some(&mut fired_faults))?;
-        Ok(fired_faults)
+        let mut recording = Recording::FiredFaults(Vec::new());
+        self.execute_bounded(&mut plan, Some(&mut recording))?;
+        match recording {
+            Recording::FiredFaults(faults) => Ok(faults),
+            Recording::Edits(_) => Err(Stopped),
+        }
+    }
+
+    /// Executes the best plan only to learn which edits the engine receives.
+    pub fn list_executed_edits(&mut self) -> SearchResult<Vec<ExecutedEdit>> {
+        let mut recording = Recording::Edits(Vec::new());
+        self.execute_bounded(&mut self.best.plan.clone(), Some(&mut recording))?;
+        match recording {
+            Recording::Edits(edits) => Ok(edits),
+            Recording::FiredFaults(_) => Err(Stopped),
+        }
+    }
+
+    /// Replaces the exhausted budget with a small one.
+    pub fn renew_budget(&mut self) {
+        self.remaining_work =
+            FINAL_BUDGET_FACTOR * compute_work(&self.best.plan, self.best.event_count);
     }
 
     fn execute_bounded(
         &mut self,
         plan: &mut Plan,
-        fired_faults: Option<&mut Vec<FiredFault>>,
+        recording: Option<&mut Recording>,
     ) -> SearchResult<Option<ExecutionResult>> {
         if self.remaining_work <= self.reserved_work {
             return Err(Stopped);
@@ -271,7 +292,7 @@ impl<'a, 'e> Search<'a, 'e> {
         let event_limit =
             original_limit.min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count);
         plan.event_limit = event_limit;
-        let result = self.execute_counted(plan, ExecutionKind::Candidate(fired_faults))?;
+        let result = self.execute_counted(plan, ExecutionKind::Candidate(recording))?;
         plan.event_limit = original_limit;
         // An execution without a result has used a whole CPU timeout.
         let work = result

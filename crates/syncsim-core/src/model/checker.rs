@@ -7,6 +7,7 @@ use super::record::{Operation, Record};
 use super::workload::EditBuilder;
 use super::{Difference, Model, NotebookState, StateReader, ViewSchema};
 use crate::contract::Contract;
+use crate::contract::EditKind;
 use crate::contract::schema::SchemaError;
 use crate::engine::EngineResult;
 use crate::id::{EditId, ItemId, NotebookId};
@@ -76,6 +77,16 @@ impl<I: Record> Model for Checker<I> {
 
     fn is_last_edit_substitute(&self) -> bool {
         matches!(self.last_edit, Some((_, true)))
+    }
+
+    fn identify_last_edit<'a>(&'a self, intent: &'a EditIntent) -> (&'a EditKind, Option<ItemId>) {
+        let (operation, is_substitute) = self.last_edit.as_ref().expect("an edit was prepared");
+        let substitute_kind = is_substitute.then(|| self.kinds.find_substitute_kind(operation));
+        let kind = substitute_kind.flatten().unwrap_or(&intent.kind);
+        (
+            kind,
+            (!self.kinds.is_creation(kind)).then_some(operation.item),
+        )
     }
 
     fn list_created_items(&self, notebook: NotebookId) -> Vec<ItemId> {

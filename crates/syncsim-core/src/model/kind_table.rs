@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use super::record::Operation;
 use crate::contract::schema::{Collection, SchemaEditKind, SchemaOperation};
 use crate::contract::{Contract, EditKind, PreviousVersion};
 
@@ -117,6 +118,25 @@ impl KindTable {
             let mut kinds = self.list_declared_kinds(collection, operation);
             Some(kinds.find(|(kind, _)| is_allowed(kind))?.1)
         })
+    }
+
+    /// Returns the declared kind of `substitute`, which is a creation or has a fallback operation.
+    pub(super) fn find_substitute_kind(&self, substitute: &Operation) -> Option<&EditKind> {
+        let operations: &[_] = match substitute.field_index {
+            Some(_) => &FALLBACK_OPERATIONS,
+            None => &[SchemaOperation::Create],
+        };
+        let mut kinds = (operations.iter())
+            .flat_map(|&operation| self.list_declared_kinds(&substitute.collection, operation));
+        let (kind, _) = kinds.find(|(_, meaning)| {
+            (substitute.field_index).is_none_or(|index| meaning.field_indexes.contains(&index))
+        })?;
+        Some(kind)
+    }
+
+    pub(super) fn is_creation(&self, kind: &EditKind) -> bool {
+        (self.find_meaning(kind))
+            .is_some_and(|meaning| meaning.operation == SchemaOperation::Create)
     }
 
     fn list_declared_kinds(

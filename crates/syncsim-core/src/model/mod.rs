@@ -89,6 +89,12 @@ pub trait Model: Sized + 'static {
         false
     }
 
+    /// Returns the kind and the target of the latest prepared edit, for traces and shrunk plans. They
+    /// differ from those of its `intent` if that was not possible. It must not allocate.
+    fn identify_last_edit<'a>(&'a self, intent: &'a EditIntent) -> (&'a EditKind, Option<ItemId>) {
+        (&intent.kind, intent.target)
+    }
+
     /// Returns true if `state` shows that an edit took effect. An execution in which no state does
     /// is a harness error.
     fn shows_any_edit(&self, _notebook: NotebookId, state: &NotebookState<Self>) -> bool {

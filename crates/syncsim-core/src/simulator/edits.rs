@@ -125,12 +125,15 @@ impl<E: Engine> Simulation<'_, E> {
         serde_json::to_writer(&mut json, &edit).expect("a model's edits serialize as JSON");
         world.payload_meter.record_edit(&json);
         world.enter_handler(process, Handler::Edit, cause, xxh3_64(&json));
-        world.record_trace(process, || TraceEvent::Edit {
-            id,
-            notebook,
-            kind: Cow::Borrowed(&intent.kind),
-            target: intent.target,
-            edit: String::from_utf8_lossy(&json),
+        world.record_trace(process, || {
+            let (kind, target) = self.model.identify_last_edit(intent);
+            TraceEvent::Edit {
+                id,
+                notebook,
+                kind: Cow::Borrowed(kind),
+                target,
+                edit: String::from_utf8_lossy(&json),
+            }
         });
         if let Some(isolation) = &mut world.isolation {
             isolation.oracle.record_edit(id, &json);

@@ -10,8 +10,8 @@ use syncsim_core::model::rows::RowModel;
 use syncsim_core::plan::{Action, Plan};
 use syncsim_core::result::{ExecutionResult, Outcome};
 use syncsim_core::simulator::execute_plan;
-use syncsim_core::trace::{FiredFault, NullObserver};
-use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_core::trace::NullObserver;
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 use crate::engine::PollingEngine;
 use crate::{create_row_design, execute_seeds, load_quick_scenario};
@@ -28,7 +28,7 @@ impl CandidateExecutor for InProcessExecutor {
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        _: Option<&mut Vec<FiredFault>>,
+        _: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Infallible> {
         Ok(Some(execute_plan(&self.0, plan, Box::new(NullObserver))))
     }

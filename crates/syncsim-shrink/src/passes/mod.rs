@@ -9,6 +9,7 @@ mod clients;
 mod counted_faults;
 mod edit_merging;
 mod edit_values;
+mod executed_edits;
 mod explicit_faults;
 mod fault_kinds;
 mod fault_values;
@@ -28,6 +29,7 @@ mod truncation;
 mod weaker_faults;
 mod witness;
 
+pub(super) use self::executed_edits::restate_edits;
 use super::ShrinkOptions;
 use super::search::{Search, SearchResult};
 
@@ -62,6 +64,7 @@ pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) ->
         if !is_complete {
             reduce_to_local_minimum(search, options)?;
         }
+        restate_edits(search)?;
         return renumbering::renumber_ids(search);
     }
 }

@@ -17,7 +17,7 @@ use syncsim_core::trace::FiredFault;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
-use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
 
 type Judgment = Result<Option<ExecutionResult>, &'static str>;
 
@@ -30,7 +30,7 @@ impl<F: FnMut(&Plan) -> Judgment> CandidateExecutor for PredicateExecutor<F> {
         self.0.clone()
     }
 
-    fn execute_candidate(&mut self, plan: &Plan, _: Option<&mut Vec<FiredFault>>) -> Judgment {
+    fn execute_candidate(&mut self, plan: &Plan, _: Option<&mut Recording>) -> Judgment {
         plan.validate().unwrap();
         (self.1)(plan)
     }
@@ -251,7 +251,7 @@ fn timeout_of_the_shrunk_plan_is_an_error_and_not_nondeterminism() {
             Contract::default()
         }
 
-        fn execute_candidate(&mut self, _: &Plan, _: Option<&mut Vec<FiredFault>>) -> Judgment {
+        fn execute_candidate(&mut self, _: &Plan, _: Option<&mut Recording>) -> Judgment {
             self.0.next().unwrap_or(Ok(None))
         }
 
@@ -278,7 +278,7 @@ fn partial_plan_is_never_larger_than_an_earlier_one() {
         fn execute_candidate(
             &mut self,
             plan: &Plan,
-            fired_faults: Option<&mut Vec<FiredFault>>,
+            recording: Option<&mut Recording>,
         ) -> Judgment {
             let create_fault = |key| FiredFault {
                 time: VirtualTime(0),
@@ -289,7 +289,7 @@ fn partial_plan_is_never_larger_than_an_earlier_one() {
                 fault: MessageFault::Drop,
                 is_latency: false,
             };
-            if let Some(fired_faults) = fired_faults {
+            if let Some(Recording::FiredFaults(fired_faults)) = recording {
                 fired_faults.extend((0..1_000).map(create_fault));
             }
             let drop_count = plan
