@@ -30,8 +30,8 @@ else. The file has paths relative to itself, and the script puts the page's own 
 **Browser tests** use each browser's own command line, and the probe reports through the console. No window is as narrow as a phone, so the
 page is in a frame. Firefox's screenshot mode ignores the preference that overrides a page's color scheme, and obeys `ui.systemUsesDarkTheme`.
 
-The page's own reload has no automatic test. One with Chromium's `--virtual-time-budget` saw an open problem survive the reload, but the browser
-never exited while the page kept reloading, so the test was removed.
+The test of the page's own reload uses Chromium's `--virtual-time-budget`. At first the browser never exited while the page kept reloading, and
+the test was removed. It is back: the page is in a frame, and the test cancels its timers after one reload.
 
 ## While a campaign runs
 

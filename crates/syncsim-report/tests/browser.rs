@@ -195,3 +195,38 @@ fn comparison_works_in_chromium() {
 fn comparison_works_in_firefox() {
     check_comparison(create_firefox_command);
 }
+
+#[test]
+fn running_report_reloads_and_keeps_an_open_problem() {
+    // Before the reload, it opens the second problem. After it, it logs the open ones, and cancels
+    // the page's timers, because Chromium does not exit while a page keeps reloading.
+    let script = r##"<script>
+      if (performance.getEntriesByType("navigation")[0].type !== "reload") {
+        document.querySelectorAll("#problems .card")[1].open = true;
+      } else {
+        console.log(`open:${[...document.querySelectorAll(".card[open]")].map(({ id }) => id)};`);
+        for (let id = setTimeout(() => {}); id > 0; id--) clearInterval(id);
+      }
+    </script>"##;
+    let summary = create_summary("engine", 3);
+    let mut details = create_details(&summary, "engine");
+    details.update_time = summary.submitted_at.clone();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("report.html");
+    std::fs::write(&path, render_html(&summary, &details) + script).unwrap();
+    // Chromium dumps only a top-level page that does not navigate.
+    let frame_path = directory.path().join("frame.html");
+    std::fs::write(
+        &frame_path,
+        "<!doctype html><iframe src=report.html></iframe>",
+    )
+    .unwrap();
+    let mut command = create_chromium_command(directory.path(), SCREENS[0]);
+    let output = command
+        .arg("--virtual-time-budget=30000")
+        .arg(frame_path)
+        .output()
+        .unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(log.contains("open:problem-00000001;"), "{log}");
+}

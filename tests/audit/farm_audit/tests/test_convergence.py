@@ -79,6 +79,19 @@ class ConvergenceTest(CheckTestCase):
         self.set_trace([*EDITS[:-1], create_event("started", process="tab-1"), *READS])
         self.assert_violation(convergence.check_traces, "edits [2] were not acknowledged")
 
+    def test_eviction_excuses_only_earlier_edits_of_its_client(self) -> None:
+        self.set_trace([*EDITS[:-1], create_event("evicted"), *READS])
+        self.assert_no_violation()
+        self.set_trace([*EDITS[:-1], create_event("evicted", client=1), *READS])
+        self.assert_violation(convergence.check_traces, "edits [2] were not acknowledged")
+        self.set_trace([create_event("evicted"), *EDITS[:-1], *READS])
+        self.assert_violation(convergence.check_traces, "edits [2] were not acknowledged")
+
+    def test_eviction_excuses_no_loss_of_an_acknowledged_edit(self) -> None:
+        reads = create_read(0, title="first") + create_read(1, title="first")
+        self.set_trace([*EDITS, create_event("evicted"), *reads])
+        self.assert_violation(convergence.check_traces, "passed, but the states")
+
     def test_no_edit(self) -> None:
         self.set_trace([])
         self.assert_violation(convergence.check_traces, "no edit ran")
