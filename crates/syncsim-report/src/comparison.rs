@@ -129,7 +129,9 @@ impl ProblemStatus {
             Self::Unresolved => {
                 "Its saved plan has another failure or a harness error on the new build, or it has no shrunk plan."
             }
-            Self::Fixed => "Its saved plans pass on the new build.",
+            Self::Fixed => {
+                "Its saved plans pass on the new build, except any that belong to a persisting problem."
+            }
         }
     }
 }

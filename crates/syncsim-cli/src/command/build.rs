@@ -6,11 +6,12 @@ use syncsim_report::text::escape_control_characters;
 use crate::arguments::{BuildArguments, Target};
 use crate::engine::{Engine, add_engine_options, add_previous_engines};
 use crate::error::{CliResult, ExitStatus};
-use crate::output::AtomicFile;
+use crate::output::{AtomicFile, check_output_path};
 use crate::terminal::print_line;
 
 pub fn run_build(arguments: &BuildArguments) -> CliResult<ExitStatus> {
     // Creating the file first reports an unwritable path before a long compilation.
+    check_output_path(&arguments.output)?;
     let mut file = AtomicFile::create_with_parents(&arguments.output)?;
     let target = match arguments.target {
         Target::Native => BuildTarget::Native,

@@ -7,29 +7,33 @@ use syncsim_report::html::{DiagramError, PlanDetail, write_html_comparison};
 use syncsim_report::text::format_quantity;
 
 use crate::arguments::CompareArguments;
-use crate::compare::{SavedCampaign, format_comparison, match_problems};
+use crate::compare::{RepeatedFailures, SavedCampaign, format_comparison, match_problems};
 use crate::confinement::protect_local_farms;
 use crate::error::{CliResult, ExitStatus};
 use crate::input::load_failure;
-use crate::output::{AtomicFile, COMPARISON_FILE_NAME, create_plan_details};
+use crate::output::{AtomicFile, COMPARISON_FILE_NAME, check_output_path, create_plan_details};
 use crate::terminal::{print_diagnostic, print_json, print_line};
 
 pub fn run_compare(arguments: &CompareArguments) -> CliResult<ExitStatus> {
     protect_local_farms(None);
+    let path =
+        (arguments.output.clone()).unwrap_or_else(|| arguments.new.join(COMPARISON_FILE_NAME));
+    check_output_path(&path)?;
     let mut old = SavedCampaign::load(&arguments.old)?;
     let mut new = SavedCampaign::load(&arguments.new)?;
     old.add_missing_problems()?;
     new.add_missing_problems()?;
+    let repeated = RepeatedFailures::find(&old, &new)?;
     let mut comparison = Comparison::new(
         (&arguments.old.to_string_lossy(), &old.summary),
         (&arguments.new.to_string_lossy(), &new.summary),
-        match_problems(&old, &new)?,
+        match_problems(&old, &new, &repeated)?,
     );
     if !old.record.has_same_scenario(&new.record) {
         (comparison.warnings)
             .push("The scenarios differ, so a new problem may be an old bug.".into());
     }
-    if let count @ 1.. = new.summary.fail_count - new.summary.shrunk_count {
+    if let count @ 1.. = repeated.other_unshrunk_count {
         let failures = format_quantity(count, "failure");
         comparison.warnings.push(format!(
             "The new campaign has {failures} without a shrunk plan, which cannot be matched with an old problem."
@@ -43,8 +47,6 @@ pub fn run_compare(arguments: &CompareArguments) -> CliResult<ExitStatus> {
         ComparisonOutcome::NewProblem => ExitStatus::Failure,
         ComparisonOutcome::HarnessError => ExitStatus::HarnessError,
     };
-    let path =
-        (arguments.output.clone()).unwrap_or_else(|| arguments.new.join(COMPARISON_FILE_NAME));
     write_page(&comparison, &new, &path)?;
     let text = format!(
         "{}\n  Report: {}",
@@ -64,7 +66,7 @@ fn write_page(comparison: &Comparison, new: &SavedCampaign, path: &Path) -> CliR
     let get_path = |entry: &ComparedProblem| PathBuf::from(&entry.problem.failure_file);
     let paths = Vec::from_iter(comparison.problems.iter().map(get_path));
     let new_count =
-        (comparison.problems).partition_point(|it| it.status <= ProblemStatus::Persisting);
+        (comparison.problems).partition_point(|entry| entry.status <= ProblemStatus::Persisting);
     let (new_paths, old_paths) = paths.split_at(new_count);
     let mut details = create_plan_details(new_paths, || new.get_engine(), new.record.limits)?;
     for path in old_paths {

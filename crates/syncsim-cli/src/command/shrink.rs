@@ -12,7 +12,7 @@ use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
 
 use crate::arguments::ShrinkArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, write_file_atomically};
+use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path, write_file_atomically};
 use crate::replay::{Replay, ReplaySubject, SubjectLoader, find_saved_build, format_replay};
 use crate::terminal::{print_diagnostic, print_line};
 
@@ -21,7 +21,8 @@ const OPTIONS: ShrinkOptions = ShrinkOptions { is_thorough: true };
 pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let subject = SubjectLoader::load_subject(&arguments.plan, true)?;
     let path = match (&arguments.output, &subject.saved_failure) {
-        (Some(path), _) => path.clone(),
+        (Some(path), Some((input_path, _))) if path == input_path => path.clone(),
+        (Some(path), _) => check_output_path(path).map(|()| path.clone())?,
         (None, Some((path, _))) if subject.is_saved_build() == Some(true) => path.clone(),
         (None, _) => {
             return Err(CliError::InvalidInput(

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use syncsim_executor::{Build, ExecutorError};
 use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::summary::Summary;
+use syncsim_runner::failure::Failure;
 
 use crate::engine::Engine;
 use crate::error::{CliError, CliResult, ExitStatus};
@@ -70,13 +71,17 @@ impl SavedCampaign {
         Ok(())
     }
 
+    pub fn visit_failures(&self, visit_failure: impl FnMut(Failure)) -> CliResult<()> {
+        visit_failure_files(&self.failure_paths, visit_failure)
+    }
+
     /// Adds the shrunk failures whose origin `is_selected` accepts, by ascending seed.
     pub fn add_shrunk_failures(
         &self,
         failures: &mut FailureSet,
         is_selected: impl Fn(Origin) -> bool,
     ) -> CliResult<()> {
-        visit_failure_files(&self.failure_paths, |failure| {
+        self.visit_failures(|failure| {
             let origin = Origin::Seed(failure.seed);
             if let Some(shrunk) = failure.shrunk_failure.filter(|_| is_selected(origin)) {
                 failures.add_failure(origin, &shrunk);

@@ -4,7 +4,6 @@
 //! enough either, because an old plan may meet a new bug. So the new plans are executed on the old build too.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use syncsim_problems::{FailureSet, Investigator, Origin, SavedPlanResult, find_problems};
@@ -13,7 +12,7 @@ use syncsim_report::problem::{Problem, SavedPlanStatus};
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::ShrunkFailure;
 
-use super::SavedCampaign;
+use super::{RepeatedFailures, SavedCampaign};
 use crate::error::{CliError, CliResult};
 use crate::input::load_failure;
 use crate::terminal::{print_warning, quote_path};
@@ -22,16 +21,21 @@ use crate::terminal::{print_warning, quote_path};
 const MAX_PLAN_COUNT_PER_PROBLEM: usize = 8;
 /// The samples that are executed beyond the saved plans.
 const MAX_SAMPLE_COUNT: usize = 400;
-const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A saved plan of the old campaign.
 struct OldPlan {
     problem_index: usize,
+    /// The number of failures that it stands for.
+    weight: u64,
     result: SavedPlanResult,
 }
 
-/// Returns every problem of `new`, and those of `old` that none of them continues.
-pub fn match_problems(old: &SavedCampaign, new: &SavedCampaign) -> CliResult<Vec<ComparedProblem>> {
+/// Returns every problem of `new`, and those of `old` that are fixed or that none of them continues.
+pub fn match_problems(
+    old: &SavedCampaign,
+    new: &SavedCampaign,
+    repeated: &RepeatedFailures,
+) -> CliResult<Vec<ComparedProblem>> {
     let mut plans = Vec::new();
     let mut matches = vec![BTreeSet::new(); new.summary.problems.len()];
     if !old.summary.problems.is_empty() {
@@ -39,10 +43,33 @@ pub fn match_problems(old: &SavedCampaign, new: &SavedCampaign) -> CliResult<Vec
         plans = execute_old_plans(old, &investigator)?;
         if !matches.is_empty() && plans.iter().any(|plan| plan.result.failure.is_some()) {
             matches = cluster_with_old_plans(new, &plans, &mut investigator)?;
+        }
+        add_repeated_matches(&old.summary, &new.summary, repeated, &mut matches);
+        if matches.iter().any(|old_indexes| !old_indexes.is_empty()) {
             remove_refuted_matches(old, new, &mut matches)?;
         }
     }
     let mut problems = Vec::new();
+    for (index, problem) in old.summary.problems.iter().enumerate() {
+        let plans = plans.iter().filter(|plan| plan.problem_index == index);
+        let results = Vec::from_iter(plans.map(|plan| (plan.result.status, plan.weight)));
+        let is_matched = matches
+            .iter()
+            .any(|old_indexes| old_indexes.contains(&index));
+        if let Some(status) = classify_old_problem(&results, is_matched) {
+            for old_indexes in matches
+                .iter_mut()
+                .filter(|old_indexes| old_indexes.len() > 1)
+            {
+                old_indexes.remove(&index);
+            }
+            problems.push(ComparedProblem {
+                status,
+                old_ids: Vec::new(),
+                problem: locate_problem(problem, old),
+            });
+        }
+    }
     for (problem, old_indexes) in new.summary.problems.iter().zip(&matches) {
         let old_ids = old_indexes
             .iter()
@@ -56,20 +83,41 @@ pub fn match_problems(old: &SavedCampaign, new: &SavedCampaign) -> CliResult<Vec
             problem: locate_problem(problem, new),
         });
     }
-    for (index, problem) in old.summary.problems.iter().enumerate() {
-        if !matches
-            .iter()
-            .any(|old_indexes| old_indexes.contains(&index))
-        {
-            let plans = plans.iter().filter(|plan| plan.problem_index == index);
-            problems.push(ComparedProblem {
-                status: classify_old_problem(&Vec::from_iter(plans.map(|plan| plan.result.status))),
-                old_ids: Vec::new(),
-                problem: locate_problem(problem, old),
+    Ok(problems)
+}
+
+/// Matches each problem of `new` whose example is a repeated failure with the old problems of its symptom.
+fn add_repeated_matches(
+    old: &Summary,
+    new: &Summary,
+    repeated: &RepeatedFailures,
+    matches: &mut [BTreeSet<usize>],
+) {
+    for (problem, old_indexes) in new.problems.iter().zip(matches) {
+        // A remainder's file is not the seed's own failure.
+        let is_repeated = repeated.seeds.contains(&problem.seed) && is_seed_failure(problem);
+        let find_old_problem =
+            |is_match: &dyn Fn(&Problem) -> bool| old.problems.iter().position(is_match);
+        if is_repeated && old_indexes.is_empty() {
+            let has_symptom = |&group: &usize| {
+                (old.failure_groups.get(group)).is_some_and(|group| {
+                    (group.oracle, &group.kind) == (problem.oracle, &problem.kind)
+                })
+            };
+            let same_example = find_old_problem(&|other| {
+                other.failure_file == problem.failure_file && other.id == problem.id
             });
+            // Shrinking can slip from a repeated failure to a new bug, so a shrunk plan needs the same example.
+            let same_symptom = find_old_problem(&|other| {
+                problem.step_count.is_none() && other.groups.iter().any(has_symptom)
+            });
+            old_indexes.extend(same_example.or(same_symptom));
         }
     }
-    Ok(problems)
+}
+
+fn is_seed_failure(problem: &Problem) -> bool {
+    (problem.failure_file).starts_with(crate::input::FAILURES_DIRECTORY_NAME)
 }
 
 /// Clears the matches of each problem of `new` that the old build does not have. A build that does not run
@@ -89,15 +137,16 @@ fn remove_refuted_matches(
     let matches = matches.par_iter_mut().enumerate();
     (matches.filter(|(_, old_indexes)| !old_indexes.is_empty())).try_for_each(
         |(index, old_indexes)| {
-            let mut passes = Vec::new();
-            for file in list_plan_files(&new.summary, index) {
-                let result =
-                    load_shrunk_failure(new, file)?.map(|it| investigator.execute_saved_plan(&it));
-                passes.push(
-                    matches!(result, Some(Ok(result)) if result.status == SavedPlanStatus::Fixed),
-                );
+            let mut results = Vec::new();
+            for (file, weight) in list_plan_files(&new.summary, index) {
+                let result = load_shrunk_failure(new, file)?
+                    .and_then(|saved| investigator.execute_saved_plan(&saved).ok());
+                results.push((
+                    result.map_or(SavedPlanStatus::Changed, |result| result.status),
+                    weight,
+                ));
             }
-            if is_absent_from_build(&passes) {
+            if is_absent_from_build(&results) {
                 old_indexes.clear();
             }
             Ok(())
@@ -105,20 +154,32 @@ fn remove_refuted_matches(
     )
 }
 
-/// `passes` says which of a problem's plans pass on a build, its example first. The example alone may pass
-/// because of timing, and some other plans may belong to another bug.
-fn is_absent_from_build(passes: &[bool]) -> bool {
-    let pass_count = passes.iter().filter(|&&has_passed| has_passed).count();
-    passes.first() == Some(&true) && pass_count * 2 >= passes.len()
+/// `results` has the status and the weight of each of a problem's plans on a build, its example first.
+/// The example alone may pass because of timing, and some other plans may belong to another bug.
+fn is_absent_from_build(results: &[(SavedPlanStatus, u64)]) -> bool {
+    let passes = results
+        .iter()
+        .filter(|(status, _)| *status == SavedPlanStatus::Fixed);
+    let pass_weight: u64 = passes.map(|(_, weight)| weight).sum();
+    let total_weight: u64 = results.iter().map(|(_, weight)| weight).sum();
+    matches!(results, [(SavedPlanStatus::Fixed, _), ..]) && pass_weight * 2 >= total_weight
 }
 
-fn classify_old_problem(statuses: &[SavedPlanStatus]) -> ProblemStatus {
-    if statuses.contains(&SavedPlanStatus::Failing) {
-        ProblemStatus::NotFound
-    } else if statuses.is_empty() || statuses.contains(&SavedPlanStatus::Changed) {
-        ProblemStatus::Unresolved
+/// Returns `None` if a problem of the new campaign continues it. `is_matched` says whether one is
+/// clustered with some of its plans, which may be the few that belong to another bug.
+fn classify_old_problem(
+    results: &[(SavedPlanStatus, u64)],
+    is_matched: bool,
+) -> Option<ProblemStatus> {
+    let has_status = |expected| results.iter().any(|(status, _)| *status == expected);
+    if is_matched {
+        is_absent_from_build(results).then_some(ProblemStatus::Fixed)
+    } else if has_status(SavedPlanStatus::Failing) {
+        Some(ProblemStatus::NotFound)
+    } else if results.is_empty() || has_status(SavedPlanStatus::Changed) {
+        Some(ProblemStatus::Unresolved)
     } else {
-        ProblemStatus::Fixed
+        Some(ProblemStatus::Fixed)
     }
 }
 
@@ -132,21 +193,25 @@ fn locate_problem(problem: &Problem, campaign: &SavedCampaign) -> Problem {
     }
 }
 
-/// Returns the file of the problem at `index`, and those of the groups that belong to no other.
-fn list_plan_files(summary: &Summary, index: usize) -> Vec<&str> {
+/// Returns the file of the problem at `index`, and those of the groups that belong to no other,
+/// each with the number of failures that it stands for.
+fn list_plan_files(summary: &Summary, index: usize) -> Vec<(&str, u64)> {
     let problem = &summary.problems[index];
     let is_exclusive = |group: &&usize| {
         let owners = summary
             .problems
             .iter()
-            .filter(|it| it.groups.contains(group));
+            .filter(|owner| owner.groups.contains(group));
         owners.count() == 1
     };
     let groups = (problem.groups.iter().filter(is_exclusive))
         .filter_map(|&group| summary.failure_groups.get(group))
         .filter(|group| group.step_count.is_some() && group.failure_file != problem.failure_file);
-    let files = groups.map(|group| group.failure_file.as_str());
-    (std::iter::once(problem.failure_file.as_str()).chain(files))
+    let files = groups.map(|group| (group.failure_file.as_str(), group.failure_count));
+    // The example stands for the failures of the groups that have no file here.
+    let listed_count = files.clone().map(|(_, weight)| weight).sum();
+    let example_weight = problem.failure_count.saturating_sub(listed_count).max(1);
+    (std::iter::once((problem.failure_file.as_str(), example_weight)).chain(files))
         .take(MAX_PLAN_COUNT_PER_PROBLEM)
         .collect()
 }
@@ -161,7 +226,7 @@ fn execute_old_plans(
             .map(move |file| (index, file))
     };
     let files = Vec::from_iter((0..old.summary.problems.len()).flat_map(list_files));
-    let execute_file = |(problem_index, file): (usize, &str)| {
+    let execute_file = |(problem_index, (file, weight)): (usize, (&str, u64))| {
         let Some(saved) = load_shrunk_failure(old, file)? else {
             return Ok(None);
         };
@@ -174,6 +239,7 @@ fn execute_old_plans(
         })?;
         Ok(Some(OldPlan {
             problem_index,
+            weight,
             result,
         }))
     };
@@ -196,10 +262,7 @@ fn cluster_with_old_plans(
     let mut example_origins = Vec::new();
     // The examples are first, so that each is a sample of its variant.
     for (index, problem) in new.summary.problems.iter().enumerate() {
-        let origin = match problem
-            .failure_file
-            .starts_with(crate::input::FAILURES_DIRECTORY_NAME)
-        {
+        let origin = match is_seed_failure(problem) {
             true => Origin::Seed(problem.seed),
             false => Origin::Remainder(problem.seed, index),
         };
@@ -217,11 +280,12 @@ fn cluster_with_old_plans(
             failures.add_failure(Origin::Saved(index), failure);
         }
     }
-    let deadline = Instant::now() + EVIDENCE_TIMEOUT;
-    investigator.gather_evidence(&failures, plans.len() + MAX_SAMPLE_COUNT, Some(deadline));
+    // A deadline would make the exit status depend on the speed of this machine.
+    investigator.gather_evidence(&failures, plans.len() + MAX_SAMPLE_COUNT, None);
     let clusters = find_problems(&failures, Some(investigator));
     let find_old_problems = |example: Option<Origin>| {
-        let has_example = |origins: &&Vec<Origin>| example.is_some_and(|it| origins.contains(&it));
+        let has_example =
+            |origins: &&Vec<Origin>| example.is_some_and(|origin| origins.contains(&origin));
         let origins = clusters
             .iter()
             .map(|cluster| &cluster.origins)
@@ -237,10 +301,17 @@ fn cluster_with_old_plans(
 
 #[cfg(test)]
 mod tests {
+    use super::SavedPlanStatus::{Changed, Failing, Fixed};
     use super::*;
 
     #[test]
     fn problem_is_absent_if_its_example_and_half_of_its_plans_pass() {
+        let is_absent_from_build = |passes: &[bool]| {
+            let results = passes
+                .iter()
+                .map(|&has_passed| (if has_passed { Fixed } else { Failing }, 1));
+            is_absent_from_build(&Vec::from_iter(results))
+        };
         assert!(is_absent_from_build(&[true]));
         assert!(is_absent_from_build(&[true, false]));
         assert!(!is_absent_from_build(&[true, false, false]));
@@ -249,14 +320,25 @@ mod tests {
 
     #[test]
     fn problem_is_fixed_only_if_it_has_plans_and_all_pass() {
-        use SavedPlanStatus::{Changed, Failing, Fixed};
         for (statuses, expected) in [
             (&[Fixed, Fixed][..], ProblemStatus::Fixed),
             (&[Fixed, Changed], ProblemStatus::Unresolved),
             (&[], ProblemStatus::Unresolved),
             (&[Fixed, Changed, Failing], ProblemStatus::NotFound),
         ] {
-            assert_eq!(classify_old_problem(statuses), expected);
+            let results = Vec::from_iter(statuses.iter().map(|&status| (status, 1)));
+            assert_eq!(classify_old_problem(&results, false), Some(expected));
         }
+    }
+
+    #[test]
+    fn problem_is_fixed_although_a_few_of_its_plans_belong_to_a_persisting_one() {
+        let classify = |results| classify_old_problem(results, true);
+        assert_eq!(
+            classify(&[(Fixed, 341), (Failing, 1), (Failing, 1)]),
+            Some(ProblemStatus::Fixed)
+        );
+        assert_eq!(classify(&[(Fixed, 1), (Fixed, 1), (Failing, 341)]), None);
+        assert_eq!(classify(&[(Failing, 1), (Fixed, 342)]), None);
     }
 }

@@ -2,8 +2,10 @@
 
 mod campaign;
 mod matching;
+mod repeated;
 mod text;
 
 pub use self::campaign::SavedCampaign;
 pub use self::matching::match_problems;
+pub use self::repeated::RepeatedFailures;
 pub use self::text::format_comparison;

@@ -12,6 +12,7 @@ mod live_report;
 mod paths;
 mod plan_details;
 mod problems;
+mod protection;
 mod record;
 mod results;
 mod saved_verdict;
@@ -33,6 +34,7 @@ pub use self::paths::{
 };
 pub use self::plan_details::create_plan_details;
 pub use self::problems::{KnownFailureCheck, ProblemAnalyzer};
+pub use self::protection::check_output_path;
 pub use self::record::CampaignRecord;
 pub use self::results::ResultWriter;
 pub use self::saved_verdict::{SavedVerdict, find_saved_verdict};

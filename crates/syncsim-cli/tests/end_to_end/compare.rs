@@ -7,7 +7,9 @@ use crate::workspace::{FAILING_RUN, RUN, Workspace, assert_contains};
 
 fn list_problems<'a>(comparison: &'a Value, status: &str) -> Vec<&'a Value> {
     let problems = comparison["problems"].as_array().unwrap().iter();
-    problems.filter(|it| it["status"] == status).collect()
+    problems
+        .filter(|problem| problem["status"] == status)
+        .collect()
 }
 
 /// Asserts that there are `problems`, and that each one's plan fails on the engine with only `bug`.
@@ -91,8 +93,7 @@ fn damaged_incomplete_or_undecided_campaign_never_succeeds() {
     assert_status("error", 3);
     assert_status("stopped", 4);
 
-    // Failures without a shrunk plan match nothing, and are never reported as fixed.
-    workspace.run_command("compare out out", 1);
+    // Failures without a shrunk plan are never reported as fixed.
     let comparison = workspace.run_json_command("compare out pass", 0);
     assert!(!list_problems(&comparison, "unresolved").is_empty());
     assert!(list_problems(&comparison, "fixed").is_empty());
@@ -103,4 +104,51 @@ fn damaged_incomplete_or_undecided_campaign_never_succeeds() {
         summary.replace("\"is_known\": false", "\"is_known\": true"),
     );
     assert_status("out", 3);
+}
+
+#[test]
+fn unshrunk_failure_is_old_only_if_the_old_campaign_has_the_same_execution() {
+    let workspace = Workspace::new();
+    for shrink_count in [0, 2] {
+        let run = |name: &str, options: &str| {
+            let command = format_run(KNOWN_BUG, &format!("{name}{shrink_count}"));
+            workspace.run_command(
+                &format!("{command} --max-shrink-count {shrink_count} {options}"),
+                1,
+            );
+        };
+        run("first", "");
+        run("later", "--first-seed 50");
+        let comparison = workspace.run_json_command(
+            &format!("compare first{shrink_count} first{shrink_count}"),
+            0,
+        );
+        let problem_count = comparison["problems"].as_array().unwrap().len();
+        assert_eq!(
+            list_problems(&comparison, "persisting").len(),
+            problem_count
+        );
+        workspace.run_command(
+            &format!("compare first{shrink_count} later{shrink_count}"),
+            1,
+        );
+    }
+}
+
+#[test]
+fn output_never_replaces_a_result() {
+    let workspace = Workspace::new();
+    workspace.run_command(&format!("{FAILING_RUN} --max-shrink-count 0"), 1);
+    for path in [
+        "summary.json",
+        "campaign.json",
+        "failures/../report.html",
+        "failures/0.json",
+        "builds/new",
+    ] {
+        let output = workspace.run_command(&format!("compare out out --output out/{path}"), 2);
+        assert_contains(&output.stderr, "belongs to the results of a campaign");
+    }
+    workspace.run_command("build . --output out/summary.json", 2);
+    workspace.run_command("compare out out --output summary.json", 0);
 }

@@ -1,0 +1,34 @@
+//! The failures of the new campaign that the old one has too, with the same seed and trace hash.
+
+use std::collections::BTreeSet;
+
+use syncsim_core::id::Seed;
+
+use super::SavedCampaign;
+use crate::error::CliResult;
+
+/// They are old whether or not they were shrunk, and however they are clustered.
+#[derive(Default)]
+pub struct RepeatedFailures {
+    pub seeds: BTreeSet<Seed>,
+    /// The number of the other failures that have no shrunk plan.
+    pub other_unshrunk_count: u64,
+}
+
+impl RepeatedFailures {
+    pub fn find(old: &SavedCampaign, new: &SavedCampaign) -> CliResult<Self> {
+        let mut executions = BTreeSet::new();
+        old.visit_failures(|failure| {
+            executions.insert((failure.seed, failure.trace_hash.0, failure.violation.kind));
+        })?;
+        let mut repeated = Self::default();
+        new.visit_failures(|failure| {
+            if executions.contains(&(failure.seed, failure.trace_hash.0, failure.violation.kind)) {
+                repeated.seeds.insert(failure.seed);
+            } else if failure.shrunk_failure.is_none() {
+                repeated.other_unshrunk_count += 1;
+            }
+        })?;
+        Ok(repeated)
+    }
+}
