@@ -270,7 +270,10 @@ fn must_be_stored(evidence: Evidence<'_>, suspect: &SuspectAcknowledgement) -> b
                             .is_some()
                         && !cell.list_ancestors(0, last_index).contains(&false)
                 }
-                CellKind::Parent | CellKind::TextInsertion | CellKind::TextDeletion => false,
+                CellKind::Parent
+                | CellKind::ElementMove
+                | CellKind::TextInsertion
+                | CellKind::TextDeletion => false,
             }
     };
     let mut cells = item

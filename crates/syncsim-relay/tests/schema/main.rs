@@ -125,3 +125,28 @@ fn a_recreated_item_that_stays_deleted_fails() {
 fn an_own_write_that_is_shown_late_fails_the_view_oracle() {
     assert_fails::<SHOWS_WRITES_LATE>("view own_edit_missing");
 }
+
+#[test]
+fn an_own_move_that_is_shown_late_fails_the_view_oracle() {
+    assert_fails::<SHOWS_MOVES_LATE>("view own_edit_missing");
+}
+
+#[test]
+fn a_lost_update_after_concurrent_creations_fails() {
+    assert_fails::<FREEZES_AFTER_CONCURRENT_CREATIONS>("durability missing_edit");
+}
+
+#[test]
+fn a_lost_move_after_a_move_of_another_client_fails() {
+    assert_fails::<KEEPS_FIRST_MOVER>("durability missing_edit");
+}
+
+#[test]
+fn a_misplaced_move_next_to_a_move_of_another_client_fails() {
+    assert_fails::<LOSES_MOVED_NEIGHBORS>("model misordered_list");
+}
+
+#[test]
+fn a_lost_reference_to_a_recreated_parent_fails() {
+    assert_fails::<REFUSES_RECREATED_PARENTS>("durability missing_edit");
+}

@@ -1,6 +1,7 @@
 //! A CRDT for any schema, with one defect at a time. An item is the replay of its operations in the
 //! order of their timestamps.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,16 @@ pub const KEEPS_TOMBSTONES: u8 = 8;
 pub const SHOWS_WRITES_LATE: u8 = 9;
 /// A move also resets the element's register to the value that its author saw.
 pub const MOVE_OVERWRITES: u8 = 10;
+/// After two concurrent creations of one ID, every later update of the item is ignored.
+pub const FREEZES_AFTER_CONCURRENT_CREATIONS: u8 = 11;
+/// A move is ignored if another replica has moved its element before.
+pub const KEEPS_FIRST_MOVER: u8 = 12;
+/// A move goes to index 0 if another replica has moved its left neighbor before.
+pub const LOSES_MOVED_NEIGHBORS: u8 = 13;
+/// A reference is stored as empty if the parent has ever been deleted.
+pub const REFUSES_RECREATED_PARENTS: u8 = 14;
+/// A move is shown only after another operation on its item.
+pub const SHOWS_MOVES_LATE: u8 = 15;
 
 type OperationId = (u64, u64);
 
@@ -53,6 +64,9 @@ struct ItemState {
     texts: BTreeMap<String, Sequence<char>>,
     lists: BTreeMap<String, Sequence<Element>>,
     applied: BTreeSet<OperationId>,
+    has_concurrent_creations: bool,
+    /// The author of the latest applied move of each element.
+    movers: BTreeMap<u32, u64>,
 }
 
 pub struct Document<const VARIANT: u8> {
@@ -69,9 +83,12 @@ impl<const VARIANT: u8> Document<VARIANT> {
             let operations = self.operations.get(&id).into_iter().flatten();
             let last_id = operations.clone().next_back().map(|entry| *entry.0);
             for (&id, operation) in operations {
-                let is_hidden = VARIANT == SHOWS_WRITES_LATE
-                    && Some(id) == last_id
-                    && matches!(operation.edit.change, Change::Set { .. });
+                let is_hidden = Some(id) == last_id
+                    && matches!(
+                        (VARIANT, &operation.edit.change),
+                        (SHOWS_WRITES_LATE, Change::Set { .. })
+                            | (SHOWS_MOVES_LATE, Change::MoveElement { .. })
+                    );
                 if operation.dependencies.is_subset(&state.applied) {
                     state.applied.insert(id);
                     if !is_hidden {
@@ -88,12 +105,15 @@ impl<const VARIANT: u8> Document<VARIANT> {
         match &edit.change {
             Change::Create { .. } if VARIANT == KEEPS_TOMBSTONES && state.item.is_some() => {}
             Change::Create { .. } => {
+                state.has_concurrent_creations = state.exists;
                 state.item = edit.apply_to(None);
                 state.exists = true;
                 state.texts.clear();
                 state.lists.clear();
             }
             Change::Delete {} => state.exists = false,
+            _ if VARIANT == FREEZES_AFTER_CONCURRENT_CREATIONS
+                && state.has_concurrent_creations => {}
             Change::InsertText { text, .. } => {
                 let sequence = state.texts.entry(edit.field.clone()).or_default();
                 let mut anchor = operation.positions.first().copied();
@@ -116,7 +136,21 @@ impl<const VARIANT: u8> Document<VARIANT> {
             }
             _ if operation.seen_element.is_some() => {
                 let list = state.lists.entry(edit.field.clone()).or_default();
-                Self::change_list(list, (id.0, id.1, 0), operation);
+                let mut operation = Cow::Borrowed(operation);
+                if let Change::MoveElement { element, .. } = edit.change {
+                    let has_other_mover =
+                        |element| (state.movers.get(&element)).is_some_and(|&mover| mover != id.1);
+                    if VARIANT == KEEPS_FIRST_MOVER && has_other_mover(element) {
+                        return;
+                    }
+                    if VARIANT == LOSES_MOVED_NEIGHBORS
+                        && operation.left_element.is_some_and(has_other_mover)
+                    {
+                        operation.to_mut().positions.clear();
+                    }
+                    state.movers.insert(element, id.1);
+                }
+                Self::change_list(list, (id.0, id.1, 0), &operation);
             }
             _ => state.item = edit.apply_to(state.item.take()),
         }
@@ -258,6 +292,10 @@ impl<const VARIANT: u8> Document<VARIANT> {
         operation
     }
 
+    fn has_deletion(&self, id: ItemId) -> bool {
+        (self.operations[&id].values()).any(|operation| operation.edit.change == Change::Delete {})
+    }
+
     fn get_stored_parent(&mut self, id: ItemId) -> Option<ItemId> {
         let state = self.get_state(id);
         let item = state.item.as_ref().filter(|_| state.exists)?;
@@ -287,7 +325,13 @@ impl<const VARIANT: u8> Replica for Document<VARIANT> {
     }
 
     fn apply_edit(&mut self, edit: &Edit) -> EngineResult<Vec<u8>> {
-        let operation = self.create_operation(edit);
+        let mut operation = self.create_operation(edit);
+        if let (REFUSES_RECREATED_PARENTS, Change::SetParent { parent }) =
+            (VARIANT, &mut operation.edit.change)
+            && parent.is_some_and(|parent| self.has_deletion(parent))
+        {
+            *parent = None;
+        }
         let update = postcard::to_allocvec(&vec![((self.timestamp + 1, self.id.0), operation)])?;
         self.apply_update(&update)?;
         Ok(update)

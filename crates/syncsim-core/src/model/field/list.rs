@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::counter::CounterHistory;
 use super::list_order::ListOrder;
+use super::placements::ListEdit;
 use crate::contract::ConflictPolicy;
 use crate::contract::schema::{ElementType, FieldPolicy};
 use crate::id::EditId;
@@ -19,6 +20,7 @@ struct ElementHistory {
     content: Content,
     /// Its moves and the changes of its content.
     updates: Vec<EditId>,
+    deletions: Vec<EditId>,
 }
 
 pub(in crate::model) struct ListHistory {
@@ -62,11 +64,10 @@ impl ListHistory {
 
     /// Records an insertion at `index` of `seen`.
     pub fn record_insertion(&mut self, edit: EditId, seen: &[Element], index: usize, value: &str) {
-        let before = self.resolve_elements(&seen[..index]);
-        let after = self.resolve_elements(&seen[index..]);
-        let neighbors = [before.last().copied(), after.first().copied()];
-        let element = self.presence.record_insertion(edit, 1, neighbors).start;
-        self.order.record_placement(edit, element, &before, &after);
+        let element = self.elements.len() as ElementIndex;
+        let insertion = ListEdit::new(edit, element, &self.resolve_elements(seen), Some(index));
+        (self.presence).record_insertion(edit, 1, insertion.find_neighbors());
+        self.order.record_edit(insertion);
         self.indexes.insert(edit.0, element);
         let content = match self.element_type {
             ElementType::Register => {
@@ -74,13 +75,18 @@ impl ListHistory {
             }
             ElementType::Counter => Content::Counter(CounterHistory::for_element()),
         };
-        let updates = Vec::new();
-        self.elements.push(ElementHistory { content, updates });
+        self.elements.push(ElementHistory {
+            content,
+            updates: Vec::new(),
+            deletions: Vec::new(),
+        });
     }
 
-    pub fn record_deletion(&mut self, edit: EditId, element: ElementIndex) {
+    pub fn record_deletion(&mut self, edit: EditId, element: ElementIndex, seen: &[Element]) {
         self.presence.record_removal(edit, vec![element]);
-        self.order.record_deletion(edit, element);
+        let deletion = ListEdit::new(edit, element, &self.resolve_elements(seen), None);
+        self.order.record_edit(deletion);
+        self.elements[element as usize].deletions.push(edit);
     }
 
     /// Records that `element` of `seen` gets the index `new_index`.
@@ -91,10 +97,8 @@ impl ListHistory {
         seen: &[Element],
         new_index: usize,
     ) {
-        let mut others = self.resolve_elements(seen);
-        others.retain(|&other| other != element);
-        let (before, after) = others.split_at(new_index.min(others.len()));
-        self.order.record_placement(edit, element, before, after);
+        let list = self.resolve_elements(seen);
+        (self.order).record_edit(ListEdit::new(edit, element, &list, Some(new_index)));
         self.elements[element as usize].updates.push(edit);
     }
 
@@ -199,9 +203,8 @@ impl ListHistory {
         (self.presence).check_occurrences(&judged_counts, report, &describe);
         for (element, index, content) in self.list_histories(list) {
             // A replica may have dropped the updates that it got while the element was deleted.
-            if self
-                .order
-                .list_deletions(index)
+            if self.elements[index as usize]
+                .deletions
                 .iter()
                 .any(|&edit| !report.is_rejected(edit))
             {
@@ -219,7 +222,7 @@ impl ListHistory {
 
     /// Returns true if `element` was deleted, and each deletion may lose to a concurrent update.
     fn may_outlive_deletion(&self, element: ElementIndex, report: &Report<'_>) -> bool {
-        let deletions = self.order.list_deletions(element).iter();
+        let deletions = self.elements[element as usize].deletions.iter();
         let mut deletions = deletions
             .filter(|&&edit| report.is_required(edit))
             .peekable();

@@ -1,9 +1,12 @@
-//! The cells of a list: the presence of each element, and its register or its increments.
+//! The cells of a list: the presence of each element, its register or its increments, and its moves.
 
 use std::collections::BTreeMap;
 
 use super::cells::CounterCells;
 use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
+use super::placements::{EditOrder, ListEdit, Placements};
+use crate::id::{ClientId, EditId};
+use crate::model::history::ElementIndex;
 use crate::model::schema::edit::Change;
 use crate::model::schema::item::{Element, ElementId};
 use crate::model::view::cell::{CellKind, Value};
@@ -15,13 +18,59 @@ struct ElementCells {
     counter: CounterCells,
 }
 
+struct MoveCell {
+    cell: usize,
+    edit: EditId,
+    element: ElementIndex,
+    neighbors: [Option<ElementIndex>; 2],
+}
+
+/// The order of edits while the ledger is not final. It assumes that none is lost, so the cell of a
+/// move depends on the cells of the insertions and moves before it.
+struct ProvisionalOrder<'a> {
+    authors: &'a BTreeMap<EditId, (ClientId, u32)>,
+    uses_wall_clock: bool,
+}
+
+impl EditOrder for ProvisionalOrder<'_> {
+    fn is_required(&self, _: EditId) -> bool {
+        true
+    }
+
+    fn is_rejected(&self, _: EditId) -> bool {
+        false
+    }
+
+    fn is_lost(&self, _: ElementIndex) -> bool {
+        false
+    }
+
+    fn precedes_in_program_order(&self, first: EditId, second: EditId) -> bool {
+        self.authors[&first] == self.authors[&second]
+    }
+
+    fn is_due_before(&self, _: EditId, _: EditId) -> bool {
+        false
+    }
+
+    fn may_be_reversed(&self, _: EditId, _: EditId) -> bool {
+        self.uses_wall_clock
+    }
+}
+
 #[derive(Default)]
 pub(in crate::model) struct ListCells {
     indexes: BTreeMap<ElementId, usize>,
     /// For each element. Its only atom is its index.
     insertions: Vec<Insertion>,
     elements: Vec<ElementCells>,
-    has_moves: bool,
+    moves: Vec<MoveCell>,
+    /// It has no edit before the list's first move, because only the cells of moves need it.
+    placements: Placements,
+    /// The edits that `placements` lacks.
+    pending_edits: Vec<ListEdit>,
+    /// The client and the start count of each insertion, move and deletion.
+    authors: BTreeMap<EditId, (ClientId, u32)>,
 }
 
 impl ListCells {
@@ -33,6 +82,7 @@ impl ListCells {
         seen: &[Element],
         update_may_win: bool,
     ) {
+        self.record_order(table, change, seen);
         let (index, id) = match *change {
             Change::InsertElement {
                 index,
@@ -65,11 +115,70 @@ impl ListCells {
                     .counter
                     .record_increment(table, amount, vec![presence]);
             }
-            _ => self.has_moves = true,
+            _ => {}
         }
         if update_may_win {
             table.record_write(presence, Value::PRESENT, Value::PRESENT);
         }
+    }
+
+    /// Records what `change` does to the order of `seen`, and adds the cell of a move.
+    fn record_order(&mut self, table: &mut ItemCells, change: &Change, seen: &[Element]) {
+        let (element, new_index) = match *change {
+            Change::InsertElement { index, .. } => (self.insertions.len(), Some(index)),
+            Change::MoveElement {
+                element, new_index, ..
+            } => (self.indexes[&element], Some(new_index)),
+            Change::DeleteElement { element, .. } => (self.indexes[&element], None),
+            _ => return,
+        };
+        let origin = table.get_origin();
+        let list: Vec<_> = (seen.iter())
+            .filter_map(|element| Some(*self.indexes.get(&element.id)? as ElementIndex))
+            .collect();
+        let edit = ListEdit::new(origin.edit, element as ElementIndex, &list, new_index);
+        if matches!(change, Change::MoveElement { .. }) {
+            let dependencies = (edit.seen.iter())
+                .map(|&other| self.insertions[other as usize].cell)
+                .chain(self.moves.last().map(|previous| previous.cell));
+            self.moves.push(MoveCell {
+                cell: table.add_cell(
+                    CellKind::ElementMove,
+                    Value::PRESENT,
+                    dependencies.collect(),
+                ),
+                edit: edit.edit,
+                element: edit.element,
+                neighbors: edit.find_neighbors(),
+            });
+        }
+        (self.authors).insert(origin.edit, (origin.client, origin.start_count));
+        self.pending_edits.push(edit);
+        if !self.moves.is_empty() {
+            let order = ProvisionalOrder {
+                authors: &self.authors,
+                uses_wall_clock: table.collection.policy.uses_wall_clock(),
+            };
+            for edit in self.pending_edits.drain(..) {
+                self.placements.add_edit(&edit, &order);
+            }
+        }
+    }
+
+    /// Returns true if a list with `positions` lacks the move of `cell`: its element is on the wrong
+    /// side of a neighbor, and no other edit can have put either there. The opposite does not show
+    /// that the list has the move, because other moves may give the same order.
+    fn is_move_missing(&self, cell: &MoveCell, positions: &[Option<u32>]) -> bool {
+        let winner = (self.placements.find_winner(cell.element))
+            .filter(|&index| self.placements.get_placement(index).edit == cell.edit);
+        let Some((winner, position)) = winner.zip(positions[cell.element as usize]) else {
+            return false;
+        };
+        let [left, right] = cell.neighbors.map(|neighbor| {
+            let is_unmoved = self.placements.find_winner(neighbor?)? < winner;
+            positions[neighbor? as usize].filter(|_| is_unmoved)
+        });
+        ![left, Some(position), right].iter().flatten().is_sorted()
     }
 
     fn record_insertion(
@@ -146,14 +255,23 @@ impl ListCells {
                 }
             }
         }
-        let has_deletions = (self.insertions.iter())
-            .any(|insertion| table.cells[insertion.cell].has_write(Value::ABSENT));
-        match find_misordered_insertion(&self.insertions, &positions) {
-            // An insertion may follow a neighbor that moves, or lose one that is deleted.
-            Some(insertion) if !self.has_moves && !has_deletions => Err(
-                InvalidValue::MisorderedList(name.into(), get_edit(insertion)),
-            ),
-            _ => Ok(()),
+        for cell in &self.moves {
+            if !self.is_move_missing(cell, &positions) {
+                values[cell.cell] = Value::UNDETERMINED;
+            }
         }
+        // An insertion may follow a neighbor that moves, or lose one that is deleted.
+        for cell in &self.moves {
+            positions[cell.element as usize] = None;
+        }
+        for (position, insertion) in positions.iter_mut().zip(&self.insertions) {
+            position.take_if(|_| table.cells[insertion.cell].has_write(Value::ABSENT));
+        }
+        find_misordered_insertion(&self.insertions, &positions).map_or(Ok(()), |insertion| {
+            Err(InvalidValue::MisorderedList(
+                name.into(),
+                get_edit(insertion),
+            ))
+        })
     }
 }

@@ -1,78 +1,82 @@
-//! Checks the order of a list whose elements may move.
-//!
-//! An insertion or a move is a placement: it puts an element between two others. The placements of
-//! one element are the writes of a register, and the element must be where one that may win put it.
-//! That is judged against the stable elements, which never moved.
-//!
-//! Some engines attach a placement to a position and others to a neighbor, which it then follows.
-//! So a placement next to an element that may move or disappear concurrently may end anywhere.
+//! Checks the final order of a list: it must show, of each element, a placement that may win.
 
+use super::placements::{EditOrder, ListEdit, PlacementIndex, Placements};
 use crate::contract::ConflictPolicy;
 use crate::id::EditId;
-use crate::model::history::{ElementIndex, FailureKind, Register, Report, Resolution, WriteOrder};
+use crate::model::history::{ElementIndex, FailureKind, Report};
 
-/// The number of elements on each side of a placement whose order is recorded.
-const WINDOW_ELEMENT_COUNT: usize = 16;
-
-struct Placement {
-    edit: EditId,
-    /// The elements that its author saw before and after it, in the order of the list.
-    before: Vec<ElementIndex>,
-    after: Vec<ElementIndex>,
+/// The order of a list's edits according to the final ledger.
+struct LedgerOrder<'a> {
+    report: &'a Report<'a>,
+    policy: ConflictPolicy,
+    is_lost: &'a [bool],
 }
 
-struct ElementOrder {
-    /// Each value is an index of `ListOrder::placements`.
-    placements: Register<usize>,
-    deletions: Vec<EditId>,
+impl EditOrder for LedgerOrder<'_> {
+    fn is_required(&self, edit: EditId) -> bool {
+        self.report.is_required(edit)
+    }
+
+    fn is_rejected(&self, edit: EditId) -> bool {
+        self.report.is_rejected(edit)
+    }
+
+    fn is_lost(&self, element: ElementIndex) -> bool {
+        self.is_lost[element as usize]
+    }
+
+    fn precedes_in_program_order(&self, first: EditId, second: EditId) -> bool {
+        self.report.precedes_in_program_order(first, second)
+    }
+
+    fn is_due_before(&self, edit: EditId, reader: EditId) -> bool {
+        self.report.is_due_before(edit, reader)
+    }
+
+    fn may_be_reversed(&self, first: EditId, second: EditId) -> bool {
+        self.policy.uses_wall_clock() && !self.report.has_later_wall_clock(second, first)
+    }
+}
+
+/// Why the final list must not show a placement.
+#[derive(Clone, Copy)]
+enum Exclusion {
+    Rejected,
+    SupersededBy(EditId),
+}
+
+impl LedgerOrder<'_> {
+    fn find_exclusion(&self, placements: &Placements, index: PlacementIndex) -> Option<Exclusion> {
+        let placement = placements.get_placement(index);
+        if self.is_rejected(placement.edit) {
+            return Some(Exclusion::Rejected);
+        }
+        let moves = placements.list_placements(placement.element)[1..].iter();
+        moves.rev().find_map(|&other| {
+            let edit = placements.get_placement(other).edit;
+            let is_later = match self.policy.uses_wall_clock() {
+                true => self.report.has_later_wall_clock(edit, placement.edit),
+                false => placements.precedes(index, other),
+            };
+            (is_later && self.is_required(edit)).then_some(Exclusion::SupersededBy(edit))
+        })
+    }
 }
 
 pub(super) struct ListOrder {
     policy: ConflictPolicy,
     /// In execution order.
-    placements: Vec<Placement>,
-    elements: Vec<ElementOrder>,
+    edits: Vec<ListEdit>,
 }
 
 impl ListOrder {
     pub fn new(policy: ConflictPolicy) -> Self {
-        Self {
-            policy,
-            placements: Vec::new(),
-            elements: Vec::new(),
-        }
+        let edits = Vec::new();
+        Self { policy, edits }
     }
 
-    /// Records a move, or the insertion of the next unused `element`.
-    pub fn record_placement(
-        &mut self,
-        edit: EditId,
-        element: ElementIndex,
-        before: &[ElementIndex],
-        after: &[ElementIndex],
-    ) {
-        let index = self.placements.len();
-        self.placements.push(Placement {
-            edit,
-            before: before[before.len().saturating_sub(WINDOW_ELEMENT_COUNT)..].into(),
-            after: after[..after.len().min(WINDOW_ELEMENT_COUNT)].into(),
-        });
-        match self.elements.get_mut(element as usize) {
-            // A read does not tell which placement it shows.
-            Some(order) => order.placements.record_write(edit, &usize::MAX, index),
-            None => self.elements.push(ElementOrder {
-                placements: Register::new(edit, index, self.policy),
-                deletions: Vec::new(),
-            }),
-        }
-    }
-
-    pub fn record_deletion(&mut self, edit: EditId, element: ElementIndex) {
-        self.elements[element as usize].deletions.push(edit);
-    }
-
-    pub fn list_deletions(&self, element: ElementIndex) -> &[EditId] {
-        &self.elements[element as usize].deletions
+    pub fn record_edit(&mut self, edit: ListEdit) {
+        self.edits.push(edit);
     }
 
     /// `is_lost` tells for each element whether it rests on an insertion that may be lost.
@@ -83,114 +87,53 @@ impl ListOrder {
         report: &mut Report<'_>,
         describe: &dyn Fn(ElementIndex) -> String,
     ) {
-        let is_anchored = self.find_anchored_placements(is_lost, report);
-        let mut stable_positions = vec![None; self.elements.len()];
-        for (position, &element) in list.iter().enumerate() {
-            let order = &self.elements[element as usize];
-            if let [insertion] = order.placements.get_writes() {
-                stable_positions[element as usize] =
-                    is_anchored[insertion.value].then_some(position);
+        let order = LedgerOrder {
+            report,
+            policy: self.policy,
+            is_lost,
+        };
+        let mut placements = Placements::default();
+        for edit in &self.edits {
+            placements.add_edit(edit, &order);
+        }
+        let mut explanations: Vec<_> = (list.iter())
+            .map(|&element| placements.list_placements(element).to_vec())
+            .collect();
+        let mut winners = explanations.clone();
+        for indexes in &mut winners {
+            indexes.retain(|&index| order.find_exclusion(&placements, index).is_none());
+        }
+        let Err(misplaced) = placements.narrow_candidates(&mut winners) else {
+            return;
+        };
+        // The list is wrong. If placements that must not win explain it, they name the cause.
+        let result = placements.narrow_candidates(&mut explanations);
+        let find_cause = |indexes: &Vec<PlacementIndex>| {
+            let exclude =
+                |_, &index| Some(Some((index, order.find_exclusion(&placements, index)?)));
+            indexes.iter().try_fold(None, exclude)?
+        };
+        let cause = (explanations.iter().find_map(find_cause)).filter(|_| result.is_ok());
+        let index = cause.map_or(result.err().unwrap_or(misplaced), |cause| cause.0);
+        let writer = placements.get_placement(index).edit;
+        let element = placements.get_placement(index).element;
+        let name = describe(element);
+        match cause {
+            None => report.add(FailureKind::MisorderedList, &[writer], || {
+                let position = list.iter().take_while(|&&other| other != element).count();
+                format!("{name} is at index {position}, where no edit put it")
+            }),
+            Some((_, Exclusion::Rejected)) => {
+                report.add(FailureKind::RejectedEdit, &[writer], || {
+                    format!("{name} is where {writer} put it, but that was rejected")
+                })
+            }
+            Some((_, Exclusion::SupersededBy(edit))) => {
+                let reason = self.policy.describe_order();
+                report.add(FailureKind::MissingEdit, &[edit, writer], || {
+                    format!("{name} is where {writer} put it, but {edit} moved it {reason}")
+                });
             }
         }
-        for (position, &element) in list.iter().enumerate() {
-            let order = &self.elements[element as usize];
-            if !order.deletions.is_empty() {
-                continue;
-            }
-            let writes = order.placements.get_writes();
-            let get_position = |&other: &ElementIndex| stable_positions[other as usize];
-            let explanations = (0..writes.len()).rev().filter(|&index| {
-                let Placement { before, after, .. } = &self.placements[writes[index].value];
-                !is_anchored[writes[index].value]
-                    || (before
-                        .iter()
-                        .filter_map(get_position)
-                        .all(|other| other < position)
-                        && after
-                            .iter()
-                            .filter_map(get_position)
-                            .all(|other| other > position))
-            });
-            match WriteOrder::new(&order.placements).resolve_writes(explanations, report, |_| false)
-            {
-                Resolution::Valid => {}
-                Resolution::Unknown => {
-                    let edits: Vec<_> = writes
-                        .iter()
-                        .rev()
-                        .take(2)
-                        .map(|write| write.edit)
-                        .collect();
-                    report.add(FailureKind::MisorderedList, &edits, || {
-                        format!(
-                            "{} is at index {position}, where no edit put it",
-                            describe(element)
-                        )
-                    });
-                }
-                Resolution::Rejected(edit) => {
-                    report.add(FailureKind::RejectedEdit, &[edit], || {
-                        format!(
-                            "{} is where {edit} put it, but that was rejected",
-                            describe(element)
-                        )
-                    })
-                }
-                Resolution::Stale {
-                    writer,
-                    superseding,
-                } => {
-                    let edit = superseding.edit;
-                    let reason = self.policy.describe_order();
-                    report.add(FailureKind::MissingEdit, &[edit, writer], || {
-                        format!(
-                            "{} is where {writer} put it, but {edit} moved it {reason}",
-                            describe(element)
-                        )
-                    });
-                }
-            }
-        }
-    }
-
-    /// Returns, for each placement, whether every correct engine has its neighbors where its author
-    /// saw them when it applies the placement.
-    fn find_anchored_placements(&self, is_lost: &[bool], report: &Report<'_>) -> Vec<bool> {
-        let mut is_anchored = Vec::with_capacity(self.placements.len());
-        for Placement {
-            edit,
-            before,
-            after,
-        } in &self.placements
-        {
-            let is_ordered = |first, second| {
-                !self.policy.uses_wall_clock()
-                    && report.is_required(first)
-                    && report.precedes_in_program_order(first, second)
-            };
-            let is_anchor = |&neighbor: &ElementIndex| {
-                let order = &self.elements[neighbor as usize];
-                let (insertion, moves) = order.placements.get_writes().split_at(1);
-                !is_lost[neighbor as usize]
-                    && is_anchored[insertion[0].value]
-                    && order
-                        .deletions
-                        .iter()
-                        .all(|&deletion| is_ordered(*edit, deletion))
-                    && moves
-                        .iter()
-                        .all(|other| match is_anchored.get(other.value) {
-                            Some(&is_anchored) => is_anchored && is_ordered(other.edit, *edit),
-                            None => is_ordered(*edit, other.edit),
-                        })
-            };
-            let has_anchors = before
-                .last()
-                .into_iter()
-                .chain(after.first())
-                .all(is_anchor);
-            is_anchored.push(has_anchors);
-        }
-        is_anchored
     }
 }

@@ -11,6 +11,7 @@ mod list;
 mod list_cells;
 mod list_order;
 mod moves;
+mod placements;
 pub(super) mod set;
 mod text;
 mod text_cells;
@@ -28,7 +29,8 @@ use self::moves::ParentHistory;
 use self::set::SetHistory;
 use self::text::TextHistory;
 use super::history::{
-    FailureKind, FieldHistory, History, Register, Report, WriteOrder, hash_value,
+    FailureKind, FieldHashes, FieldHistory, History, Register, Report, WriteOrder, combine_hashes,
+    hash_value,
 };
 use super::record::Record;
 use crate::contract::schema::{Collection, Field, FieldType};
@@ -193,21 +195,20 @@ impl<I: Record> FieldHistory for Fields<I> {
         }
     }
 
-    fn check_fields(&self, item: &I, report: &mut Report<'_>) {
-        for (field, state) in self.list_states() {
-            let name = &field.name;
-            match state {
-                FieldState::Register(register) => {
-                    register.check_text(name, &item.read_string(field).into(), report);
-                }
-                FieldState::Set(set) => set.check_set(item, field, report),
-                FieldState::Counter(counter) => {
-                    counter.check_counter(name, item.read_counter(field), report);
-                }
-                FieldState::Text(text) => text.check_text(name, item.read_string(field), report),
-                FieldState::List(list) => list.check_list(name, item.read_list(field), report),
-                FieldState::Parent(_) => {}
+    fn check_field(&self, index: usize, item: &I, report: &mut Report<'_>) {
+        let field = &self.collection.fields[index];
+        let name = &field.name;
+        match &self.states[index] {
+            FieldState::Register(register) => {
+                register.check_text(name, &item.read_string(field).into(), report);
             }
+            FieldState::Set(set) => set.check_set(item, field, report),
+            FieldState::Counter(counter) => {
+                counter.check_counter(name, item.read_counter(field), report);
+            }
+            FieldState::Text(text) => text.check_text(name, item.read_string(field), report),
+            FieldState::List(list) => list.check_list(name, item.read_list(field), report),
+            FieldState::Parent(_) => {}
         }
     }
 
@@ -219,23 +220,29 @@ impl<I: Record> FieldHistory for Fields<I> {
         tree::check_tree(history, state, report);
     }
 
-    fn hash_version(&self, item: &I) -> u128 {
-        hash_version(&self.collection, item)
+    fn hash_fields(&self, item: &I) -> FieldHashes {
+        let hash_string = |text: &str| xxhash_rust::xxh3::xxh3_128(text.as_bytes());
+        let hash_field = |field: &Field| match field.field_type {
+            FieldType::Register | FieldType::Text => hash_string(item.read_string(field)),
+            FieldType::Set => {
+                (item.read_set(field).map(|value| hash_string(value))).fold(0, combine_hashes)
+            }
+            FieldType::Counter => item.read_counter(field).into(),
+            FieldType::List(_) => hash_value(&item.read_list(field)),
+            FieldType::Reference(_) => 0,
+        };
+        self.collection.fields.iter().map(hash_field).collect()
     }
-}
 
-/// Hashes every field of `item` but its parent, which depends on other items.
-fn hash_version<I: Record>(collection: &Collection, item: &I) -> u128 {
-    let hash_string = |text: &str| xxhash_rust::xxh3::xxh3_128(text.as_bytes());
-    let combine = |hash: u128, other: u128| {
-        xxhash_rust::xxh3::xxh3_128([hash, other].map(u128::to_le_bytes).as_flattened())
-    };
-    let hash_field = |field: &Field| match field.field_type {
-        FieldType::Register | FieldType::Text => hash_string(item.read_string(field)),
-        FieldType::Set => (item.read_set(field).map(|value| hash_string(value))).fold(0, combine),
-        FieldType::Counter => item.read_counter(field).into(),
-        FieldType::List(_) => hash_value(&item.read_list(field)),
-        FieldType::Reference(_) => 0,
-    };
-    collection.fields.iter().map(hash_field).fold(0, combine)
+    fn list_registers<'a>(
+        &'a self,
+        item: &'a I,
+    ) -> impl Iterator<Item = (&'a Register<String>, &'a str)> {
+        self.list_states().filter_map(|(field, state)| match state {
+            FieldState::Register(register) if register.policy == self.collection.policy => {
+                Some((register, item.read_string(field)))
+            }
+            _ => None,
+        })
+    }
 }

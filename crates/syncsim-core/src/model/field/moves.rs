@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Fields;
 use crate::contract::{ConflictPolicy, ConflictScope};
 use crate::id::{EditId, ItemId};
-use crate::model::history::{History, ReadSemantics, Register, Report, Write, WriteOrder};
+use crate::model::history::{
+    History, Lifetime, ReadSemantics, Register, Report, Write, WriteOrder,
+};
 use crate::model::record::Record;
 
 /// Whether a move is effective depends on earlier ones. Beyond this depth they count as ineffective.
@@ -61,6 +63,8 @@ pub(super) struct Moves<'a, I: Record> {
     history: &'a History<Fields<I>>,
     state: &'a BTreeMap<ItemId, I>,
     orders: BTreeMap<ItemId, WriteOrder<'a, Option<ItemId>>>,
+    /// Of each visible item that was created again.
+    lifetimes: BTreeMap<ItemId, Lifetime<'a>>,
     /// The results of `is_avoidable` so far.
     avoidable_moves: RefCell<BTreeMap<EditId, bool>>,
 }
@@ -77,10 +81,13 @@ impl<'a, I: Record> Moves<'a, I> {
                 let (_, parent) = item.fields.find_parent()?;
                 (parent.register.get_writes().len() > 1).then(|| (id, parent.create_order()))
             });
+        let lifetimes = (history.list_recreated_items(report.notebook))
+            .filter_map(|(id, item)| Some((id, item.find_lifetime(Some(state.get(&id)?))?)));
         Self {
             history,
             state,
             orders: orders.collect(),
+            lifetimes: lifetimes.collect(),
             avoidable_moves: RefCell::default(),
         }
     }
@@ -139,7 +146,7 @@ impl<'a, I: Record> Moves<'a, I> {
             return is_avoidable;
         }
         let is_avoidable = depth > MAX_RECURSION_DEPTH
-            || self.may_be_absent(parent, report)
+            || self.may_be_absent(parent, write.edit, report)
             || self.may_be_ancestor(item, parent, write.edit, report, depth);
         self.avoidable_moves
             .borrow_mut()
@@ -147,7 +154,11 @@ impl<'a, I: Record> Moves<'a, I> {
         is_avoidable
     }
 
-    fn may_be_absent(&self, item: ItemId, report: &Report<'_>) -> bool {
+    /// Returns true if `item` may be absent when `edit` is applied, or afterwards.
+    fn may_be_absent(&self, item: ItemId, edit: EditId, report: &Report<'_>) -> bool {
+        if let Some(lifetime) = self.lifetimes.get(&item) {
+            return !lifetime.exists_since(edit, report);
+        }
         !self.state.contains_key(&item)
             || (self.history.get_item(item)).is_none_or(|item| item.may_be_deleted(report))
     }
@@ -200,10 +211,6 @@ impl<'a, I: Record> Moves<'a, I> {
         report: &Report<'_>,
         depth: usize,
     ) -> bool {
-        // An engine may ignore the moves of a deleted item, and still follow its last parent.
-        if self.may_be_absent(item, report) {
-            return false;
-        }
         let order = &self.orders[&item];
         let writes = order.get_register().get_writes();
         let is_known = order.select_known_writes(edit, report);
@@ -227,7 +234,7 @@ impl<'a, I: Record> Moves<'a, I> {
             .and_then(|item| item.fields.find_parent())
             .into_iter())
         .flat_map(|(_, parent)| &parent.top_level_readers);
-        if self.may_be_absent(item, report) || !readers.any(|&reader| reader == edit) {
+        if self.may_be_absent(item, edit, report) || !readers.any(|&reader| reader == edit) {
             return false;
         }
         let order = &self.orders[&item];
@@ -266,7 +273,11 @@ impl<'a, I: Record> Moves<'a, I> {
             }
         }
         visited.contains(&item)
-            || (write.value).is_some_and(|parent| self.may_be_absent(parent, report))
+            || self.may_be_absent(item, write.edit, report)
+            || (write.value).is_some_and(|parent| {
+                self.may_be_absent(parent, write.edit, report)
+                    || self.may_be_absent(parent, reader, report)
+            })
             || self.may_lose_version_conflict(item, write, report)
     }
 
@@ -281,6 +292,8 @@ impl<'a, I: Record> Moves<'a, I> {
     ) -> bool {
         (!self.orders[&item].get_register().policy.uses_wall_clock()
             || report.has_later_wall_clock(edit, write.edit))
+            // An engine may ignore the moves of a deleted item, and still follow its last parent.
+            && !self.may_be_absent(item, write.edit, report)
             && !self.is_avoidable(item, write, report, depth + 1)
             && !self.may_lose_version_conflict(item, write, report)
     }

@@ -75,7 +75,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         let deletion = deletion.edit;
         let mut updates = match self.create_version_order() {
             Some(order) => {
-                let edits = order.list_unseen_edits(&Some(self.fields.hash_version(item)), report);
+                let edits = order.list_unseen_edits(&self.hash_version(item), report);
                 let is_update =
                     |edit: &EditId| self.deletions.iter().all(|other| other.edit != *edit);
                 edits.into_iter().filter(is_update).collect()

@@ -23,6 +23,8 @@ enum AccessKind {
         /// Whether an engine may also show the value while it holds back another write.
         is_blank: bool,
     },
+    /// A read that showed the write with this index, whichever others have its value.
+    IdentifiedRead(usize),
     Write,
 }
 
@@ -54,6 +56,11 @@ impl AccessLog {
             };
             self.accesses.push((edit, kind));
         }
+    }
+
+    /// Records that the author of `edit` read the write at `write_index`.
+    pub fn record_identified_read(&mut self, edit: EditId, write_index: usize) {
+        (self.accesses).push((edit, AccessKind::IdentifiedRead(write_index)));
     }
 
     /// `value_index` is that of an earlier write, or the next unused one.
@@ -155,6 +162,7 @@ impl HappensBefore {
                     let learned = explain_read(equal_writes, is_blank, &knowledge, &writes);
                     has_changed |= knowledge.merge(&learned);
                 }
+                AccessKind::IdentifiedRead(index) => has_changed |= knowledge.merge(&writes[index]),
                 AccessKind::Write => {
                     let index = writes.len();
                     let replaced = if is_decisive(index) {

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use super::{FailureKind, History, Register, Report, Resolution, WriteOrder};
+use super::versions::{Versions, hash_version};
+use super::{FailureKind, FieldHashes, History, Register, Report, WriteOrder};
 use crate::contract::schema::Collection;
 use crate::contract::{ConflictScope, DeletionPolicy};
 use crate::id::{EditId, ItemId, NotebookId};
@@ -51,8 +52,8 @@ pub trait FieldHistory: Sized {
     /// Checks that a visible item has only the fields of its collection.
     fn check_declaration(&self, item: &Self::Item, report: &mut Report<'_>);
 
-    /// Checks the final state of a visible item under [`ConflictScope::PerField`].
-    fn check_fields(&self, item: &Self::Item, report: &mut Report<'_>);
+    /// Checks the final value of the field at `index` under [`ConflictScope::PerField`].
+    fn check_field(&self, index: usize, item: &Self::Item, report: &mut Report<'_>);
 
     /// Checks what involves several items, under every conflict scope.
     fn check_relations<'a>(
@@ -61,8 +62,14 @@ pub trait FieldHistory: Sized {
         report: &mut Report<'a>,
     );
 
-    /// Identifies a version by the fields that do not depend on other items.
-    fn hash_version(&self, item: &Self::Item) -> u128;
+    /// Returns a hash of each field, or 0 for one that depends on other items.
+    fn hash_fields(&self, item: &Self::Item) -> FieldHashes;
+
+    /// Returns each register that is ordered like the item's existence, with its value in `item`.
+    fn list_registers<'a>(
+        &'a self,
+        item: &'a Self::Item,
+    ) -> impl Iterator<Item = (&'a Register<String>, &'a str)>;
 }
 
 /// Whether an engine applies an update that reaches an existing item.
@@ -88,8 +95,8 @@ pub struct ItemHistory<F: FieldHistory> {
     pub collection: Rc<Collection>,
     pub(super) updates: Vec<(EditId, Applicability)>,
     pub(super) deletions: Vec<Deletion<F::Item>>,
-    /// The item as one register, unless the scope is per field. The value `None` is a deletion.
-    pub(super) versions: Option<Register<Option<u128>>>,
+    /// The item as one register, unless the scope is per field.
+    pub(super) versions: Option<Box<Versions>>,
     /// Whether it exists, from its first deletion on, if the contract may create it again.
     pub(super) existence: Option<Box<Register<bool>>>,
     pub(super) is_recreated: bool,
@@ -111,7 +118,7 @@ impl<F: FieldHistory> ItemHistory<F> {
             updates: Vec::new(),
             deletions: Vec::new(),
             versions: (policy.scope != ConflictScope::PerField)
-                .then(|| Register::new(creation, Some(fields.hash_version(item)), policy)),
+                .then(|| Box::new(Versions::new(creation, fields.hash_fields(item), policy))),
             fields,
             existence: None,
             is_recreated: false,
@@ -120,28 +127,33 @@ impl<F: FieldHistory> ItemHistory<F> {
 
     pub(super) fn record_read(&mut self, edit: EditId, item: &F::Item) {
         self.fields.record_read(edit, item);
-        if let Some(existence) = &mut self.existence {
-            existence.record_read(edit, &true);
-        }
+        self.record_existence_read(edit, item);
         if let Some(versions) = &mut self.versions {
-            versions.record_read(edit, &Some(self.fields.hash_version(item)));
+            let version = hash_version(&self.fields.hash_fields(item));
+            versions.register.record_read(edit, &Some(version));
         }
     }
 
+    /// Identifies the version `item`, unless the scope is per field.
+    pub(super) fn hash_version(&self, item: &F::Item) -> Option<u128> {
+        (self.versions.as_ref()).map(|_| hash_version(&self.fields.hash_fields(item)))
+    }
+
     /// Records an edit that turns the `seen` version into `apply(seen)`. The caller records the
-    /// change in `fields`.
+    /// change of the field at `field_index` in `fields`.
     pub fn record_update(
         &mut self,
         edit: EditId,
+        field_index: usize,
         applicability: Applicability,
         seen: &F::Item,
         apply: impl FnOnce(Option<F::Item>) -> Option<F::Item>,
     ) {
         self.updates.push((edit, applicability));
+        let seen_version = self.hash_version(seen);
         if let Some(versions) = &mut self.versions {
-            let seen_hash = Some(self.fields.hash_version(seen));
-            let hash = apply(Some(seen.clone())).map(|item| self.fields.hash_version(&item));
-            versions.record_write(edit, &seen_hash, hash);
+            let hashes = apply(Some(seen.clone())).map(|item| self.fields.hash_fields(&item));
+            versions.record_write(edit, seen_version, hashes, Some(field_index));
         }
     }
 
@@ -157,14 +169,15 @@ impl<F: FieldHistory> ItemHistory<F> {
         if let Some(existence) = &mut self.existence {
             existence.record_write(edit, &seen.is_some(), false);
         }
-        if let (Some(versions), Some(seen)) = (&mut self.versions, seen) {
-            versions.record_write(edit, &Some(self.fields.hash_version(seen)), None);
+        let seen_version = seen.and_then(|seen| self.hash_version(seen));
+        if let (Some(versions), Some(_)) = (&mut self.versions, seen_version) {
+            versions.record_write(edit, seen_version, None, None);
         }
     }
 
     /// Returns the order of the versions, unless the scope is per field.
     pub fn create_version_order(&self) -> Option<WriteOrder<'_, Option<u128>>> {
-        let versions = self.versions.as_ref()?;
+        let versions = &self.versions.as_ref()?.register;
         // An update that keeps the item may itself lose to the version that was deleted.
         let is_deletion_conditional = self.collection.policy.scope == ConflictScope::PerRow
             && self.collection.policy.deletion == DeletionPolicy::UpdateWins;
@@ -199,38 +212,16 @@ impl<F: FieldHistory> ItemHistory<F> {
             return self.report_resurrection(deletion, report);
         }
         report.count_checked(self.creation);
-        match self.create_version_order() {
-            Some(order) => self.check_version(&order, item, report),
-            None => self.fields.check_fields(item, report),
+        match self.versions.as_deref().zip(self.create_version_order()) {
+            Some((versions, order)) => self.check_version(versions, &order, item, report),
+            None => self.check_fields(item, report),
         }
         self.fields.check_declaration(item, report);
     }
 
-    fn check_version(
-        &self,
-        order: &WriteOrder<'_, Option<u128>>,
-        item: &F::Item,
-        report: &mut Report<'_>,
-    ) {
-        let actual = Some(self.fields.hash_version(item));
-        match order.resolve_version(&actual, report) {
-            Resolution::Stale { superseding, .. } if superseding.value.is_none() => {
-                self.report_resurrection(superseding.edit, report);
-            }
-            Resolution::Unknown => report.add(FailureKind::UnknownValue, &[], || {
-                "no client wrote this version, but the conflict policy keeps whole versions".into()
-            }),
-            resolution => {
-                let describe_version = |hash: &Option<u128>| {
-                    let text = if *hash == actual {
-                        "a version"
-                    } else {
-                        "another"
-                    };
-                    text.to_string()
-                };
-                order.report_resolution(resolution, report, "content", &actual, describe_version);
-            }
+    pub(super) fn check_fields(&self, item: &F::Item, report: &mut Report<'_>) {
+        for index in 0..self.collection.fields.len() {
+            self.fields.check_field(index, item, report);
         }
     }
 

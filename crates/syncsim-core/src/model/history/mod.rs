@@ -10,11 +10,13 @@ mod element_set;
 mod happens_before;
 mod item;
 mod item_table;
+mod lifetime;
 mod recreation;
 mod register;
 mod report;
 mod target;
 mod value;
+mod versions;
 mod write_order;
 mod write_set;
 
@@ -27,11 +29,16 @@ pub(super) use self::edge_case::{
 pub(super) use self::element_set::{ElementIndex, ElementSet};
 pub(super) use self::item::{Applicability, FieldHistory, ItemHistory};
 use self::item_table::ItemTable;
+pub(super) use self::lifetime::Lifetime;
 pub(super) use self::register::{ReadSemantics, Register, Write};
 pub(super) use self::report::{FailureKind, Report};
 pub(crate) use self::value::quote_text;
-pub(super) use self::value::{format_value, hash_value, parse_edit_id, select_repeated_value};
+pub(super) use self::value::{
+    combine_hashes, format_value, hash_value, parse_edit_id, select_repeated_value,
+};
+pub(super) use self::versions::FieldHashes;
 pub(super) use self::write_order::{Resolution, WriteOrder};
+pub(super) use self::write_set::WriteSet;
 use super::Difference;
 use crate::contract::schema::Collection;
 use crate::contract::{Check, Contract, OptionalEditKind};
@@ -136,6 +143,14 @@ impl<F: FieldHistory> History<F> {
         ids.map(|&id| (id, &self.items[id]))
     }
 
+    pub fn list_recreated_items(
+        &self,
+        notebook: NotebookId,
+    ) -> impl Iterator<Item = (ItemId, &ItemHistory<F>)> {
+        let ids = self.deleted_items.get(&notebook).into_iter().flatten();
+        (ids.map(|&id| (id, &self.items[id]))).filter(|(_, item)| item.is_recreated)
+    }
+
     pub fn is_item_of(&self, notebook: NotebookId, id: ItemId) -> bool {
         self.get_item(id)
             .is_some_and(|item| item.notebook == notebook)
@@ -233,10 +248,9 @@ impl<F: FieldHistory> History<F> {
         let list_unseen_relation_edits = |reader, item: &F::Item, report: &Report<'_>| {
             F::list_unseen_relation_edits(self, state, reader, item, report)
         };
-        let deleted_items = self.deleted_items.get(&notebook).into_iter().flatten();
-        for &id in deleted_items.filter(|&&id| self.items[id].is_recreated) {
+        for (id, history) in self.list_recreated_items(notebook) {
             self.select_item(id, &mut report);
-            self.items[id].check_existence(state.contains_key(&id), &mut report);
+            history.check_existence(state.get(&id), &mut report);
         }
         for (id, history) in self.list_items(notebook) {
             report.item = id;

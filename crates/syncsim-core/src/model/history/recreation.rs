@@ -4,14 +4,14 @@
 //! may keep either. A creation may clear the fields or keep them, so an update is required only if
 //! it certainly belongs to the last creation.
 
-use super::{
-    FailureKind, FieldHistory, ItemHistory, ReadSemantics, Register, Report, Resolution, WriteOrder,
-};
-use crate::contract::{ConflictScope, DeletionPolicy};
-use crate::id::EditId;
+use std::collections::BTreeSet;
 
-/// The index of the first creation among the writes of an item's existence.
-const FIRST_CREATION_INDEX: usize = 1;
+use super::lifetime::{is_causal, is_deletion_final};
+use super::{
+    FailureKind, FieldHistory, ItemHistory, Lifetime, ReadSemantics, Register, Report, Resolution,
+};
+use crate::contract::DeletionPolicy;
+use crate::id::EditId;
 
 impl<F: FieldHistory> ItemHistory<F> {
     /// Starts the register of the item's existence, before its first deletion is recorded.
@@ -46,26 +46,55 @@ impl<F: FieldHistory> ItemHistory<F> {
         self.is_recreated = true;
         self.fields.record_recreation(edit, item);
         if let Some(versions) = &mut self.versions {
-            versions.record_write(edit, &None, Some(self.fields.hash_version(item)));
+            versions.record_write(edit, None, Some(self.fields.hash_fields(item)), None);
         }
     }
 
-    /// Checks whether a re-created item must exist, and excuses the edits that may have gone with an
-    /// earlier creation.
-    pub(super) fn check_existence(&self, exists: bool, report: &mut Report<'_>) {
-        let Some(existence) = &self.existence else {
+    /// Records that the author of `edit` read `item`, whose registers may name its creation.
+    pub(super) fn record_existence_read(&mut self, edit: EditId, item: &F::Item) {
+        let Some(existence) = &mut self.existence else {
             return;
         };
+        existence.record_read(edit, &true);
+        let creation_index = (self.fields.list_registers(item)).find_map(|(register, text)| {
+            let writer = register.find_only_writer(text)?;
+            (existence.writes.iter()).rposition(|write| write.edit == writer)
+        });
+        if let Some(index) = creation_index {
+            existence.log.record_identified_read(edit, index);
+        }
+    }
+
+    /// Returns the last lifetime of the item, if it was created again. `item` is its final state.
+    pub fn find_lifetime(&self, item: Option<&F::Item>) -> Option<Lifetime<'_>> {
+        let existence = self.existence.as_ref().filter(|_| self.is_recreated)?;
+        let mut final_readers = BTreeSet::new();
+        for (register, text) in item
+            .iter()
+            .flat_map(|item| self.fields.list_registers(item))
+        {
+            if register.find_only_writer(text).is_some() {
+                final_readers.extend(register.list_readers(&text.into()));
+            }
+        }
+        Some(Lifetime::new(existence, final_readers))
+    }
+
+    /// Checks whether a re-created item must exist, and excuses the edits that may have gone with an
+    /// earlier creation. `item` is its final state.
+    pub(super) fn check_existence(&self, item: Option<&F::Item>, report: &mut Report<'_>) {
+        let Some(lifetime) = self.find_lifetime(item) else {
+            return;
+        };
+        let exists = item.is_some();
         let policy = self.collection.policy;
-        // A clock or a backend may order a creation before the deletion that its author saw.
-        let is_causal = !policy.uses_wall_clock() && policy.scope != ConflictScope::ServerWins;
-        let is_deletion_final = is_causal && policy.deletion == DeletionPolicy::DeleteWins;
-        let order = WriteOrder::new(existence);
+        let order = &lifetime.order;
+        let existence = order.get_register();
         // A deletion of a creation that is lost may have no effect on an earlier one.
         let has_all_creations = (existence.get_writes().iter())
             .all(|write| !write.value || report.is_required(write.edit));
         match order.resolve_value(&exists, report) {
-            Resolution::Stale { writer, .. } if !exists && is_causal => {
+            Resolution::Stale { writer, .. } if !exists && is_causal(policy) => {
                 // A creation may lose to any deletion that its author did not know.
                 let mut deletions = existence.list_write_indexes(&false).to_vec();
                 deletions.retain(|&index| {
@@ -79,7 +108,7 @@ impl<F: FieldHistory> ItemHistory<F> {
                 }
             }
             Resolution::Stale { superseding, .. }
-                if exists && is_deletion_final && has_all_creations =>
+                if exists && is_deletion_final(policy) && has_all_creations =>
             {
                 self.report_resurrection(superseding.edit, report);
             }
@@ -90,21 +119,11 @@ impl<F: FieldHistory> ItemHistory<F> {
             }
             _ => {}
         }
-        let writes = existence.get_writes();
-        let last_index = writes.len() - 1;
-        let last_edit = writes[last_index].edit;
-        let has_last_creation = is_deletion_final
-            && writes[last_index].value
-            && report.is_required(last_edit)
-            && (FIRST_CREATION_INDEX..last_index)
-                .all(|index| order.precedes(index, last_index, report));
-        let is_current = |edit: EditId| {
-            has_last_creation
-                && (edit == last_edit || order.select_known_writes(edit, report)(last_index))
-        };
-        let edits = (writes.iter().map(|write| write.edit))
+        let edits = (existence.get_writes().iter().map(|write| write.edit))
             .chain(self.updates.iter().map(|update| update.0));
-        let old_edits: Vec<EditId> = edits.filter(|&edit| !is_current(edit)).collect();
+        let old_edits: Vec<EditId> = edits
+            .filter(|&edit| !lifetime.contains_edit(edit, report))
+            .collect();
         report.excused_edits.extend(old_edits);
     }
 }

@@ -131,6 +131,14 @@ impl<V: Clone + Ord> Register<V> {
 }
 
 impl Register<String> {
+    /// Returns the edit that wrote `text`, if a read of it can show no other.
+    pub fn find_only_writer(&self, text: &str) -> Option<EditId> {
+        match *self.list_write_indexes(text) {
+            [index] if !text.is_empty() => Some(self.writes[index].edit),
+            _ => None,
+        }
+    }
+
     /// Creates a register of text. An engine may show no text while a write waits for an earlier one.
     pub fn from_text(creation: EditId, text: String, policy: ConflictPolicy) -> Self {
         Self::with_read_semantics(creation, text, policy, |text| match text.is_empty() {

@@ -60,13 +60,15 @@ pub struct Report<'a> {
     pub checked_edit_count: u64,
     /// The edits that count as optional, because a later creation of their item may have undone them.
     pub excused_edits: BTreeSet<EditId>,
+    /// If set, every other edit counts as optional.
+    binding_edits: Option<[EditId; 2]>,
     pub checks_interleaving: bool,
     /// The pairs of concurrent runs of text that were judged.
     pub concurrent_run_count: u64,
 }
 
 impl<'a> Report<'a> {
-    pub fn new(ledger: &'a Ledger, notebook: NotebookId, item_noun: &'static str) -> Self {
+    pub fn new(ledger: &'a Ledger, notebook: NotebookId, item_noun: &'a str) -> Self {
         Self {
             ledger,
             item_noun,
@@ -77,19 +79,59 @@ impl<'a> Report<'a> {
             model_violation: None,
             checked_edit_count: 0,
             excused_edits: BTreeSet::new(),
+            binding_edits: None,
             checks_interleaving: false,
             concurrent_run_count: 0,
         }
     }
 
+    /// Returns an empty report on the same item, in which all edits but `binding_edits` are optional.
+    pub fn relax_requirements(&self, binding_edits: [EditId; 2]) -> Self {
+        Self {
+            item: self.item,
+            excused_edits: &self.excused_edits & &binding_edits.into(),
+            binding_edits: Some(binding_edits),
+            ..Self::new(self.ledger, self.notebook, self.item_noun)
+        }
+    }
+
+    /// Takes the violation of `other` for each oracle that has none.
+    pub fn adopt_violations(&mut self, other: Self) {
+        self.durability_violation =
+            (self.durability_violation.take()).or(other.durability_violation);
+        self.model_violation = self.model_violation.take().or(other.model_violation);
+    }
+
     /// An edit without a record never reached the engine, so it must be absent.
     fn get_requirement(&self, edit: EditId) -> Requirement {
+        if (self.binding_edits).is_some_and(|edits| !edits.contains(&edit)) {
+            return Requirement::Optional;
+        }
         let record = self.ledger.get_record(edit);
         record.map_or(Requirement::Rejected, |record| record.requirement)
     }
 
     pub fn is_required(&self, edit: EditId) -> bool {
-        self.get_requirement(edit) == Requirement::Required && !self.excused_edits.contains(&edit)
+        self.is_required_by_ledger(edit) && !self.excused_edits.contains(&edit)
+    }
+
+    /// Like [`Self::is_required`], but also true if a creation of its item may have undone `edit`.
+    pub fn is_required_by_ledger(&self, edit: EditId) -> bool {
+        self.get_requirement(edit) == Requirement::Required
+    }
+
+    /// Returns true if `edit` was rejected before `later` was made, or is required and had been
+    /// acknowledged `backend` by then.
+    pub fn was_decided_before(&self, edit: EditId, later: EditId) -> bool {
+        let records = self
+            .ledger
+            .get_record(edit)
+            .zip(self.ledger.get_record(later));
+        records.is_some_and(|(record, later)| {
+            let acknowledged_at =
+                (record.acknowledged_backend_at).filter(|_| self.is_required_by_ledger(edit));
+            (record.rejected_at.or(acknowledged_at)).is_some_and(|time| time < later.time)
+        })
     }
 
     pub fn is_rejected(&self, edit: EditId) -> bool {

@@ -51,3 +51,7 @@ pub fn hash_value(value: &impl serde::Serialize) -> u128 {
     let bytes = postcard::to_io(value, output).expect("strings, numbers and collections serialize");
     xxhash_rust::xxh3::xxh3_128(&bytes)
 }
+
+pub fn combine_hashes(first: u128, second: u128) -> u128 {
+    xxhash_rust::xxh3::xxh3_128([first, second].map(u128::to_le_bytes).as_flattened())
+}

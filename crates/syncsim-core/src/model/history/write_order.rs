@@ -4,9 +4,9 @@
 //! write that is merely concurrent with it may have lost the conflict.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 
 use super::happens_before::HappensBefore;
+use super::lifetime::is_causal;
 use super::{FailureKind, ReadSemantics, Register, Report, Write, quote_text};
 use crate::contract::ConflictScope;
 use crate::id::EditId;
@@ -54,11 +54,9 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
 
     fn get_relation(&self, report: &Report<'_>) -> &HappensBefore {
         self.relation.get_or_init(|| {
-            let is_causal = !self.register.policy.uses_wall_clock()
-                && self.register.policy.scope != ConflictScope::ServerWins;
             HappensBefore::derive(&self.register.log, report, |index| {
                 let write = &self.register.writes[index];
-                is_causal
+                is_causal(self.register.policy)
                     && must_take_effect(write, report)
                     && (self.is_always_applied)(&write.value)
             })
@@ -177,6 +175,13 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
         })
     }
 
+    /// Returns true if the write at `index` is neither rejected nor superseded.
+    pub(super) fn may_be_final(&self, index: usize, report: &Report<'_>) -> bool {
+        let may_be_ignored = |write: &Write<V>| !(self.is_always_applied)(&write.value);
+        let resolution = self.resolve_writes([index].into_iter(), report, may_be_ignored);
+        matches!(resolution, Resolution::Valid)
+    }
+
     /// Judges a final value. `explanations` are the indexes of the writes that would be shown as it,
     /// latest first, and `may_be_ignored` selects the writes that the engine need not apply.
     pub fn resolve_writes(
@@ -246,66 +251,12 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
     }
 
     /// The creation is counted with its item, and an equal write may hide the loss of another.
-    fn count_checked_write(&self, actual: &V, report: &mut Report<'_>) {
+    pub(super) fn count_checked_write(&self, actual: &V, report: &mut Report<'_>) {
         let indexes = self.register.list_write_indexes(actual).iter();
         let mut indexes = indexes.filter(|&&index| !self.register.writes[index].is_redundant);
         if let (Some(&index @ 1..), None) = (indexes.next(), indexes.next()) {
             report.count_checked(self.register.writes[index].edit);
         }
-    }
-}
-
-impl<'a> WriteOrder<'a, Option<u128>> {
-    /// Judges the final version of an item, which any undetermined update may have produced.
-    pub fn resolve_version(
-        &self,
-        version: &Option<u128>,
-        report: &Report<'_>,
-    ) -> Resolution<'a, Option<u128>> {
-        let resolution = self.resolve_value(version, report);
-        let is_explained = || {
-            let indexes = self.list_undetermined_updates(report).into_iter();
-            let may_be_ignored = |write: &Write<_>| !(self.is_always_applied)(&write.value);
-            matches!(
-                self.resolve_writes(indexes, report, may_be_ignored),
-                Resolution::Valid
-            )
-        };
-        if !matches!(resolution, Resolution::Valid) && is_explained() {
-            Resolution::Valid
-        } else {
-            resolution
-        }
-    }
-
-    /// Returns the updates whose read lacked their client's previous update, before that was due.
-    /// The engine may have applied one on top of the other, which gives an unrecorded version.
-    fn list_undetermined_updates(&self, report: &Report<'_>) -> Vec<usize> {
-        let writes = &self.register.writes;
-        let mut last_updates = BTreeMap::<_, (&Write<_>, bool)>::new();
-        let mut indexes = Vec::new();
-        for (index, write) in writes
-            .iter()
-            .enumerate()
-            .filter(|(_, write)| write.value.is_some())
-        {
-            let author = report.find_author(write.edit);
-            let seen_version = write.base_index.and_then(|index| writes[index].value);
-            let is_undetermined =
-                last_updates
-                    .get(&author)
-                    .is_some_and(|&(previous, was_undetermined)| {
-                        let is_of_other_process =
-                            report.find_process(previous.edit) != report.find_process(write.edit);
-                        let is_pending = report.has_same_process(previous.edit, write.edit)
-                            && !report.is_due_before(previous.edit, write.edit);
-                        (was_undetermined || seen_version != previous.value)
-                            && (is_of_other_process || is_pending)
-                    });
-            indexes.extend(is_undetermined.then_some(index));
-            last_updates.insert(author, (write, is_undetermined));
-        }
-        indexes
     }
 }
 

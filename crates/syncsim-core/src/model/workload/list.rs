@@ -43,7 +43,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
         let element_index = list.find_element(element)?;
         Some(match operation {
             SchemaOperation::DeleteElement => {
-                list.record_deletion(edit, element_index);
+                list.record_deletion(edit, element_index, seen);
                 Change::DeleteElement { index, element }
             }
             SchemaOperation::MoveElement => {

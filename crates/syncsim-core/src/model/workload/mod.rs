@@ -200,7 +200,7 @@ impl<I: Record, M: Model<Item = I>> EditBuilder<'_, I, M> {
             change,
         };
         let item = self.history.get_item_mut(target.id);
-        item.record_update(self.edit, applicability, &target.seen, |before| {
+        item.record_update(self.edit, index, applicability, &target.seen, |before| {
             I::apply_edit(&I::convert_operation(&operation), before)
         });
         *self.seen_item = Some(target.seen);

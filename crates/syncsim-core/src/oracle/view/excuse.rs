@@ -38,6 +38,7 @@ impl ReadContext<'_> {
                 CellKind::Register
                 | CellKind::Tag
                 | CellKind::Element
+                | CellKind::ElementMove
                 | CellKind::Increment
                 | CellKind::TextInsertion
                 | CellKind::TextDeletion => false,

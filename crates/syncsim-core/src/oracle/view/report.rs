@@ -130,6 +130,7 @@ fn describe_write(item: &ItemCells, cell: &Cell, write: &Write) -> String {
             "the element that {edit} inserted into its {}",
             item.get_field_name(cell)
         ),
+        CellKind::ElementMove => format!("the move in its {} by {edit}", item.get_field_name(cell)),
         CellKind::Increment => format!("the increment by {edit}"),
         CellKind::TextInsertion => format!("the text that {edit} inserted"),
         CellKind::TextDeletion => format!("the deletion of text by {edit}"),

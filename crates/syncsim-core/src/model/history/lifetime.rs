@@ -1,0 +1,82 @@
+//! Decides which edits certainly come after the last creation of a re-created item.
+
+use std::collections::BTreeSet;
+
+use super::{Register, Report, WriteOrder};
+use crate::contract::{ConflictPolicy, ConflictScope, DeletionPolicy};
+use crate::id::EditId;
+
+/// The index of the first creation among the writes of an item's existence.
+const FIRST_CREATION_INDEX: usize = 1;
+
+/// Returns false if a clock or a backend may order a creation before the deletion that its author saw.
+pub(super) fn is_causal(policy: ConflictPolicy) -> bool {
+    !policy.uses_wall_clock() && policy.scope != ConflictScope::ServerWins
+}
+
+/// Returns true if only a creation that is not before a deletion can undo it.
+pub(super) fn is_deletion_final(policy: ConflictPolicy) -> bool {
+    is_causal(policy) && policy.deletion == DeletionPolicy::DeleteWins
+}
+
+/// The last lifetime of a re-created item: from the creation that won to the final state.
+pub struct Lifetime<'a> {
+    pub(super) order: WriteOrder<'a, bool>,
+    /// The edits whose authors read a write that a register still has in the final state. Every
+    /// creation writes every register, so no creation won after that write.
+    final_readers: BTreeSet<EditId>,
+}
+
+impl<'a> Lifetime<'a> {
+    pub(super) fn new(existence: &'a Register<bool>, final_readers: BTreeSet<EditId>) -> Self {
+        Self {
+            order: WriteOrder::new(existence),
+            final_readers,
+        }
+    }
+
+    /// Returns true if no creation or deletion may undo `edit`, which is an edit of the item.
+    pub(super) fn contains_edit(&self, edit: EditId, report: &Report<'_>) -> bool {
+        let has_read_winner = self.final_readers.contains(&edit);
+        (has_read_winner || is_deletion_final(self.order.get_register().policy))
+            && self.follows_all_writes(edit, has_read_winner, report)
+    }
+
+    /// Returns true if the item exists from `edit` on, whose author read it.
+    pub fn exists_since(&self, edit: EditId, report: &Report<'_>) -> bool {
+        // Otherwise an update may restore the item, with its registers, after `edit`.
+        let has_read_winner = is_deletion_final(self.order.get_register().policy)
+            && self.final_readers.contains(&edit);
+        self.follows_all_writes(edit, has_read_winner, report)
+    }
+
+    /// Returns true if each creation and deletion comes before `edit`: it is or precedes a required
+    /// creation that the author knew or, if `has_read_winner`, it had been acknowledged or rejected.
+    fn follows_all_writes(&self, edit: EditId, has_read_winner: bool, report: &Report<'_>) -> bool {
+        let register = self.order.get_register();
+        let writes = register.get_writes();
+        let is_known = self.order.select_known_writes(edit, report);
+        let has_earlier_clock = |index: usize, later: EditId| {
+            !register.policy.uses_wall_clock()
+                || report.has_later_wall_clock(later, writes[index].edit)
+        };
+        let precedes_known_creation = |index: usize| {
+            (index..writes.len()).rev().any(|other| {
+                let creation = writes[other].edit;
+                writes[other].value
+                    && report.is_required_by_ledger(creation)
+                    && is_known(other)
+                    && (other == index
+                        || (self.order.precedes(index, other, report)
+                            && has_earlier_clock(index, creation)))
+            })
+        };
+        (FIRST_CREATION_INDEX..writes.len()).rev().all(|index| {
+            let write = &writes[index];
+            (!write.value && report.is_rejected(write.edit))
+                || (has_earlier_clock(index, edit)
+                    && ((has_read_winner && report.was_decided_before(write.edit, edit))
+                        || precedes_known_creation(index)))
+        })
+    }
+}
