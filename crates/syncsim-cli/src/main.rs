@@ -24,5 +24,6 @@ fn main() -> ExitCode {
             terminal::print_error(&error);
             error.get_exit_status()
         });
+    syncsim_executor::delete_own_extractions();
     ExitCode::from(status as u8)
 }

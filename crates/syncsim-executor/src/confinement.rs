@@ -1,6 +1,7 @@
 //! Starts every native runner confined. A wasm runner needs nothing: it has no import for the host.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::Command;
 
 use syncsim_confinement::{
@@ -20,25 +21,49 @@ pub fn check_confinement() -> Result<(), UnsupportedHost> {
     HostSupport::get_current().check_completeness()
 }
 
+/// Returns the first word of the command of each child process of `build`.
+fn list_programs(build: &Build) -> Vec<String> {
+    let find_program = |metadata: &BTreeMap<String, String>| {
+        let words: Vec<String> = serde_json::from_str(metadata.get("command")?).ok()?;
+        words.into_iter().next()
+    };
+    let parts = (find_composition(build).into_iter()).flat_map(|composition| composition.parts);
+    // A remote engine is a child process among the build's own files.
+    let part_programs =
+        parts.map(|part| find_program(&part.metadata).unwrap_or_else(|| "./runner".into()));
+    let own_program = find_program(build.get_metadata());
+    own_program.into_iter().chain(part_programs).collect()
+}
+
+/// Returns false if the engine is linked into the runner.
+pub(crate) fn has_child_processes(build: &Build) -> bool {
+    is_process_build(build.get_metadata()) || !list_programs(build).is_empty()
+}
+
+/// Returns the programs of this machine, such as `node`, that `build` starts.
+pub(crate) fn list_runtime_files(build: &Build) -> Vec<PathBuf> {
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let find_file = |program: String| {
+        let mut paths = std::env::split_paths(&search_path).map(|path| path.join(&program));
+        paths.find(|path| path.is_absolute() && path.is_file())
+    };
+    (list_programs(build).into_iter())
+        .filter(|program| program.starts_with('/') || !program.contains('/'))
+        .filter_map(find_file)
+        .collect()
+}
+
 /// Returns the command that starts the runner of `build`, confined to `extraction`.
 pub(crate) fn create_runner_command(
     build: &Build,
     extraction: &Extraction,
 ) -> Result<Command, ExecutorError> {
-    let create_policy = |metadata: &BTreeMap<String, String>, default_program| {
-        let words = metadata.get("command");
-        let words: Option<Vec<String>> = words.and_then(|text| serde_json::from_str(text).ok());
-        let program = words.iter().flatten().next().map(String::as_str);
-        Policy::for_build(extraction.get_directory(), program.or(default_program))
-    };
-    let mut policy = create_policy(build.get_metadata(), None);
-    for part in find_composition(build).into_iter().flat_map(|it| it.parts) {
-        // A remote engine is a child process among the build's own files.
-        let part_policy = create_policy(&part.metadata, Some("./runner"));
-        policy.readable_paths.extend(part_policy.readable_paths);
-        policy.has_child_processes = true;
+    let mut policy = Policy::for_build(extraction.get_directory(), None);
+    for program in list_programs(build) {
+        let program_policy = Policy::for_build(extraction.get_directory(), Some(&program));
+        policy.readable_paths.extend(program_policy.readable_paths);
     }
-    policy.has_child_processes |= is_process_build(build.get_metadata());
+    policy.has_child_processes = has_child_processes(build);
     let mut command = Command::new(extraction.get_runner_path());
     command.current_dir(extraction.get_files_directory());
     confine_command(&mut command, &policy, HostSupport::get_current())

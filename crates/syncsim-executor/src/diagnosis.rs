@@ -177,7 +177,7 @@ impl Executor {
             &runner_path,
             &files_directory,
         )
-        .and_then(|()| std::fs::write(&task_path, request))
+        .and_then(|_| std::fs::write(&task_path, request))
         .map_err(|error| {
             ExecutorError::InvalidInput(format!("cannot write to {}: {error}", directory.display()))
         })?;

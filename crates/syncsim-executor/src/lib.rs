@@ -1,6 +1,7 @@
 //! Starts a build, native or wasm, and executes plans on it. All calls block.
 
 mod build;
+mod change_detector;
 mod composition;
 mod confinement;
 mod coverage;
@@ -13,6 +14,7 @@ mod hang_shrink;
 mod native;
 mod pool;
 mod project;
+mod resource_limits;
 mod runner_file;
 mod shrink;
 mod symbols;
@@ -28,6 +30,6 @@ pub use self::confinement::check_confinement;
 pub use self::coverage::{CoverageMap, ExecutedLines};
 pub use self::diagnosis::locate_divergence;
 pub use self::executor::{AbortHandle, Executor};
-pub use self::extraction::delete_abandoned_extractions;
+pub use self::extraction::{delete_abandoned_extractions, delete_own_extractions};
 pub use self::pool::ExecutorPool;
 pub use self::project::{BuildTarget, CargoOptions, build_project, write_typescript_sdk};

@@ -1,4 +1,4 @@
-//! A native runner that is restarted after it has died.
+//! A native runner that is restarted after it has died or its files have changed.
 
 use std::sync::Arc;
 
@@ -11,8 +11,9 @@ use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::Termination;
 use syncsim_sandbox::RunnerProcess;
 
-use crate::confinement::create_runner_command;
+use crate::confinement::{create_runner_command, has_child_processes};
 use crate::extraction::Extraction;
+use crate::resource_limits::{check_memory_limits, check_runner_limits};
 use crate::symbols::Symbolizer;
 use crate::{AbortHandle, Build, ExecutorError};
 
@@ -32,12 +33,17 @@ fn start_process(
     build: &Build,
     level: Option<ContainmentLevel>,
 ) -> Result<StartedProcess, ExecutorError> {
+    let file_lengths = build.list_files().map(|(_, bytes)| bytes.len());
+    let largest_file_bytes = file_lengths.fold(build.get_runner().len(), usize::max);
+    check_runner_limits(largest_file_bytes as u64, has_child_processes(build))?;
     let extraction = Extraction::get_or_create(build)?;
-    let (process, report) = RunnerProcess::start_command(
+    let result = RunnerProcess::start_command(
         create_runner_command(build, &extraction)?,
         build.get_runner_file().protocol_version,
         level,
-    )?;
+    );
+    extraction.check_intact()?;
+    let (process, report) = result?;
     Ok(((process, extraction), report))
 }
 
@@ -59,17 +65,19 @@ impl NativeRunner {
         Ok((runner, report))
     }
 
+    /// Whatever `call` returns is void if the build's files changed before it ended.
     fn call_process<T>(
         &mut self,
         call: impl FnOnce(&mut RunnerProcess, &Extraction) -> Result<T, ExecutorError>,
     ) -> Result<T, ExecutorError> {
         self.abort_handle.check_not_aborted()?;
         let mut process = match self.process.take() {
-            Some(process) => process,
-            None => start_process(&self.build, Some(self.level))?.0,
+            Some(process) if process.1.check_intact().is_ok() => process,
+            _ => start_process(&self.build, Some(self.level))?.0,
         };
         (self.abort_handle).set_process(process.0.create_abort_handle()?);
         let result = call(&mut process.0, &process.1);
+        process.1.check_intact()?;
         if matches!(result, Ok(_) | Err(ExecutorError::InvalidInput(_))) {
             self.process = Some(process);
         }
@@ -91,6 +99,7 @@ impl TaskRunner for NativeRunner {
         mut request: TaskRequest<'_>,
         stream: &mut TaskStream<'_>,
     ) -> Result<Termination, ExecutorError> {
+        check_memory_limits(request.settings.limits)?;
         let mut termination = self.call_process(|process, extraction| {
             for address in request.breakpoints.to_mut() {
                 *address += extraction.base_address;

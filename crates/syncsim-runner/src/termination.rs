@@ -22,6 +22,9 @@ const HARNESS_SOURCE_DIRECTORIES: [&str; 3] = [
     "syncsim-generator/src/",
     "syncsim-runner/src/",
 ];
+/// The process host gives this explanation of a handler timeout as an unsupported call.
+const SPIN_LOOP_DESCRIPTION: &str =
+    "a loop that makes no system call while another thread is ready to run";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Termination {
@@ -99,7 +102,13 @@ impl TerminationCause {
                 | Self::HandlerTimeout(_)
                 | Self::ChildStack(_)
                 | Self::ChildMemoryLimit(_)
-        )
+        ) && !self.is_spin_loop()
+    }
+
+    /// Only a timeout detects such a loop, so a stalled or slow machine reports one too.
+    fn is_spin_loop(&self) -> bool {
+        matches!(self, Self::UnsupportedCall(text)
+            if text.lines().next().is_some_and(|line| line.contains(SPIN_LOOP_DESCRIPTION)))
     }
 
     /// Returns the timeout of a task that has used `cpu_micros`, if it has expired.
@@ -150,6 +159,19 @@ impl Termination {
             message: hang.describe_timeout(&describe_handler(hang.frame)),
             cpu_micros: self.cpu_micros,
             hang: Some(Box::new(hang)),
+        }
+    }
+
+    fn create_spin_loop_attempt(&self, message: String) -> FailedAttempt {
+        let hang = Hang {
+            limit: HandlerLimit::CpuTime(self.cpu_micros / 1_000),
+            frame: self.progress.frame,
+            is_in_model: false,
+            stack: Vec::new(),
+        };
+        FailedAttempt {
+            message,
+            ..self.create_hang_attempt(&hang, &[])
         }
     }
 
@@ -215,6 +237,9 @@ impl Termination {
                 let mut lines = text.lines();
                 let mut message = format!("{} ({handler})", lines.next().unwrap_or_default());
                 message.extend(lines.map(|line| format!("\n  {line}")));
+                if self.cause.is_spin_loop() {
+                    return Err(self.create_spin_loop_attempt(message));
+                }
                 harness_error(HarnessErrorReason::Unsupported, message)
             }
             TerminationCause::HarnessCrash(description) => {

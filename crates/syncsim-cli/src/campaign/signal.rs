@@ -41,6 +41,7 @@ impl SignalListener {
             print_error(&CliError::Incomplete(format!(
                 "interrupted by {name} {activity}"
             )));
+            syncsim_executor::delete_own_extractions();
             std::process::exit(ExitStatus::Incomplete as i32);
         });
     }

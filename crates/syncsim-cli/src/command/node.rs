@@ -5,7 +5,9 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anstream::ColorChoice;
+use rustix::process::Signal;
 use syncsim_farm::config::{ConfigFile, StoreConfig, WorkerConfig};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -48,6 +50,8 @@ pub fn run_worker_node(arguments: WorkerArguments) -> CliResult<ExitStatus> {
     };
     block_on(WORKER_THREAD_COUNT, async {
         let mut signals = SignalListener::install()?;
+        // With a handler, a write beyond `ulimit -f` fails instead of ending the worker.
+        let _file_size_signal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()));
         tokio::select! {
             result = syncsim_worker::run_worker(config) => {
                 let Err(error) = result;

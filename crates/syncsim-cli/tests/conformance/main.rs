@@ -12,6 +12,7 @@ mod container_filter;
 mod declared_faults;
 mod deployment;
 mod engines;
+mod machine_faults;
 mod misbehavior;
 #[cfg(target_os = "linux")]
 mod missing_landlock;

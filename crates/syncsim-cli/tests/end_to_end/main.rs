@@ -12,6 +12,8 @@ mod farm;
 mod fault_tolerance;
 mod hangs;
 mod init;
+#[cfg(target_os = "linux")]
+mod machine_faults;
 mod nondeterminism;
 #[cfg(target_os = "linux")]
 mod operations_page;

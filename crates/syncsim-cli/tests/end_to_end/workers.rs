@@ -11,14 +11,14 @@ use crate::workspace::{
 
 const SUBMIT: &str = "campaign submit --farm farm --scenario small.toml";
 
-fn start_store(workspace: &Workspace) -> FarmGuard<'_> {
+pub fn start_store(workspace: &Workspace) -> FarmGuard<'_> {
     let guard = FarmGuard(workspace);
     workspace.run_command("farm init farm --store-count 1", 0);
     workspace.run_command("farm up farm --no-workers", 0);
     guard
 }
 
-fn start_worker(workspace: &Workspace, name: &str) -> BackgroundCommand {
+pub fn start_worker(workspace: &Workspace, name: &str) -> BackgroundCommand {
     workspace.start_command(&format!(
         "worker --config farm/worker/worker.toml --jobs 1 --machine-name {name} \
          --cache-directory {name} --history-file {name}.jsonl"

@@ -24,6 +24,7 @@ use syncsim_runner::termination::{Termination, TerminationCause};
 use self::instance::LinkedModule;
 use self::instance::{InstanceInput, run_instance};
 use self::module::{MAX_NATIVE_STACK_BYTES, load_module};
+use crate::resource_limits::check_memory_limits;
 use crate::symbols::Symbolizer;
 use crate::{AbortHandle, Build, ExecutorError};
 
@@ -145,6 +146,7 @@ impl TaskRunner for WasmRunner {
         request: TaskRequest<'_>,
         stream: &mut TaskStream<'_>,
     ) -> Result<Termination, ExecutorError> {
+        check_memory_limits(request.settings.limits)?;
         let (plan, generator_micros) = match request.input {
             TaskInput::Describe => (Vec::new(), 0),
             TaskInput::Seed(request) => self.run_generator(request)?,

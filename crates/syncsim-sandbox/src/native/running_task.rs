@@ -82,7 +82,9 @@ impl RunningTask {
                 let hang = locate_hang(self.process_id, limit)?;
                 // The host may answer that the hang is due to something that it does not simulate.
                 return Ok(Some(match get_shared_state().get_cause() {
-                    Some(cause @ TerminationCause::UnsupportedCall(_)) => cause,
+                    Some(cause @ TerminationCause::UnsupportedCall(_)) if !cause.has_result() => {
+                        cause
+                    }
                     _ => TerminationCause::HandlerTimeout(Box::new(hang)),
                 }));
             }

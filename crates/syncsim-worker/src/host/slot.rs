@@ -214,6 +214,7 @@ impl SlotThread {
         cancellation: &Cancellation,
     ) -> Result<TaskOutcome, BuildError> {
         let mut message = String::new();
+        let mut was_rejected = false;
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
             cancellation.set_running_call(Some(executor.get_abort_handle()))?;
@@ -227,8 +228,13 @@ impl SlotThread {
                 .inspect_err(|_| self.executor = None)?;
             message = match result {
                 Ok(Ok(outcome)) => return Ok(outcome),
+                // An engine whose runtime no longer starts rejects every input, so a new runner
+                // must pass its self-test and agree.
                 Ok(Err(ExecutorError::InvalidInput(message))) => {
-                    return Ok(reject_input(job.task, message));
+                    if std::mem::replace(&mut was_rejected, true) {
+                        return Ok(reject_input(job.task, message));
+                    }
+                    message
                 }
                 Ok(Err(error @ ExecutorError::IncompatibleHost(_))) => return Err(error.into()),
                 Ok(Err(error)) => error.to_string(),

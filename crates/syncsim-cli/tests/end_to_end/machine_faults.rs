@@ -1,0 +1,72 @@
+//! Machines that lose their temporary files or have resource limits.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::Signal;
+
+use crate::workers::{start_store, start_worker};
+use crate::workspace::{Workspace, assert_contains, send_signal};
+
+const PYTHON_CAMPAIGN: &str = concat!(
+    "--engine '",
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../tests/conformance/python' --scenario '",
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../tests/conformance/scenario.toml' --seed-count 2 --timeout 5m"
+);
+
+/// Returns a handle of `workspace` whose commands start after the shell command `setup`.
+fn use_shell_setup(workspace: &Workspace, setup: &str) -> Workspace {
+    let script = workspace.get_path("syncsim.sh");
+    let program = env!("CARGO_BIN_EXE_syncsim");
+    let text = format!("#!/usr/bin/env bash\n{setup} && exec '{program}' \"$@\"\n");
+    fs::write(&script, text).unwrap();
+    fs::set_permissions(&script, Permissions::from_mode(0o755)).unwrap();
+    workspace.with_program(script)
+}
+
+#[test]
+fn hard_limit_is_refused_by_name_and_soft_limit_is_raised() {
+    let workspace = Workspace::new();
+    let run = format!("run {PYTHON_CAMPAIGN} --jobs 1");
+    let limits = [
+        ("-v", 8_000_000),
+        ("-d", 1_000_000),
+        ("-n", 200),
+        ("-s", 4096),
+        ("-f", 4_000_000),
+        ("-t", 3600),
+    ];
+    for (option, value) in limits {
+        let limited = use_shell_setup(&workspace, &format!("ulimit {option} {value}"));
+        let stderr = limited.run_command(&run, 3).stderr;
+        assert_contains(&stderr, &format!("(`ulimit {option}`) is "));
+    }
+    let soft_limits = limits.map(|(option, value)| format!("ulimit -S {option} {value}"));
+    use_shell_setup(&workspace, &soft_limits.join(" && ")).run_command(&run, 0);
+}
+
+#[test]
+fn worker_replaces_deleted_build_files_and_leaves_none_after_sigterm() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let machine = use_shell_setup(&workspace, "mkdir tmp && export TMPDIR=\"$PWD/tmp\"");
+    let mut worker = start_worker(&machine, "worker");
+    let run = format!("run {PYTHON_CAMPAIGN} --farm farm --output-directory");
+    workspace.run_command(&format!("{run} first"), 0);
+
+    let extraction = format!("tmp/{}", workspace.list_directory("tmp")[0]);
+    fs::remove_file(workspace.get_path(&format!("{extraction}/files/engine.py"))).unwrap();
+    workspace.run_command(&format!("{run} second"), 0);
+    fs::remove_dir_all(workspace.get_path("tmp")).unwrap();
+    workspace.run_command(&format!("{run} third"), 0);
+    assert_eq!(
+        workspace.read_verdicts("third"),
+        workspace.read_verdicts("first")
+    );
+
+    send_signal(worker.get_process_id(), Signal::TERM);
+    worker.wait_for_exit(Some(0));
+    assert_eq!(workspace.list_directory("tmp"), [""; 0]);
+}

@@ -1,0 +1,143 @@
+//! Detects that a file which executions read was deleted, replaced, changed or added.
+//!
+//! The files' metadata decides. Reading it for thousands of files would cost more than a short
+//! execution, so inotify, where it is available, says when that is necessary.
+
+use std::fs::Metadata;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use self::notification::DirectoryWatch;
+
+/// A smaller tree is cheap to compare, and a user has only 128 inotify instances.
+const MIN_WATCHED_ENTRY_COUNT: usize = 16;
+
+/// The metadata that every change of a file or directory alters. No program can set `ctime`.
+#[derive(PartialEq, Eq)]
+struct FileVersion {
+    inode: u64,
+    mode: u32,
+    length: u64,
+    modified_at: (i64, i64),
+    changed_at: (i64, i64),
+}
+
+impl From<Metadata> for FileVersion {
+    fn from(metadata: Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            mode: metadata.mode(),
+            length: metadata.len(),
+            modified_at: (metadata.mtime(), metadata.mtime_nsec()),
+            changed_at: (metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
+}
+
+type Entry = (PathBuf, FileVersion);
+
+fn read_entry(path: PathBuf) -> io::Result<Entry> {
+    let version = path.metadata()?.into();
+    Ok((path, version))
+}
+
+fn find_changed_entry(entries: &[Entry]) -> Option<PathBuf> {
+    let is_changed = |(path, version): &&Entry| {
+        !(path.metadata()).is_ok_and(|metadata| FileVersion::from(metadata) == *version)
+    };
+    entries.iter().find(is_changed).map(|entry| entry.0.clone())
+}
+
+pub struct ChangeDetector {
+    /// The runtime's files, and the root, which may move with a directory that is not watched.
+    unwatched_entries: Vec<Entry>,
+    /// Each directory follows its content, so that the first changed entry is the most specific.
+    entries: Vec<Entry>,
+    watch: Option<DirectoryWatch>,
+    changed_path: Option<PathBuf>,
+}
+
+impl ChangeDetector {
+    /// Records the current state of the tree at `root` and of `runtime_files`.
+    pub fn new(root: &Path, runtime_files: Vec<PathBuf>) -> io::Result<Self> {
+        let walk = walkdir::WalkDir::new(root)
+            .min_depth(1)
+            .contents_first(true);
+        let tree: Vec<_> = walk.into_iter().collect::<Result<_, _>>()?;
+        let directories = (tree.iter().filter(|entry| entry.file_type().is_dir()))
+            .map(walkdir::DirEntry::path)
+            .chain([root]);
+        let watch = (tree.len() >= MIN_WATCHED_ENTRY_COUNT)
+            .then(|| DirectoryWatch::start(directories))
+            .flatten();
+        let unwatched_paths = runtime_files.into_iter().chain([root.to_owned()]);
+        let paths = tree.into_iter().map(walkdir::DirEntry::into_path);
+        Ok(Self {
+            unwatched_entries: unwatched_paths.map(read_entry).collect::<Result<_, _>>()?,
+            entries: paths.map(read_entry).collect::<Result<_, _>>()?,
+            watch,
+            changed_path: None,
+        })
+    }
+
+    /// Returns a path that has changed at any time since the detector was created.
+    pub fn find_changed_path(&mut self) -> Option<&Path> {
+        if self.changed_path.is_none() {
+            let may_have_changed = self.watch.as_ref().is_none_or(DirectoryWatch::take_events);
+            self.changed_path = may_have_changed
+                .then(|| find_changed_entry(&self.entries))
+                .flatten()
+                .or_else(|| find_changed_entry(&self.unwatched_entries));
+        }
+        self.changed_path.as_deref()
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod notification {
+    use std::os::fd::OwnedFd;
+    use std::path::Path;
+
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+    pub struct DirectoryWatch(OwnedFd);
+
+    impl DirectoryWatch {
+        /// Returns `None` if the user's inotify instances or watches are exhausted.
+        pub fn start<'a>(directories: impl Iterator<Item = &'a Path>) -> Option<Self> {
+            let descriptor = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
+            let reads = WatchFlags::ACCESS | WatchFlags::OPEN | WatchFlags::CLOSE_NOWRITE;
+            for directory in directories {
+                inotify::add_watch(&descriptor, directory, WatchFlags::ALL_EVENTS - reads).ok()?;
+            }
+            Some(Self(descriptor))
+        }
+
+        /// Empties the queue, and returns false only if it is certain that there was no event.
+        pub fn take_events(&self) -> bool {
+            let mut has_events = false;
+            loop {
+                match rustix::io::read(&self.0, &mut [0; 1024]) {
+                    Ok(_) => has_events = true,
+                    Err(error) => return has_events || error != rustix::io::Errno::AGAIN,
+                }
+            }
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod notification {
+    pub enum DirectoryWatch {}
+
+    impl DirectoryWatch {
+        pub fn start<'a>(_: impl Iterator<Item = &'a std::path::Path>) -> Option<Self> {
+            None
+        }
+
+        pub fn take_events(&self) -> bool {
+            match *self {}
+        }
+    }
+}
