@@ -34,17 +34,6 @@ impl Memberships {
         self.0.get(&(client, notebook)).copied().unwrap_or_default()
     }
 
-    /// Returns true if any client has been excluded from any of its notebooks.
-    pub fn has_changed(&self) -> bool {
-        !self.0.is_empty()
-    }
-
-    /// Returns true if `client` is now excluded from any of its notebooks.
-    pub fn has_exclusion(&self, client: ClientId) -> bool {
-        let mut entries = (self.0).range((client, NotebookId(0))..=(client, NotebookId(u32::MAX)));
-        entries.any(|(_, membership)| membership.is_excluded())
-    }
-
     /// Returns true if `client` was a member until now, when `edit_count` edits have been made.
     pub fn begin_exclusion(
         &mut self,

@@ -225,6 +225,10 @@ implement_open_enum!(HarnessErrorReason);
 /// The key in [`Coverage::check_counts`] of the evaluations of an engine's invariants with `is_settled`.
 pub const SETTLED_INVARIANTS_CHECK: &str = "settled_invariants";
 
+/// The key in [`Coverage::check_counts`] of the values that a client showed, although the `isolation`
+/// oracle found them in none of its deliveries.
+pub const UNDECODED_VALUES_COUNTER: &str = "isolation_undecoded_values";
+
 /// Counters that show what executions exercised. They add up over a campaign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {

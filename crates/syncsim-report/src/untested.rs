@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use syncsim_core::contract::schema::Schema;
 use syncsim_core::contract::{AcknowledgementLevel, Check, EditKind, FaultKind};
-use syncsim_core::result::{Coverage, SETTLED_INVARIANTS_CHECK};
+use syncsim_core::result::{Coverage, SETTLED_INVARIANTS_CHECK, UNDECODED_VALUES_COUNTER};
 use syncsim_generator::scenario::Scenario;
 use syncsim_generator::{is_fault_stated, list_disabled_features};
 use syncsim_runner::EngineDescription;
@@ -157,6 +157,12 @@ fn list_checks(engine: &EngineDescription, coverage: &Coverage) -> Entries {
         let reason = match coverage.check_counts.get(&name) {
             _ if missing_checks.contains(&name.as_str()) => continue,
             _ if !engine.contract.is_check_enabled(check) => "switched off by the contract",
+            Some(_)
+                if check == Check::Isolation
+                    && coverage.check_counts.contains_key(UNDECODED_VALUES_COUNTER) =>
+            {
+                "some or all messages carry values in an encoding that it cannot search"
+            }
             Some(1..) => continue,
             None if check == Check::ResumedAcknowledgement
                 && !engine.contract.resumes_acknowledgements =>

@@ -131,6 +131,7 @@ fn find_kind_template(kind: &str) -> Option<&'static str> {
         }
         "leaked_state" => "a node shows only what it has made, received or loaded from its storage",
         "leaked_value" => "only the members of its notebook get the value of {edit}",
+        "unauthorized_write" => "the backend refuses {edit}, because its author is no member",
         "misordered_list" => "the element of {edit} is where its author put it",
         "misordered_text" => "the text of {edit} is where its author put it",
         "missing_edit" => "{item} reflects {edit}, or an edit that may replace it",

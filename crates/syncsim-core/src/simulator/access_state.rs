@@ -6,6 +6,7 @@ use crate::engine::AccessChange;
 use crate::id::{ClientId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::membership::Memberships;
+use crate::result::Violation;
 use crate::time::VirtualTime;
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub(super) struct AccessState {
     pub(super) process_exclusions: BTreeSet<(ProcessIndex, NotebookId)>,
     /// When the device of each client, or any of its processes, last learned of each exclusion.
     pub(super) notification_times: BTreeMap<(ClientId, NotebookId), VirtualTime>,
+    /// The first read that showed an item of a notebook that its process had left.
+    pub(super) revoked_item_violation: Option<Box<Violation>>,
     /// The changes that an `Input::AccessChanged` refers to.
     pub(super) delivered_changes: Vec<AccessChange>,
 }

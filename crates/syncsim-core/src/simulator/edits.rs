@@ -136,7 +136,11 @@ impl<E: Engine> Simulation<'_, E> {
             }
         });
         if let Some(isolation) = &mut world.isolation {
-            isolation.oracle.record_edit(id, &json);
+            let client = world.ledger.get_records()[index as usize].client;
+            let membership = world.access.memberships.get_membership(client, notebook);
+            isolation
+                .oracle
+                .record_edit(id, &json, !membership.is_excluded());
         }
         world.scratch_buffer = json;
 

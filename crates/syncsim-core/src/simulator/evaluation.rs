@@ -54,7 +54,7 @@ impl<E: Engine> Simulation<'_, E> {
         let result = self.check_history(&settled, &mut coverage);
         self.world.counters.coverage = coverage;
         result?;
-        self.world.finish_isolation()?;
+        self.world.finish_isolation(&settled)?;
         revoked_item.map_or(Ok(()), Err)?;
         self.check_persistent_timers()?;
         self.check_stale_sends()?;

@@ -13,8 +13,10 @@ use crate::engine::stream::{StreamEvent, StreamId};
 use crate::engine::{ConnectionId, Engine, ErrorResponse, ErrorStatus};
 use crate::id::{MessageKey, NodeId};
 use crate::index::ProcessIndex;
-use crate::oracle::isolation::{Delivery, MAX_VALUE_BYTES};
-use crate::result::{Coverage, Violation};
+use crate::model::Model;
+use crate::oracle::digest::{Observation, Variant};
+use crate::oracle::isolation::{Delivery, MAX_ENCODED_VALUE_BYTES};
+use crate::result::{Coverage, UNDECODED_VALUES_COUNTER, Violation};
 use crate::trace::{DropCause, Handler, TraceEvent};
 
 impl World {
@@ -64,17 +66,33 @@ impl World {
         let tail = (state.stream_tails.entry((connection, receiver))).or_default();
         let received = [tail, bytes].concat();
         state.oracle.check_delivery(delivery, &received);
-        *tail = received[received.len().saturating_sub(MAX_VALUE_BYTES)..].to_vec();
+        *tail = received[received.len().saturating_sub(MAX_ENCODED_VALUE_BYTES)..].to_vec();
     }
 
-    /// Returns the result of the `isolation` oracle for all deliveries so far.
-    pub(super) fn finish_isolation(&mut self) -> Result<(), Box<Violation>> {
+    /// Returns the result of the `isolation` oracle for all deliveries so far, and counts the values of
+    /// `settled` that it did not find in them.
+    pub(super) fn finish_isolation<M: Model>(
+        &mut self,
+        settled: &Observation<M>,
+    ) -> Result<(), Box<Violation>> {
         let Some(IsolationState { oracle, .. }) = self.isolation.take() else {
             return Ok(());
         };
         let coverage: &mut Coverage = &mut self.counters.coverage;
         coverage.count_check(&self.contract, Check::Isolation, oracle.found_value_count);
-        oracle.violation.map_or(Ok(()), Err)
+        if let Some(violation) = oracle.violation {
+            return Err(violation);
+        }
+        for (_, Variant { state, clients, .. }) in settled.list_variants() {
+            if clients.iter().any(|&client| oracle.is_searched(client))
+                && let Ok(json) = serde_json::to_vec(state)
+                && let count @ 1.. = oracle.count_undelivered_values(clients, &json, &self.ledger)
+            {
+                *(coverage.check_counts.entry(UNDECODED_VALUES_COUNTER.into())).or_default() +=
+                    count;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -22,11 +22,12 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         let pending_count = &mut self.world.processes[process].pending_read_count;
         *pending_count = message_count.max(*pending_count);
-        self.record_reads(
-            process,
-            self.list_accessible_notebooks(process).into(),
-            true,
-        )
+        let mut notebooks = self.list_notebooks(self.world.get_client_id(process));
+        notebooks.retain(|&notebook| {
+            self.world.access.is_accessible(process, notebook)
+                || self.world.must_hide_notebook(process, notebook)
+        });
+        self.record_reads(process, notebooks.into(), true)
     }
 
     /// Reads `notebooks` for the `view` oracle. The reads of a step appear in the trace.
@@ -43,8 +44,12 @@ impl<E: Engine> Simulation<'_, E> {
                 break;
             };
             notebooks.pop_front();
-            let reader = self.world.create_reader(process, notebook);
-            self.view_log.record_notebook::<E::Model>(reader, &state);
+            if self.world.access.is_accessible(process, notebook) {
+                let reader = self.world.create_reader(process, notebook);
+                self.view_log.record_notebook::<E::Model>(reader, &state);
+            } else if let Some(&item) = state.keys().next() {
+                self.world.record_revoked_item(process, notebook, item);
+            }
             if is_step {
                 self.world.record_trace(process, || TraceEvent::Read {
                     notebook,

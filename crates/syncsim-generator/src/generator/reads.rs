@@ -28,7 +28,7 @@ const READ_DELAYS: [VirtualDuration; 5] = [
     VirtualDuration::from_secs(300),
 ];
 /// The time after a restart by which a client has loaded its storage, even with slow syncs.
-const LOAD_TIME: VirtualDuration = VirtualDuration::from_secs(25);
+pub(super) const LOAD_TIME: VirtualDuration = VirtualDuration::from_secs(25);
 
 /// A client that stops at `stopped_at` and starts again at `started_at`.
 #[derive(Clone, Copy)]
@@ -106,7 +106,7 @@ impl Generator<'_> {
         self.add_read(restart.started_at + LOAD_TIME, restart.client, 0);
     }
 
-    fn add_read(&mut self, at: VirtualTime, client: ClientId, message_count: u32) {
+    pub(super) fn add_read(&mut self, at: VirtualTime, client: ClientId, message_count: u32) {
         self.add_step(
             at,
             Action::Read(action::Read {

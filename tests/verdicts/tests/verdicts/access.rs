@@ -23,6 +23,8 @@ enum Defect {
     None,
     /// The backend keeps serving a revoked client.
     IgnoresRevocations,
+    /// The backend takes a revoked client for a member while it handles a message of that client.
+    AuthorizesNoWrite,
     /// The backend takes every client for a member of every notebook.
     BroadcastsToAll,
     /// The contract says `reupload`, whatever the clients do.
@@ -31,7 +33,8 @@ enum Defect {
 
 struct DefectiveEngine<E>(E, Defect);
 
-struct DefectiveBackend<B>(B, Defect);
+/// The last field has the revocations since its start that no grant has ended.
+struct DefectiveBackend<B>(B, Defect, Vec<AccessChange>);
 
 impl<E: Engine> Engine for DefectiveEngine<E> {
     type Model = E::Model;
@@ -70,13 +73,26 @@ impl<E: Engine> Engine for DefectiveEngine<E> {
             }
         }
         let backend = self.0.start_backend(context, &config)?;
-        Ok(DefectiveBackend(backend, self.1))
+        Ok(DefectiveBackend(backend, self.1, Vec::new()))
     }
 }
 
 impl<B: Node> Node for DefectiveBackend<B> {
     fn handle_event(&mut self, context: &mut Context<'_>, event: Event<'_>) -> EngineResult<()> {
-        self.0.handle_event(context, event)
+        let is_ignored = |change: &&AccessChange| {
+            self.1 == Defect::AuthorizesNoWrite
+                && matches!(event, Event::Message { peer, .. } if peer == change.client.into())
+        };
+        for &revocation in self.2.iter().filter(is_ignored) {
+            let grant = AccessChange {
+                is_member: true,
+                ..revocation
+            };
+            self.0.handle_access_change(context, grant)?;
+        }
+        self.0.handle_event(context, event)?;
+        let mut revocations = self.2.iter().filter(is_ignored);
+        revocations.try_for_each(|&revocation| self.0.handle_access_change(context, revocation))
     }
 
     fn handle_access_change(
@@ -84,6 +100,8 @@ impl<B: Node> Node for DefectiveBackend<B> {
         context: &mut Context<'_>,
         change: AccessChange,
     ) -> EngineResult<()> {
+        (self.2).retain(|other| (other.client, other.notebook) != (change.client, change.notebook));
+        self.2.extend((!change.is_member).then_some(change));
         if self.1 == Defect::IgnoresRevocations && !change.is_member {
             return Ok(());
         }
@@ -312,6 +330,61 @@ fn edit_after_a_revocation_must_be_absent() {
 }
 
 #[test]
+fn online_client_uploads_an_edit_before_a_late_notification() {
+    let revocation = Revoke {
+        client: GUEST,
+        notebook: NOTEBOOK,
+        duration: None,
+        is_notification_late: true,
+    };
+    let plan = create_plan([
+        (1, create_note(OWNER)),
+        (5, revocation.into()),
+        (5, create_note(GUEST)),
+    ]);
+    let engine = create_design("state_reupload", Defect::AuthorizesNoWrite);
+    assert_fails(&engine, &plan, "model: rejected_edit");
+    assert_passes(
+        &create_design("state_reupload", Defect::None),
+        &plan,
+        (1, 0),
+    );
+    assert_passes(&create_reference(Defect::None), &plan, (1, 0));
+}
+
+#[test]
+fn unauthorized_value_that_reaches_a_member_fails_despite_a_new_grant() {
+    let revocation = Revoke {
+        client: GUEST,
+        notebook: NOTEBOOK,
+        duration: Some(to_duration(100)),
+        is_notification_late: true,
+    };
+    let plan = create_plan([
+        (5, revocation.into()),
+        (5, create_note(GUEST)),
+        (200, create_note(OWNER)),
+    ]);
+    let engine = create_design("state_reupload", Defect::AuthorizesNoWrite);
+    assert_fails(&engine, &plan, "isolation: unauthorized_write");
+    assert_passes(&create_reference(Defect::None), &plan, (2, 0));
+}
+
+#[test]
+fn quick_preset_reveals_a_backend_that_authorizes_no_write() {
+    let scenario = Scenario::get_preset("quick").unwrap();
+    let engine = create_design("state_reupload", Defect::AuthorizesNoWrite);
+    let correct_engine = create_design("state_reupload", Defect::None);
+    let is_reported = |&seed: &u64| {
+        let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        assert_eq!(execute(&correct_engine, &plan).outcome, Outcome::Pass);
+        matches!(execute(&engine, &plan).outcome, Outcome::Fail(_))
+    };
+    let failure_count = (0..200).filter(is_reported).count();
+    assert!(failure_count >= 6, "{failure_count} of 200 seeds failed");
+}
+
+#[test]
 fn value_that_reaches_a_former_member_fails_isolation() {
     let engine = create_reference(Defect::IgnoresRevocations);
     let later_edit = create_plan([(1, create_revocation(None)), (2, create_note(OWNER))]);
@@ -342,7 +415,13 @@ fn generated_revocations_reveal_a_backend_that_ignores_them() {
     let scenario = Scenario::parse("edit_count = 200\naccess.revoke_count = 2").unwrap();
     let engine = create_reference(Defect::IgnoresRevocations);
     let has_leak = |seed| {
-        let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        let mut plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
+        // This backend also accepts writes before a late notification, which an earlier oracle reports.
+        for step in &mut plan.steps {
+            if let Action::Revoke(revocation) = &mut step.action {
+                revocation.is_notification_late = false;
+            }
+        }
         matches!(execute(&engine, &plan).outcome, Outcome::Fail(violation) if violation.kind == "leaked_value")
     };
     assert!((0..20).filter(|&seed| has_leak(seed)).count() >= 10);

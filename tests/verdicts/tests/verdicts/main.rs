@@ -15,6 +15,8 @@ mod correct_engine;
 
 mod environment;
 
+mod isolation;
+
 mod values;
 
 mod view;

@@ -8,13 +8,14 @@ use std::ops::RangeInclusive;
 
 use syncsim_core::contract::FaultKind;
 use syncsim_core::id::{ClientId, NotebookId};
-use syncsim_core::plan::{Action, action};
+use syncsim_core::plan::{Action, UnsyncedWrites, action};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
 use crate::generator::Generator;
 use crate::generator::moments::EditMoment;
+use crate::generator::reads::LOAD_TIME;
 
 pub(super) const GRANT: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.access.grant_count.is_zero(),
@@ -88,6 +89,7 @@ impl Generator<'_> {
             self.add_step(at, revoke.into());
             let end = revoke.duration.map_or(self.end, |duration| at + duration);
             self.moments.record_return(end, edit.client);
+            self.add_revoked_restart(edit.client, period.end..=end, key);
             let periods = exclusions.entry((edit.client, edit.notebook)).or_default();
             periods.push(period.end..=end);
         }
@@ -96,12 +98,12 @@ impl Generator<'_> {
         }
     }
 
-    /// Two in three aimed revocations come just before `edit`, so that its author edits without access:
+    /// Five in six aimed revocations come just before `edit`, so that its author edits without access:
     /// it is offline, or its notification is late, or both.
     fn add_unaware_period(&mut self, edit: EditMoment, key: RandomKey) -> UnawarePeriod {
         let unaware_key = key.derive_named("unaware");
         let form = unaware_key.derive(0).draw_below(6);
-        if !self.moments.draw_is_aimed(unaware_key) || form < 2 {
+        if !self.moments.draw_is_aimed(unaware_key) || form == 0 {
             let start = self.draw_change_time(edit, key);
             return UnawarePeriod {
                 start,
@@ -110,7 +112,7 @@ impl Generator<'_> {
             };
         }
         let reaction_delay = self.moments.draw_reaction_delay(unaware_key);
-        let is_offline = form < 4 && self.features.is_fault_allowed(FaultKind::Offline);
+        let is_offline = form < 3 && self.features.is_fault_allowed(FaultKind::Offline);
         let mut end = edit.time + reaction_delay;
         if is_offline {
             let start = VirtualTime(edit.time.0.saturating_sub(reaction_delay.0));
@@ -120,8 +122,48 @@ impl Generator<'_> {
         UnawarePeriod {
             start: edit.time,
             end,
-            is_notification_late: !is_offline || form == 3,
+            is_notification_late: !is_offline || form == 2,
         }
+    }
+
+    /// For a contract with `hides_revoked_notebooks`, three in four revoked clients restart offline within
+    /// `exclusion` and are read, when they have nothing but their cache.
+    fn add_revoked_restart(
+        &mut self,
+        client: ClientId,
+        exclusion: RangeInclusive<VirtualTime>,
+        key: RandomKey,
+    ) {
+        let key = key.derive_named("offline restart");
+        let contract = self.features.contract;
+        let latest_time = exclusion
+            .end()
+            .0
+            .min(self.end.0)
+            .saturating_sub(LOAD_TIME.0);
+        let Some(max_delay) = latest_time.checked_sub(exclusion.start().0) else {
+            return;
+        };
+        if !contract.hides_revoked_notebooks
+            || !self.features.is_fault_allowed(FaultKind::ClientCrash)
+            || self.scenario.crashes.client_crash_count.is_zero()
+            || key.derive_named("omitted").draw_below(4) == 0
+        {
+            return;
+        }
+        let restart_time = *exclusion.start()
+            + VirtualDuration(key.derive_named("time").draw_below(max_delay + 1));
+        if self.features.is_fault_allowed(FaultKind::Offline) {
+            self.add_offline_period(restart_time, client, LOAD_TIME + LOAD_TIME, key);
+        }
+        let crash = action::Crash {
+            node: client.into(),
+            trigger: None,
+            unsynced_writes: UnsyncedWrites::Keep,
+            downtime: VirtualDuration::ZERO,
+        };
+        self.add_step(restart_time, crash.into());
+        self.add_read(restart_time + LOAD_TIME, client, 0);
     }
 
     fn draw_revocation_duration(&self, key: RandomKey) -> Option<VirtualDuration> {

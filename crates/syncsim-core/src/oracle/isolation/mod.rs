@@ -1,76 +1,25 @@
-//! The `isolation` oracle: no client receives a value of a notebook that it may not read.
+//! The `isolation` oracle: no client receives a value of a notebook that it may not read, or
+//! one that its author may not write.
 //!
 //! The harness does not know an engine's encoding. It searches the delivered bytes for the values that
-//! only one edit writes, such as `title-12`, and counts those that it finds for a member. So an
-//! encoding that hides them leaves the check untested.
+//! only one edit writes, such as `title-12`, also in common encodings. A value that a client shows although
+//! no delivery contained it proves that the search misses some messages, and the outputs say so.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+mod decoding;
+mod suffix;
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use self::suffix::{MAX_VALUE_BYTES, MIN_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
-use crate::ledger::Ledger;
+use crate::ledger::{EditRecord, Ledger};
 use crate::membership::Memberships;
 use crate::plan::Plan;
 use crate::result::{Oracle, Violation, Witness};
 use crate::time::VirtualTime;
 
-/// A shorter value could occur in binary data by chance.
-const MIN_VALUE_BYTES: usize = 7;
-/// Only the end of a longer value is compared.
-pub(crate) const MAX_VALUE_BYTES: usize = 32;
-
-/// A hyphen and the digits that follow it.
-struct Suffix {
-    edit: EditId,
-    start: usize,
-    end: usize,
-}
-
-/// Returns the index of the first hyphen. It tests eight bytes at a time.
-#[inline]
-fn find_hyphen(bytes: &[u8]) -> Option<usize> {
-    const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
-    let (words, tail) = bytes.as_chunks::<8>();
-    for (index, &word) in words.iter().enumerate() {
-        let difference = u64::from_le_bytes(word) ^ u64::from_le_bytes([b'-'; 8]);
-        // The lowest set bit is in the first byte of `difference` that is 0.
-        let matches = difference.wrapping_sub(LOW_BITS) & !difference & (LOW_BITS << 7);
-        if matches != 0 {
-            return Some(8 * index + matches.trailing_zeros() as usize / 8);
-        }
-    }
-    Some(8 * words.len() + tail.iter().position(|&byte| byte == b'-')?)
-}
-
-fn list_suffixes(bytes: &[u8]) -> impl Iterator<Item = Suffix> {
-    let mut end = 0;
-    std::iter::from_fn(move || {
-        loop {
-            let start = end + find_hyphen(&bytes[end..])?;
-            end = start + 1;
-            let mut number = 0_u32;
-            while let Some(digit) = bytes.get(end).filter(|byte| byte.is_ascii_digit()) {
-                number = (number.saturating_mul(10)).saturating_add(u32::from(digit - b'0'));
-                end += 1;
-            }
-            if end > start + 1 {
-                let edit = EditId(number);
-                return Some(Suffix { edit, start, end });
-            }
-        }
-    })
-}
-
-/// Returns true if quotes or a length prefix show that `range` of `bytes` is a whole string.
-fn is_delimited(bytes: &[u8], range: Range<usize>) -> bool {
-    const MESSAGE_PACK_STRING_TAG: u8 = 0xa0;
-    let length = range.len() as u8;
-    match bytes[..range.start].last() {
-        Some(b'"') => bytes.get(range.end) == Some(&b'"'),
-        Some(&prefix) => prefix == length || prefix == MESSAGE_PACK_STRING_TAG | length,
-        None => false,
-    }
-}
+/// The most bytes that a value takes in a message.
+pub(crate) const MAX_ENCODED_VALUE_BYTES: usize = MAX_VALUE_BYTES * decoding::MAX_EXPANSION;
 
 /// The state against which a delivery is judged.
 #[derive(Clone, Copy)]
@@ -87,6 +36,11 @@ pub(crate) struct IsolationOracle {
     partial_members: Vec<Option<Vec<NotebookId>>>,
     /// By the ID of the edit that first wrote them.
     values: Vec<Vec<Box<[u8]>>>,
+    /// For each client whose deliveries are all searched, by edit ID, whether one had a value of that
+    /// edit. These are the clients that are no member of some notebook at some time.
+    received_edits: BTreeMap<ClientId, Vec<bool>>,
+    /// The edits whose authors were no members, and may still be none.
+    unauthorized_edits: Vec<EditId>,
     /// The values that were found in deliveries.
     pub found_value_count: u64,
     /// The first one. It is reported after the oracles that judge the final state.
@@ -99,23 +53,33 @@ impl IsolationOracle {
             .flat_map(|client| &client.notebooks)
             .collect();
         let mut partial_members = Vec::new();
+        let mut received_edits: BTreeMap<_, _> = (plan.steps.iter())
+            .filter(|step| step.action.get_edit().is_none())
+            .filter_map(|step| Some((step.action.as_kind().find_membership()?.0, Vec::new())))
+            .collect();
         for client in
             (plan.clients.iter()).filter(|client| client.notebooks.len() < notebooks.len())
         {
             let index = client.id.0 as usize;
             partial_members.resize(partial_members.len().max(index + 1), None);
             partial_members[index] = Some(client.notebooks.clone());
+            received_edits.insert(client.id, Vec::new());
         }
         Self {
             partial_members,
+            received_edits,
+            unauthorized_edits: Vec::new(),
             values: Vec::new(),
             found_value_count: 0,
             violation: None,
         }
     }
 
-    /// Records the values in `json`, the encoding of `edit`, that end with its ID.
-    pub fn record_edit(&mut self, edit: EditId, json: &[u8]) {
+    /// Records the values in `json`, the encoding of `edit`, that end with its ID. `is_authorized` tells
+    /// whether its author is a member.
+    pub fn record_edit(&mut self, edit: EditId, json: &[u8], is_authorized: bool) {
+        self.unauthorized_edits
+            .extend((!is_authorized).then_some(edit));
         for suffix in list_suffixes(json).filter(|suffix| suffix.edit == edit) {
             let word = json[..suffix.start].iter().rev();
             let word_length = word.take_while(|byte| byte.is_ascii_alphabetic()).count();
@@ -133,31 +97,85 @@ impl IsolationOracle {
         if bytes.len() < MIN_VALUE_BYTES || !self.needs_search(delivery) {
             return;
         }
-        for Suffix { edit, end, .. } in list_suffixes(bytes) {
-            let mut values = self.values.get(edit.0 as usize).into_iter().flatten();
-            let Some(value) = values.find(|value| bytes[..end].ends_with(value)) else {
+        decoding::visit_decodings(bytes, &mut |decoded| self.check_values(delivery, decoded));
+    }
+
+    /// Returns how many of the values in `json`, which `clients` show, were in none of their deliveries.
+    pub fn count_undelivered_values(
+        &self,
+        clients: &[ClientId],
+        json: &[u8],
+        ledger: &Ledger,
+    ) -> u64 {
+        let receivers: Vec<_> = (clients.iter())
+            .filter_map(|client| self.received_edits.get_key_value(client))
+            .collect();
+        let count_receivers = |suffix: Suffix| {
+            let author = get_record(ledger, suffix.edit).client;
+            let lacks_value = |(client, edits): &&(&ClientId, &Vec<bool>)| {
+                **client != author && edits.get(suffix.edit.0 as usize) != Some(&true)
+            };
+            receivers.iter().filter(lacks_value).count() as u64
+        };
+        list_suffixes(json)
+            .filter(|suffix| self.find_value(json, suffix).is_some())
+            .map(count_receivers)
+            .sum()
+    }
+
+    /// Returns true if every delivery to `client` is searched.
+    pub fn is_searched(&self, client: ClientId) -> bool {
+        self.received_edits.contains_key(&client)
+    }
+
+    fn check_values(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
+        for digits in list_suffixes(bytes) {
+            let digits_end = digits.end;
+            let Some((Suffix { edit, end, .. }, value)) = (digits.list_prefixes())
+                .find_map(|suffix| self.find_value(bytes, &suffix).map(|value| (suffix, value)))
+            else {
                 continue;
             };
+            let is_whole = is_delimited(bytes, end - value.len()..end);
+            if self.violation.is_none() {
+                if !self.is_readable(delivery, edit)
+                    && (is_whole || end == digits_end && !self.is_ambiguous(delivery, value))
+                {
+                    self.violation = Some(report_leaked_value(delivery, edit, value));
+                } else if is_whole
+                    && is_unauthorized(delivery, edit)
+                    && get_record(delivery.ledger, edit).client != delivery.receiver
+                {
+                    self.violation = Some(report_unauthorized_write(delivery, edit, value));
+                }
+            }
             self.found_value_count += 1;
-            if !self.is_readable(delivery, edit)
-                && (is_delimited(bytes, end - value.len()..end)
-                    || !self.is_ambiguous(delivery, value))
-            {
-                self.violation = Some(create_violation(delivery, edit, value));
-                return;
+            if let Some(edits) = self.received_edits.get_mut(&delivery.receiver) {
+                let index = edit.0 as usize;
+                edits.resize(edits.len().max(index + 1), false);
+                edits[index] = true;
             }
         }
     }
 
-    /// A member of every notebook may read any value. Its deliveries are searched only until one shows
-    /// that the encoding reveals values, and only once some client has been no member.
-    fn needs_search(&self, delivery: Delivery<'_>) -> bool {
-        let has_outsider = !self.partial_members.is_empty() || delivery.memberships.has_changed();
-        has_outsider
-            && self.violation.is_none()
+    /// Returns the recorded value that ends with `suffix` of `bytes`.
+    fn find_value(&self, bytes: &[u8], suffix: &Suffix) -> Option<&[u8]> {
+        let mut values = self.values.get(suffix.edit.0 as usize)?.iter();
+        values
+            .find(|value| bytes[..suffix.end].ends_with(value))
+            .map(|value| &**value)
+    }
+
+    /// A permanent member of every notebook may read any value. Its deliveries are searched only while an
+    /// edit is unauthorized, and until one shows that the encoding reveals values.
+    fn needs_search(&mut self, delivery: Delivery<'_>) -> bool {
+        self.unauthorized_edits
+            .retain(|&edit| is_unauthorized(delivery, edit));
+        self.violation.is_none()
+            && !self.received_edits.is_empty()
             && (self.found_value_count == 0
-                || self.find_partial_membership(delivery.receiver).is_some()
-                || delivery.memberships.has_exclusion(delivery.receiver))
+                || !self.unauthorized_edits.is_empty()
+                || self.is_searched(delivery.receiver))
     }
 
     fn find_partial_membership(&self, client: ClientId) -> Option<&[NotebookId]> {
@@ -193,13 +211,28 @@ impl IsolationOracle {
     }
 }
 
+fn get_record(ledger: &Ledger, edit: EditId) -> &EditRecord {
+    ledger
+        .get_record(edit)
+        .expect("a recorded edit is in the ledger")
+}
+
+/// Returns true if the author of `edit` has been no member of its notebook at any time since.
+fn is_unauthorized(delivery: Delivery<'_>, edit: EditId) -> bool {
+    let record = get_record(delivery.ledger, edit);
+    let membership = (delivery.memberships).get_membership(record.client, record.notebook);
+    membership.is_excluded()
+        && delivery.ledger.find_index(edit) >= Some(membership.revoked_edit_count as usize)
+}
+
 pub(crate) fn report_revoked_item(
+    time: VirtualTime,
     client: ClientId,
     notebook: NotebookId,
     item: ItemId,
 ) -> Box<Violation> {
     let message = format!(
-        "{client} still shows {item} after settling, although it is no member of {notebook} and the \
+        "{client} still shows {item} at {time}, although it is no member of {notebook} and the \
          contract has `hides_revoked_notebooks`"
     );
     let mut violation = Violation::new(Oracle::Isolation, "revoked_item", message);
@@ -212,16 +245,31 @@ pub(crate) fn report_revoked_item(
     violation
 }
 
-fn create_violation(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {
-    let record = (delivery.ledger.get_record(edit)).expect("a recorded edit is in the ledger");
+fn report_leaked_value(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {
+    create_violation("leaked_value", delivery.receiver, delivery, edit, value)
+}
+
+fn report_unauthorized_write(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {
+    let author = get_record(delivery.ledger, edit).client;
+    create_violation("unauthorized_write", author, delivery, edit, value)
+}
+
+fn create_violation(
+    kind: &str,
+    excluded_client: ClientId,
+    delivery: Delivery<'_>,
+    edit: EditId,
+    value: &[u8],
+) -> Box<Violation> {
+    let record = get_record(delivery.ledger, edit);
     let message = format!(
-        "{} received the value {:?} of {edit} at {}, although it has been no member of {} since that edit",
+        "{} received the value {:?} of {edit} at {}, although {excluded_client} has been no member of {} since that edit",
         delivery.receiver,
         String::from_utf8_lossy(value),
         delivery.time,
         record.notebook
     );
-    let mut violation = Violation::new(Oracle::Isolation, "leaked_value", message);
+    let mut violation = Violation::new(Oracle::Isolation, kind, message);
     violation.witness = Witness {
         edit: Some(edit),
         notebook: Some(record.notebook),
@@ -236,7 +284,7 @@ fn create_violation(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<V
 mod tests {
     use super::*;
     use crate::index::ProcessIndex;
-    use crate::ledger::{EditRecord, Requirement};
+    use crate::ledger::Requirement;
 
     const RECEIVER: ClientId = ClientId(1);
 
@@ -244,6 +292,8 @@ mod tests {
     fn is_reported(bytes: &[u8]) -> bool {
         let mut oracle = IsolationOracle {
             partial_members: vec![None, Some(vec![NotebookId(0)])],
+            received_edits: [(RECEIVER, Vec::new())].into(),
+            unauthorized_edits: Vec::new(),
             values: Vec::new(),
             found_value_count: 0,
             violation: None,
@@ -281,18 +331,6 @@ mod tests {
         };
         oracle.check_delivery(delivery, bytes);
         oracle.violation.is_some()
-    }
-
-    #[test]
-    fn first_hyphen_is_found_at_any_index_among_any_bytes() {
-        for filler in (0..=u8::MAX).filter(|&byte| byte != b'-') {
-            let mut bytes = [filler; 21];
-            assert_eq!(find_hyphen(&bytes), None);
-            for index in (0..bytes.len()).rev() {
-                bytes[index] = b'-';
-                assert_eq!(find_hyphen(&bytes), Some(index));
-            }
-        }
     }
 
     #[test]
