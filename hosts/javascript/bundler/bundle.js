@@ -16,6 +16,7 @@ import { writeCoverageMap } from "./coverage.js";
 import { bundleIndexedDb } from "./indexed-db.js";
 import { Assets, LOCATION_MARKERS } from "./locations.js";
 import { createPlugin, SDK_DIRECTORY, WS_ADDONS } from "./plugin.js";
+import { bundlePolyfills } from "./polyfills.js";
 import { readSettings } from "./settings.js";
 
 /**
@@ -166,6 +167,7 @@ try {
   await bundleProject(path.resolve(projectDirectory), path.resolve(outputDirectory));
   await bundleHost(path.resolve(outputDirectory));
   await bundleIndexedDb(path.resolve(outputDirectory), NODE_TARGET);
+  await bundlePolyfills(path.resolve(outputDirectory), NODE_TARGET);
 } catch (error) {
   // esbuild has printed its own errors, with their source lines.
   if (error instanceof Error && !("errors" in error)) console.error(error.message);

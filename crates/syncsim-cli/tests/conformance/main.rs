@@ -26,6 +26,7 @@ mod schemas;
 mod stdio_calls;
 mod storage_faults;
 mod typescript;
+mod typescript_browser_defects;
 mod typescript_coverage;
 mod typescript_platform;
 mod typescript_probes;

@@ -78,7 +78,7 @@ fn write_sdk_files(sdk_directory: &Path) -> io::Result<()> {
     fs::write(sdk_directory.join("package-lock.json"), LOCK_FILE)
 }
 
-/// Installs esbuild, pako and ws, unless an installation from the same lock file has completed.
+/// Installs the packages of the SDK, unless an installation from the same lock file has completed.
 fn install_sdk_dependencies(sdk_directory: &Path) -> Result<(), ExecutorError> {
     let stamp_path = sdk_directory.join("node_modules/.syncsim-lock");
     if fs::read_to_string(&stamp_path).is_ok_and(|stamp| stamp == LOCK_FILE) {

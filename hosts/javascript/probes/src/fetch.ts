@@ -53,6 +53,22 @@ export const FETCH_PROBES: Probes = {
     return [...results, await readCookies("cookie/get")];
   },
   dropped_request: (host) => describeResponse(host, "drop"),
+  async failure_of_a_reused_connection(host) {
+    const results = [];
+    for (const failure of ["reset", "close"]) {
+      await describeResponse(host, "echo");
+      results.push(
+        await describeResponse(host, `fail-once/${failure}`, { method: "POST", body: "a" }),
+      );
+    }
+    return results;
+  },
+  response_framing: (host) =>
+    Promise.all(
+      ["until-close", "interim", "trailers", "invalid-chunk", "two-lengths"].map((name) =>
+        describeResponse(host, `raw/${name}`),
+      ),
+    ),
   truncated_body: (host) => describeResponse(host, "truncated"),
   async large_bodies(host) {
     const response = await fetchPath(host, "echo", { method: "PUT", body: "x".repeat(3_000_000) });

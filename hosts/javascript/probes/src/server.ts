@@ -14,6 +14,16 @@ const COOKIES: Partial<Record<string, string[]>> = {
   expire: ["stored=; Max-Age=0"],
 };
 const EVENT_STREAM_HEADERS = { "content-type": "text/event-stream" };
+const RAW_RESPONSES: Partial<Record<string, string>> = {
+  "until-close": "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\nbody",
+  interim:
+    "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 1\r\n\r\na",
+  trailers:
+    "HTTP/1.1 200 OK\r\nconnection: close\r\ntransfer-encoding: chunked\r\n\r\n1;a=b\r\na\r\n0\r\nsum: 1\r\n\r\n",
+  "invalid-chunk": "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\nxyz\r\n",
+  "two-lengths": "HTTP/1.1 200 OK\r\ncontent-length: 1\r\ncontent-length: 2\r\n\r\nab",
+};
+const requestCounts = new Map<string, number>();
 
 /** By the first segment of the path. */
 export const ROUTES: Partial<Record<string, Route>> = {
@@ -37,6 +47,15 @@ export const ROUTES: Partial<Record<string, Route>> = {
   drop: (request) => request.socket.destroy(),
   truncated: (request, response) =>
     response.writeHead(200, { "content-length": 9 }).write("part", () => request.socket.end()),
+  raw: (request, _, name) => request.socket.end(RAW_RESPONSES[name] ?? ""),
+  async "fail-once"(request, response, failure) {
+    await text(request);
+    const requestCount = (requestCounts.get(failure) ?? 0) + 1;
+    requestCounts.set(failure, requestCount);
+    if (requestCount > 1) response.end(`request ${requestCount}`);
+    else if (failure === "reset") request.socket.resetAndDestroy();
+    else request.socket.destroy();
+  },
   never: () => undefined,
   events(request, response) {
     const lastId = request.headers["last-event-id"];

@@ -23,12 +23,13 @@ const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
     /^(history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
     "bundle the engine without its user interface",
   ],
-  [/^(Temporal|Storage|ErrorEvent|reportError)$/, DEFAULT_ADVICE],
+  [/^(Temporal|Float16Array|ErrorEvent|reportError)$/, DEFAULT_ADVICE],
 ];
-const MISSING_NAVIGATOR_MEMBERS =
-  /^(sendBeacon|serviceWorker|connection|permissions|languages|platform)$/;
+const MISSING_NAVIGATOR_MEMBERS = /^(serviceWorker|connection|permissions|languages|platform)$/;
 const MISSING_DOCUMENT_MEMBERS =
   /^(create[A-Z]\w+|getElements?By\w+|querySelector(All)?|body|head|documentElement|title|referrer|URL)$/;
+const RECENT_REGEXP_SYNTAX =
+  /^Invalid regular expression: .*(\(\?[ims-]+:.*: Invalid group|: Duplicate capture group name)$/;
 /** Matches `owner.member`, also where the bundler has renamed an imported `owner`. */
 const MEMBER_PATTERN = String.raw`(?:\b|_)([a-zA-Z]+)\d*(?:\.default)?\.(\w+)`;
 
@@ -69,6 +70,12 @@ export function findMissingApi(
   const moduleName = /^Cannot find module '(.*)'$/.exec(message)?.[1];
   const advice = "import the module by name, or run a native addon in the process host";
   if (moduleName) return { name: `require(${moduleName})`, advice };
+  if (errorName === "SyntaxError" && RECENT_REGEXP_SYNTAX.test(message)) {
+    return {
+      name: "a modifier or a repeated group name in a RegExp",
+      advice: "build with Node 24",
+    };
+  }
   if (errorName !== "TypeError") return undefined;
   const property = /^Cannot read properties of undefined \(reading '(\w+)'\)$/.exec(message)?.[1];
   const match = property

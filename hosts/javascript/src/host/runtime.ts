@@ -74,7 +74,7 @@ export class Runtime {
   readonly tasks = new TaskQueue();
   /** The number of tasks that the current handler has run. */
   handlerTaskCount = 0;
-  /** The number of tasks that this node start has run. */
+  /** The number of tasks that this node start has begun. */
   totalTaskCount = 0;
   /** The events of the node's global object. */
   readonly globalEvents = new EventTarget();
@@ -121,10 +121,10 @@ export class Runtime {
     this.handlerTaskCount = 0;
     for (let task: Task | undefined = { run: handler }; task; task = this.tasks.takeTask()) {
       if (task.prerequisite) await task.prerequisite;
+      if (!task.isContinuation) this.totalTaskCount++;
       await this.#runTask(task);
       if (this.#failure || this.#hasExited) break;
       this.handlerTaskCount++;
-      this.totalTaskCount++;
     }
     return { id: requestId, effects: this.#takeEffects(), error: this.#failure };
   }

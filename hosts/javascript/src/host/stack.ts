@@ -27,7 +27,7 @@ export function formatStack(error: Error, callSites: NodeJS.CallSite[]): string 
 }
 
 /** The frames of the host between an engine's call and `findCaller`, and one more. */
-const CALLER_FRAME_COUNT = 8;
+const CALLER_FRAME_COUNT = 9;
 
 function findFirstLocation(_: Error, callSites: NodeJS.CallSite[]): string | undefined {
   for (const callSite of callSites) {

@@ -6,9 +6,12 @@ export interface Task {
   run: () => void;
   /** Work on Node's thread pool that must end before `run` is called. */
   prerequisite?: Promise<unknown>;
+  /** Whether the engine must see it as a part of the previous task. */
+  isContinuation?: boolean;
 }
 
 export class TaskQueue {
+  readonly #continuations: Task[] = [];
   readonly #tasks: Task[] = [];
   readonly #finalTasks: Task[] = [];
   readonly #settledOperations: { index: number; run: () => void }[] = [];
@@ -27,12 +30,17 @@ export class TaskQueue {
 
   /**
    * Returns the outcome of an operation that Node runs on its thread pool. The handler waits for
-   * it at a fixed point of the queue, so thread timing cannot reorder anything.
+   * it at a fixed point of the queue, so thread timing cannot reorder anything. With `isContinuation`,
+   * that point is the end of the current task, in which a transaction of IndexedDB is still active.
    */
-  sequenceOperation<Value>(operation: Promise<Value>): Promise<Value> {
+  sequenceOperation<Value>(operation: Promise<Value>, isContinuation = false): Promise<Value> {
     const prerequisite = Promise.allSettled([operation]);
     return new Promise((resolve) => {
-      this.#tasks.push({ prerequisite, run: () => resolve(operation) });
+      (isContinuation ? this.#continuations : this.#tasks).push({
+        prerequisite,
+        isContinuation,
+        run: () => resolve(operation),
+      });
     });
   }
 
@@ -50,6 +58,11 @@ export class TaskQueue {
 
   takeTask(): Task | undefined {
     const operations = this.#settledOperations.sort((left, right) => left.index - right.index);
-    return operations.shift() ?? this.#tasks.shift() ?? this.#finalTasks.shift();
+    return (
+      this.#continuations.shift() ??
+      operations.shift() ??
+      this.#tasks.shift() ??
+      this.#finalTasks.shift()
+    );
   }
 }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
+import timers from "node:timers";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { type ClientNode, resolveParent } from "syncsim";
@@ -24,7 +25,7 @@ export const PLATFORM_TESTS: Record<string, Test> = {
     clearTimeout(Number(setTimeout(() => order.push("canceled"), 5)));
     setImmediate(() => order.push("immediate"));
     queueMicrotask(() => order.push("microtask"));
-    const interval = setInterval(() => order.push("interval"), 8).unref();
+    const interval = timers.setInterval(() => order.push("interval"), 8).unref();
     await sleep(22);
     clearInterval(interval);
     await sleep(100);

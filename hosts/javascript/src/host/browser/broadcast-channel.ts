@@ -3,7 +3,7 @@
 import type { RealmServices } from "../active-realm.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
-import { adoptClone } from "../web/language.js";
+import { cloneValue } from "../web/structured-clone.js";
 import { getTab, type Profile } from "./profile.js";
 
 /** Returns the open channels of a device with their realms, in the order of their creation. */
@@ -32,12 +32,12 @@ export function createBroadcastChannelClass(realm: RealmServices): object {
     postMessage(data: unknown): void {
       if (realm.lifetime.hasEnded) return;
       if (!channels.has(this)) throw new DOMException("the channel is closed", "InvalidStateError");
-      const message: unknown = structuredClone(data);
+      const message = cloneValue(realm.global, data);
       for (const [channel, receiver] of channels) {
         if (channel === this || channel.name !== this.name) continue;
         tab.postTask(getTab(receiver), `broadcast on ${this.name}`, () => {
           if (!channels.has(channel)) return;
-          const copy = adoptClone(receiver.global, structuredClone(message));
+          const copy = cloneValue(receiver.global, message);
           channel.dispatchEvent(
             new MessageEvent("message", { data: copy, origin: BACKEND_ORIGIN }),
           );

@@ -21,6 +21,9 @@ interface Cookie {
   expiryMillis?: number;
 }
 
+/** Chromium writes its cookies this long after the first change. */
+const COMMIT_DELAY_MICROS = 30_000_000;
+
 function splitPair(text: string): [name: string, value: string] {
   const [name = "", ...parts] = text.split("=");
   return [name.trim(), parts.join("=").trim()];
@@ -63,12 +66,16 @@ function parseCookie(header: string, url: URL, nowMillis: number): Cookie {
 }
 
 export class CookieJar implements Cookies {
-  readonly #snapshots = new SnapshotStore("cookies", () => this.#savedText);
+  readonly #snapshots: SnapshotStore;
   #cookies: Cookie[] = [];
   #savedText = "[]";
   #isLoaded = false;
 
   constructor(profile: Profile) {
+    this.#snapshots = new SnapshotStore(profile, "cookies", {
+      getText: () => this.#savedText,
+      reserveCommitTime: (nowMicros) => nowMicros + COMMIT_DELAY_MICROS,
+    });
     profile.events.on("evicted", () => {
       this.#cookies = [];
       this.#savedText = "[]";
@@ -81,7 +88,6 @@ export class CookieJar implements Cookies {
       this.#cookies = JSON.parse(this.#savedText) as Cookie[];
       this.#isLoaded = true;
     }
-    this.#snapshots.scheduleCommit(realm, () => 0);
     return this;
   }
 
@@ -105,9 +111,8 @@ export class CookieJar implements Cookies {
     }
     this.#cookies = this.#cookies.filter((cookie) => this.#isCurrent(cookie));
     const text = JSON.stringify(this.#cookies.filter((cookie) => cookie.expiryMillis));
-    if (text !== this.#savedText) this.#snapshots.recordChange();
+    if (text !== this.#savedText) this.#snapshots.recordChange(getTab(realm));
     this.#savedText = text;
-    this.#snapshots.scheduleCommit(realm, () => 0);
   }
 
   #isCurrent({ expiryMillis = Infinity }: Cookie): boolean {

@@ -5,7 +5,7 @@ import * as modules from "../lazy-modules.js";
 import { ProgressEvent } from "../network/events.js";
 import { defineLazily } from "../web/shared.js";
 import { installEventTarget } from "./global-events.js";
-import { addRecentBuiltins } from "./recent-builtins.js";
+import { installBrowserTimers } from "./global-functions.js";
 
 /** Each value is created when the engine first reads it, so that a node's start does not pay for it. */
 type LazyMembers = Record<string, (realm: RealmServices) => unknown>;
@@ -33,6 +33,7 @@ const PAGE_AND_WORKER_GLOBALS: LazyMembers = {
 };
 const PAGE_GLOBALS: LazyMembers = {
   SharedWorker: (realm) => modules.loadWorkers().createSharedWorkerClass(realm),
+  Storage: (realm) => modules.loadWebStorage().getStorageClass(realm),
   StorageEvent: () => modules.loadWebStorage().StorageEvent,
   localStorage: (realm) => modules.loadWebStorage().createLocalStorage(realm),
   sessionStorage: (realm) => modules.loadWebStorage().createSessionStorage(realm),
@@ -45,6 +46,9 @@ const DOCUMENT_GLOBALS: LazyMembers = {
 const NAVIGATOR_MEMBERS: LazyMembers = {
   locks: (realm) => modules.loadWebLocks().createLockManager(realm),
   storage: (realm) => modules.loadOpfs().createStorageManager(realm),
+};
+const PAGE_NAVIGATOR_MEMBERS: LazyMembers = {
+  sendBeacon: (realm) => modules.loadFetch().createSendBeacon(realm),
 };
 
 function defineMembers(realm: RealmServices, target: object, members: LazyMembers): void {
@@ -63,6 +67,7 @@ function createNavigator(realm: RealmServices): object {
     },
   };
   defineMembers(realm, navigator, NAVIGATOR_MEMBERS);
+  if (realm.page === realm) defineMembers(realm, navigator, PAGE_NAVIGATOR_MEMBERS);
   return navigator;
 }
 
@@ -77,7 +82,7 @@ export function installBrowserGlobals(realm: RealmServices, isBrowserBundle: boo
     isSecureContext: true,
   });
   defineMembers(realm, global, PAGE_AND_WORKER_GLOBALS);
-  if (isBrowserBundle) addRecentBuiltins(global);
+  if (realm.isBrowser) installBrowserTimers(realm);
   if (realm.page !== realm) return;
   Reflect.set(global, "window", global);
   installEventTarget(global, realm.runtime.globalEvents, ["storage", "focus", "blur"]);

@@ -1,8 +1,10 @@
 /** `MessageChannel`, whose ports can be transferred to the workers and tabs of one device. */
 
+import { types } from "node:util";
+
 import type { RealmServices } from "../active-realm.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
-import { adoptClone } from "../web/language.js";
+import { cloneValue } from "../web/structured-clone.js";
 import { getTab } from "./profile.js";
 
 /** `structuredClone` copies this property of a port, which marks the port's position in a message. */
@@ -68,11 +70,11 @@ function restorePorts(value: unknown, ports: MessagePort[], visited: Set<unknown
   if (visited.has(value)) return value;
   visited.add(value);
   const restore = (child: unknown) => restorePorts(child, ports, visited);
-  if (value instanceof Map) {
+  if (types.isMap(value)) {
     const entries = [...value].map((entry) => entry.map(restore));
     value.clear();
     for (const [key, child] of entries) value.set(key, child);
-  } else if (value instanceof Set) {
+  } else if (types.isSet(value)) {
     const members = [...value].map(restore);
     value.clear();
     for (const member of members) value.add(member);
@@ -84,8 +86,9 @@ function restorePorts(value: unknown, ports: MessagePort[], visited: Set<unknown
 
 function createMessageEvent(realm: RealmServices, { data, ends }: Message): MessageEvent {
   const ports = ends.map((end) => new MessagePort(realm, end));
-  const restored = ports.length > 0 ? restorePorts(data, ports, new Set()) : data;
-  return new MessageEvent("message", { data: adoptClone(realm.global, restored), ports });
+  const copy = cloneValue(realm.global, data);
+  const restored = ports.length > 0 ? restorePorts(copy, ports, new Set()) : copy;
+  return new MessageEvent("message", { data: restored, ports });
 }
 
 const createCloneError = (message: string) => new DOMException(message, "DataCloneError");
@@ -109,10 +112,10 @@ export class MessagePort extends EventTarget {
     const ports = list.filter((entry) => entry instanceof MessagePort);
     const ends = ports.flatMap((port) => port.#end ?? []);
     if (new Set(ends).size < ports.length) throw createCloneError("a port is transferred twice");
-    const transfer = list.filter((entry) => !(entry instanceof MessagePort)) as ArrayBuffer[];
+    const transfer = list.filter((entry) => !(entry instanceof MessagePort));
     MessagePort.#transferredPorts = ports;
     try {
-      const message = { data: structuredClone(data, { transfer }), ends };
+      const message = { data: cloneValue(globalThis, data, transfer), ends };
       for (const port of ports) port.#end = undefined;
       for (const end of ends) end.receiver = undefined;
       return message;

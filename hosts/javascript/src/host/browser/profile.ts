@@ -23,7 +23,11 @@ const MAX_TASK_COUNT = 50_000;
 export class Profile {
   readonly tabs = new Set<Tab>();
   /** The events occur in the handler of whichever tab notices them first. */
-  readonly events = new EventEmitter<{ evicted: []; tab_stopped: [tab: Tab] }>().setMaxListeners(0);
+  readonly events = new EventEmitter<{
+    evicted: [];
+    tab_started: [tab: Tab];
+    tab_stopped: [tab: Tab];
+  }>().setMaxListeners(0);
   lastId = 0;
   readonly #values = new Map<(profile: Profile) => unknown, unknown>();
   #session: DeviceSession;
@@ -134,5 +138,6 @@ export function getTab(realm: RealmServices): Tab {
   profile.updateSession(session);
   tab = new Tab(realm.page, profile, session.own_start);
   tabs.set(runtime, tab);
+  profile.events.emit("tab_started", tab);
   return tab;
 }

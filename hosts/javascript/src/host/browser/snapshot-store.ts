@@ -11,10 +11,18 @@ import { encodeBase64 } from "../bytes.js";
 import type { Call } from "../protocol.js";
 import { RESERVED_PREFIX } from "../storage.js";
 import { getLockClient } from "./lock-table.js";
+import type { Profile, Tab } from "./profile.js";
 
 interface Snapshot {
   generation: number;
   text: string;
+}
+
+interface SnapshotSource {
+  /** The result must not contain a line break. */
+  getText(): string;
+  /** Returns the monotonic time of the commit whose first change is at `nowMicros`. */
+  reserveCommitTime(nowMicros: number): number;
 }
 
 const RETRY_DELAY_MILLIS = 5000;
@@ -40,15 +48,17 @@ function makeCall({ runtime }: RealmServices, call: Call): unknown {
 
 export class SnapshotStore {
   readonly #name: string;
-  readonly #getText: () => string;
+  readonly #source: SnapshotSource;
   readonly #pagesWithTimer = new WeakSet<RealmServices>();
+  #commitMicros = 0;
   #changeCount = 0;
   #committedChangeCount = 0;
 
-  /** The files are named after `name`. The result of `getText` must not contain a line break. */
-  constructor(name: string, getText: () => string) {
+  /** The files are named after `name`. */
+  constructor(profile: Profile, name: string, source: SnapshotSource) {
     this.#name = name;
-    this.#getText = getText;
+    this.#source = source;
+    profile.events.on("tab_started", (tab) => this.#scheduleCommit(tab.page));
   }
 
   /** Returns the text that was committed last. */
@@ -56,19 +66,34 @@ export class SnapshotStore {
     return this.#readLatest(realm)?.text;
   }
 
-  recordChange(): void {
+  /** Every tab sets a timer for the same time, because any of them may close before it. */
+  recordChange(tab: Tab): void {
     this.#changeCount++;
+    const nowMicros = tab.runtime.monotonicMicros;
+    if (this.#commitMicros <= nowMicros) {
+      this.#commitMicros = this.#source.reserveCommitTime(nowMicros);
+      for (const other of tab.profile.tabs) {
+        if (other === tab) continue;
+        tab.postTask(other, `change of ${this.#name}`, () => this.#scheduleCommit(other.page));
+      }
+    }
+    this.#scheduleCommit(tab.page);
   }
 
-  /** Does nothing if all changes are committed, or if the tab of `realm` has scheduled a commit. */
-  scheduleCommit({ page }: RealmServices, getDelayMillis: () => number): void {
+  /** Does nothing if all changes are committed, or if `page` has scheduled a commit. */
+  #scheduleCommit(page: RealmServices, minDelayMillis = 1): void {
     if (this.#changeCount === this.#committedChangeCount || this.#pagesWithTimer.has(page)) return;
     this.#pagesWithTimer.add(page);
     const commit = (): void => {
       this.#pagesWithTimer.delete(page);
-      this.#commitText(page).catch(() => this.scheduleCommit(page, () => RETRY_DELAY_MILLIS));
+      this.#commitText(page).catch(() => this.#scheduleCommit(page, RETRY_DELAY_MILLIS));
     };
-    page.timers.startNamedTimer(`${this.#name} commit`, commit, getDelayMillis());
+    const delayMillis = Math.ceil((this.#commitMicros - page.runtime.monotonicMicros) / 1000);
+    page.timers.startNamedTimer(
+      `${this.#name} commit`,
+      commit,
+      Math.max(delayMillis, minDelayMillis),
+    );
   }
 
   async #commitText(page: RealmServices): Promise<void> {
@@ -80,7 +105,7 @@ export class SnapshotStore {
       // A tab that stopped between its write and its sync has left the file readable but unsynced.
       if (generation > 0) await this.#syncFile(page, generation);
       const changeCount = this.#changeCount;
-      const content = `${generation + 1}\n${this.#getText()}`;
+      const content = `${generation + 1}\n${this.#source.getText()}`;
       await this.#syncFile(page, generation + 1, `${computeChecksum(content)}\n${content}\n`);
       this.#committedChangeCount = changeCount;
     } finally {

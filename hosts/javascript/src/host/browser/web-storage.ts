@@ -1,146 +1,145 @@
 /**
  * `localStorage` and `sessionStorage` as Chromium has them: the items are in the browser's memory.
+ * Each tab reads and writes its own copy of `localStorage`, which the changes of other tabs reach
+ * after a delay, in no fixed order with their messages and locks.
+ *
  * All changes of `localStorage` are committed together after a delay that the engine cannot observe.
  * No sync of the engine commits them earlier, and a commit syncs nothing else.
  */
 
 import type { RealmServices } from "../active-realm.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
-import { getTab, type Profile } from "./profile.js";
+import { getTab, type Profile, type Tab } from "./profile.js";
 import { SnapshotStore } from "./snapshot-store.js";
+import { type Change, createStorage, createStorageClass, StorageArea } from "./storage-area.js";
 
-const MIN_COMMIT_DELAY_MILLIS = 5000;
+const MIN_COMMIT_DELAY_MICROS = 5_000_000;
 /** Chromium limits an origin to 60 commits an hour, averaged since it opened the storage. */
-const MILLIS_PER_COMMIT = 60_000;
-/** The UTF-16 code units of all keys and values. */
-const MAX_LENGTH = 5 * 2 ** 20;
-
-/** Each field is `null` after `clear`. */
-interface Change {
-  key: string | null;
-  oldValue: string | null;
-  newValue: string | null;
-}
+const MICROS_PER_COMMIT = 60_000_000;
+/** A change takes one of these times to reach another tab. A message or a lock takes 1 ms. */
+const PROPAGATION_DELAYS_MILLIS = [1, 1, 4, 16];
 
 export class StorageEvent extends Event {
-  constructor(type: string, init: object = {}) {
-    super(type);
+  constructor(type: string, init?: object | null) {
+    super(type, init ?? {});
     const defaults = { key: null, oldValue: null, newValue: null, url: "", storageArea: null };
     for (const [name, value] of Object.entries(defaults)) {
-      Reflect.set(this, name, Reflect.get(init, name) ?? value);
+      Reflect.set(this, name, Reflect.get(init ?? {}, name) ?? value);
     }
   }
 }
 
-class StorageArea {
-  readonly items = new Map<string, string>();
-  #totalLength = 0;
-
-  /** Removes the item if `newValue` is `null`. Returns nothing if the item stays as it is. */
-  writeItem(key: string, newValue: string | null): Change | undefined {
-    const oldValue = this.items.get(key) ?? null;
-    if (newValue === oldValue) return undefined;
-    const getLength = (text: string | null) => (text === null ? 0 : key.length + text.length);
-    const totalLength = this.#totalLength + getLength(newValue) - getLength(oldValue);
-    if (totalLength > MAX_LENGTH) {
-      throw new DOMException(`the value of "${key}" exceeds the quota`, "QuotaExceededError");
-    }
-    this.#totalLength = totalLength;
-    if (newValue === null) this.items.delete(key);
-    else this.items.set(key, newValue);
-    return { key, oldValue, newValue };
-  }
-
-  clearItems(): Change | undefined {
-    if (this.items.size === 0) return undefined;
-    this.items.clear();
-    this.#totalLength = 0;
-    return { key: null, oldValue: null, newValue: null };
-  }
+interface RemoteChange extends Change {
+  arrivalMicros: number;
+  /** The keys that the receiving tab has written since, and `null` if it has cleared the storage. */
+  overwrittenKeys: Set<string | null>;
 }
 
-class LocalArea extends StorageArea {
-  readonly snapshots = new SnapshotStore("localStorage", () => JSON.stringify([...this.items]));
-  #openedMicros: number | undefined;
-  #commitCount = 0;
-  #commitMicros = 0;
+/** One tab's copy. It converges to the browser's items, whose order of changes decides. */
+class CachedArea extends StorageArea {
+  readonly remoteChanges: RemoteChange[] = [];
 
-  open(realm: RealmServices): void {
-    if (this.#openedMicros !== undefined) return this.scheduleCommit(realm);
-    const items = JSON.parse(this.snapshots.loadText(realm) ?? "[]") as [string, string][];
-    for (const [key, value] of items) this.writeItem(key, value);
-    this.#openedMicros = realm.runtime.monotonicMicros;
-  }
-
-  /** Every tab sets a timer for the same time, because any of them may close before it. */
-  scheduleCommit(realm: RealmServices): void {
-    this.snapshots.scheduleCommit(realm, () => {
-      const now = realm.runtime.monotonicMicros;
-      if (this.#commitMicros <= now) {
-        const allowedMicros =
-          (this.#openedMicros ?? 0) + this.#commitCount++ * MILLIS_PER_COMMIT * 1000;
-        this.#commitMicros = Math.max(now + MIN_COMMIT_DELAY_MILLIS * 1000, allowedMicros);
+  applyArrivedChanges(nowMicros: number): this {
+    while ((this.remoteChanges[0]?.arrivalMicros ?? Infinity) <= nowMicros) {
+      const { key, newValue, overwrittenKeys } = this.remoteChanges.shift() as RemoteChange;
+      if (overwrittenKeys.has(null)) continue;
+      for (const changedKey of key === null ? this.items.keys() : [key]) {
+        if (!overwrittenKeys.has(changedKey)) this.writeItem(changedKey, newValue);
       }
-      return Math.ceil((this.#commitMicros - now) / 1000);
+    }
+    return this;
+  }
+}
+
+class LocalStorage {
+  readonly #area = new StorageArea();
+  readonly #caches = new Map<Tab, CachedArea>();
+  readonly #pendingEvents = new WeakMap<Tab, RemoteChange[]>();
+  readonly #snapshots: SnapshotStore;
+  /** The earliest time of the next commit. It is set once the items are loaded. */
+  #allowedCommitMicros: number | undefined;
+
+  constructor(profile: Profile) {
+    this.#snapshots = new SnapshotStore(profile, "localStorage", {
+      getText: () => JSON.stringify([...this.#area.items]),
+      reserveCommitTime: (nowMicros) => {
+        const allowedMicros = this.#allowedCommitMicros ?? 0;
+        this.#allowedCommitMicros = allowedMicros + MICROS_PER_COMMIT;
+        return Math.max(nowMicros + MIN_COMMIT_DELAY_MICROS, allowedMicros);
+      },
+    });
+    profile.events.on("tab_stopped", (tab) => this.#caches.delete(tab));
+    profile.events.on("evicted", () => {
+      for (const area of [this.#area, ...this.#caches.values()]) area.clearItems();
+      for (const cache of this.#caches.values()) cache.remoteChanges.length = 0;
     });
   }
+
+  createCache(tab: Tab): CachedArea {
+    if (this.#allowedCommitMicros === undefined) {
+      const items = JSON.parse(this.#snapshots.loadText(tab.page) ?? "[]") as [string, string][];
+      for (const [key, value] of items) this.#area.writeItem(key, value);
+      this.#allowedCommitMicros = tab.runtime.monotonicMicros;
+    }
+    const cache = new CachedArea();
+    for (const [key, value] of this.#area.items) cache.writeItem(key, value);
+    this.#caches.set(tab, cache);
+    return cache;
+  }
+
+  /** Passes a change of the cache of `tab` to the browser and to the other tabs. */
+  publishChange(tab: Tab, { key, newValue }: Change): void {
+    for (const earlier of this.#caches.get(tab)?.remoteChanges ?? [])
+      earlier.overwrittenKeys.add(key);
+    const change = key === null ? this.#area.clearItems() : this.#area.writeItem(key, newValue);
+    if (!change) return;
+    this.#snapshots.recordChange(tab);
+    for (const receiver of tab.profile.tabs) {
+      if (receiver === tab) continue;
+      const { random, monotonicMicros } = tab.runtime;
+      const delayIndex = random.generateUint32() % PROPAGATION_DELAYS_MILLIS.length;
+      const arrivalMicros = monotonicMicros + (PROPAGATION_DELAYS_MILLIS[delayIndex] ?? 0) * 1000;
+      const remoteChange: RemoteChange = { ...change, arrivalMicros, overwrittenKeys: new Set() };
+      this.#caches.get(receiver)?.remoteChanges.push(remoteChange);
+      tab.postTask(receiver, "storage event", () => {
+        const queue = this.#pendingEvents.get(receiver) ?? [];
+        this.#pendingEvents.set(receiver, queue);
+        if (queue.push(remoteChange) === 1) dispatchEvents(receiver, queue);
+      });
+    }
+  }
 }
 
-function createLocalArea(profile: Profile): LocalArea {
-  const area = new LocalArea();
-  profile.events.on("evicted", () => area.clearItems());
-  return area;
+/** Dispatches the event of each change in `queue`, in order, once the change has arrived. */
+function dispatchEvents(tab: Tab, queue: RemoteChange[]): void {
+  const { global, runtime, timers } = tab.page;
+  const dispatchRemaining = () => dispatchEvents(tab, queue);
+  const delayMillis = Math.ceil(((queue[0]?.arrivalMicros ?? 0) - runtime.monotonicMicros) / 1000);
+  if (delayMillis > 0)
+    return void timers.startNamedTimer("storage event", dispatchRemaining, delayMillis);
+  const storageArea: unknown = Reflect.get(global, "localStorage");
+  const init = { ...queue.shift(), url: `${BACKEND_ORIGIN}/`, storageArea };
+  if (queue.length > 0) tab.queueTask(dispatchRemaining);
+  runtime.globalEvents.dispatchEvent(new StorageEvent("storage", init));
 }
 
+const createProfileStorage = (profile: Profile) => new LocalStorage(profile);
 const createSessionAreas = () => new Map<string, StorageArea>();
+const storageClasses = new WeakMap<RealmServices, { prototype: object }>();
 
-function createStorage(area: StorageArea, onChange?: (change: Change) => void): object {
-  const report = (change: Change | undefined): true => {
-    if (change) onChange?.(change);
-    return true;
-  };
-  const listKeys = (): string[] => [...area.items.keys()].sort();
-  const storage = {
-    get length(): number {
-      return area.items.size;
-    },
-    key: (index: number): string | null => listKeys()[index] ?? null,
-    getItem: (key: unknown): string | null => area.items.get(String(key)) ?? null,
-    setItem: (key: unknown, value: unknown): void =>
-      void report(area.writeItem(String(key), String(value))),
-    removeItem: (key: unknown): void => void report(area.writeItem(String(key), null)),
-    clear: (): void => void report(area.clearItems()),
-  };
-  return new Proxy(storage, {
-    get: (_, key): unknown => Reflect.get(storage, key) ?? storage.getItem(key) ?? undefined,
-    set: (_, key, value) => report(area.writeItem(String(key), String(value))),
-    deleteProperty: (_, key) => report(area.writeItem(String(key), null)),
-    has: (_, key) => key in storage || storage.getItem(key) !== null,
-    ownKeys: listKeys,
-    getOwnPropertyDescriptor(_, key) {
-      const value = storage.getItem(key);
-      return value === null ? undefined : { value, enumerable: true, configurable: true };
-    },
-  });
+export function getStorageClass(realm: RealmServices): { prototype: object } {
+  const storageClass = storageClasses.get(realm) ?? createStorageClass();
+  storageClasses.set(realm, storageClass);
+  return storageClass;
 }
 
 export function createLocalStorage(realm: RealmServices): object {
   const tab = getTab(realm);
-  const area = tab.profile.getShared(createLocalArea);
-  area.open(realm);
-  const receiveChange = (page: RealmServices, change: Change): void => {
-    area.scheduleCommit(page);
-    const storageArea: unknown = Reflect.get(page.global, "localStorage");
-    const init = { ...change, url: `${BACKEND_ORIGIN}/`, storageArea };
-    page.runtime.globalEvents.dispatchEvent(new StorageEvent("storage", init));
-  };
-  return createStorage(area, (change) => {
-    area.snapshots.recordChange();
-    area.scheduleCommit(realm);
-    for (const other of tab.profile.tabs) {
-      if (other !== tab)
-        tab.postTask(other, "storage event", () => receiveChange(other.page, change));
-    }
+  const storage = tab.profile.getShared(createProfileStorage);
+  const cache = storage.createCache(tab);
+  return createStorage(getStorageClass(realm).prototype, {
+    getArea: () => cache.applyArrivedChanges(realm.runtime.monotonicMicros),
+    onChange: (change) => storage.publishChange(tab, change),
   });
 }
 
@@ -149,5 +148,5 @@ export function createSessionStorage(realm: RealmServices): object {
   const areas = getTab(realm).profile.getShared(createSessionAreas);
   const area = areas.get(realm.identity.name) ?? new StorageArea();
   areas.set(realm.identity.name, area);
-  return createStorage(area);
+  return createStorage(getStorageClass(realm).prototype, { getArea: () => area });
 }

@@ -1,21 +1,20 @@
 /** `fetch`. A reset between the request and the response gives "committed, but the response was lost". */
 
-import type { ClientRequest, IncomingMessage } from "node:http";
-import { pipeline, type Readable } from "node:stream";
 import { fileURLToPath } from "node:url";
 
 import type { RealmServices } from "../active-realm.js";
 import { readAsset } from "../assets.js";
-import { loadZlib } from "../node/lazy-zlib.js";
-import { createBodyStream, listHeaders, startRequest } from "./http-client.js";
+import { checkGlobalReceiver } from "../browser/global-functions.js";
+import { encodeFormData } from "../web/body.js";
+import { getConnectionPool } from "./connection-pool.js";
+import type { HttpRequest, ResponseHead } from "./http-connection.js";
+import { listHeaderTokens, listHeaderValues } from "./http-parser.js";
+import { addDecoders, IncomingBody } from "./incoming-body.js";
 import { BACKEND_ORIGIN } from "./network.js";
 
-/** One request of a call of `fetch`, which makes another for each redirect. */
-interface Exchange {
-  url: URL;
-  method: string;
-  headers: Record<string, string>;
-  body: Buffer | ReadableStream<Uint8Array> | undefined;
+interface HttpResponse {
+  head: ResponseHead;
+  body: IncomingBody;
 }
 
 const MAX_REDIRECT_COUNT = 20;
@@ -23,15 +22,37 @@ const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
 const NULL_BODY_STATUSES = [204, 205, 304];
 /** The client frames a request itself. */
 const FRAMING_HEADERS = /^(connection|content-length|host|transfer-encoding|upgrade)$/;
-const DECODERS = new Map([
-  ["gzip", "Gunzip"],
-  ["x-gzip", "Gunzip"],
-  ["deflate", "Inflate"],
-  ["br", "BrotliDecompress"],
-]);
+/** A browser's limit on the bodies of a page's pending `keepalive` requests and beacons. */
+const MAX_KEEPALIVE_BYTES = 64 << 10;
+
+const keepaliveByteCounts = new WeakMap<RealmServices, number>();
+
+/** Calls `send` with `byteCount` charged to the quota. Returns nothing if that would exceed it. */
+function sendWithinQuota(realm: RealmServices, byteCount: number, send: () => Promise<Response>) {
+  const getByteCount = () => keepaliveByteCounts.get(realm) ?? 0;
+  if (getByteCount() + byteCount > MAX_KEEPALIVE_BYTES) return undefined;
+  keepaliveByteCounts.set(realm, getByteCount() + byteCount);
+  return send().finally(() => keepaliveByteCounts.set(realm, getByteCount() - byteCount));
+}
+
+/** Returns `navigator.sendBeacon`. */
+export function createSendBeacon(realm: RealmServices) {
+  const fetch = createFetch(realm);
+  return (target: string | URL, data?: RequestInit["body"]): boolean => {
+    const url = new URL(target, BACKEND_ORIGIN);
+    if (!/^https?:/.test(url.protocol))
+      throw new TypeError(`the beacon's URL ${url.href} is not HTTP`);
+    const body = data instanceof FormData ? encodeFormData(data) : data;
+    const { size } = new Blob([(body ?? "") as string]);
+    const response = sendWithinQuota(realm, size, () => fetch(url, { method: "POST", body }));
+    response?.then((received) => received.body?.cancel()).catch(() => undefined);
+    return response !== undefined;
+  };
+}
 
 export function createFetch(realm: RealmServices): typeof fetch {
-  return async (input, init) => {
+  return async function fetch(this: unknown, input, init) {
+    checkGlobalReceiver(realm, this);
     const target = input instanceof Request ? input : new URL(input, BACKEND_ORIGIN);
     const text = findTextBody(input, init ?? {});
     // The signal is not passed on, because `Request` follows it through a weak reference.
@@ -51,7 +72,7 @@ export function createFetch(realm: RealmServices): typeof fetch {
     // The `isolation` oracle looks for values in the bytes that a client receives.
     const encodings = realm.runtime.contract.isolatesNotebooks ? "identity" : "gzip, deflate";
     const call = new FetchCall(realm, request, signal, networkError);
-    return call.followRedirects({
+    const first: HttpRequest = {
       url,
       method: request.method,
       headers: {
@@ -61,7 +82,12 @@ export function createFetch(realm: RealmServices): typeof fetch {
         ...Object.fromEntries(headers),
       },
       body: text ?? (content || (request.body ?? undefined)),
-    });
+    };
+    if (!realm.isBrowser || !request.keepalive || !Buffer.isBuffer(first.body)) {
+      return call.followRedirects(first);
+    }
+    const response = sendWithinQuota(realm, first.body.length, () => call.followRedirects(first));
+    return response ?? Promise.reject(networkError);
   };
 }
 
@@ -97,7 +123,7 @@ function defineFields(response: Response, fields: object): Response {
   return response;
 }
 
-function redirectExchange(exchange: Exchange, status: number, url: URL): Exchange {
+function redirectExchange(exchange: HttpRequest, status: number, url: URL): HttpRequest {
   const dropsBody =
     status === 303 ? exchange.method !== "HEAD" : status <= 302 && exchange.method === "POST";
   const isDropped = (name: string): boolean =>
@@ -110,24 +136,6 @@ function redirectExchange(exchange: Exchange, status: number, url: URL): Exchang
     : { ...exchange, url, headers };
 }
 
-function decodeContent(message: IncomingMessage): Readable {
-  const encodings = message.headers["content-encoding"]?.toLowerCase().split(/\s*,\s*/) ?? [];
-  if (!encodings.every((encoding) => DECODERS.has(encoding))) return message;
-  return encodings.reduceRight<Readable>((source, encoding) => {
-    const decoder = loadZlib().createStream(DECODERS.get(encoding) ?? "");
-    return pipeline(source, decoder, () => undefined);
-  }, message);
-}
-
-async function uploadStream(outgoing: ClientRequest, body: ReadableStream<Uint8Array>) {
-  outgoing.setHeader("transfer-encoding", "chunked").flushHeaders();
-  for await (const chunk of body) {
-    if (outgoing.destroyed) return;
-    if (!outgoing.write(chunk)) await new Promise((resolve) => outgoing.once("drain", resolve));
-  }
-  outgoing.end();
-}
-
 class FetchCall {
   constructor(
     private readonly realm: RealmServices,
@@ -136,20 +144,21 @@ class FetchCall {
     private readonly networkError: TypeError,
   ) {}
 
-  async followRedirects(first: Exchange): Promise<Response> {
+  async followRedirects(first: HttpRequest): Promise<Response> {
     const { redirect } = this.request;
     let exchange = first;
     for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
       this.signal?.throwIfAborted();
       if (!/^https?:/.test(exchange.url.protocol)) break;
       const message = await this.#sendRequest(exchange);
-      const { statusCode: status = 0, headers } = message;
-      const location = REDIRECT_STATUSES.includes(status) && headers.location;
+      const { status } = message.head;
+      const location =
+        REDIRECT_STATUSES.includes(status) && listHeaderValues(message.head, "location")[0];
       const fields = { url: exchange.url.href.split("#")[0], redirected: redirectCount > 0 };
       if (!location || (redirect === "manual" && !this.realm.isBrowser)) {
         return defineFields(this.#createResponse(exchange, message), { ...fields, type: "basic" });
       }
-      message.destroy();
+      message.body.cancel();
       if (redirect === "manual") {
         return defineFields(Response.error(), { ...fields, type: "opaqueredirect" });
       }
@@ -160,40 +169,43 @@ class FetchCall {
     throw this.networkError;
   }
 
-  #sendRequest({ url, method, headers, body }: Exchange): Promise<IncomingMessage> {
+  #sendRequest(exchange: HttpRequest): Promise<HttpResponse> {
     const { realm, signal } = this;
-    const usesCookies = this.request.credentials !== "omit";
-    const outgoing = startRequest(realm, url, method, headers, usesCookies);
+    const jar = this.request.credentials === "omit" ? undefined : realm.getCookieJar();
+    const cookie = jar?.formatHeader(exchange.url);
+    const request = cookie ? { ...exchange, headers: { cookie, ...exchange.headers } } : exchange;
     return new Promise((resolve, reject) => {
       const abortRequest = (): void => {
         reject(signal?.reason as Error);
-        outgoing.destroy();
+        body.fail(signal?.reason as Error);
       };
+      const source = getConnectionPool(realm).sendRequest(request, {
+        onResponse(head) {
+          jar?.storeCookies(realm, exchange.url, listHeaderValues(head, "set-cookie"));
+          resolve({ head, body });
+          const hasContent =
+            exchange.method !== "HEAD" && !NULL_BODY_STATUSES.includes(head.status);
+          return addDecoders(body, hasContent ? listHeaderTokens(head, "content-encoding") : []);
+        },
+        onError: (cause) => {
+          reject(this.#convertError(cause));
+          body.cancel();
+        },
+      });
+      const body: IncomingBody = new IncomingBody(source, signal, (cause) =>
+        this.#convertError(cause),
+      );
       signal?.addEventListener("abort", abortRequest);
-      outgoing.once("close", () => signal?.removeEventListener("abort", abortRequest));
-      outgoing.on("error", (cause) => reject(this.#convertError(cause)));
-      outgoing.once("response", resolve);
-      if (body instanceof ReadableStream) {
-        uploadStream(outgoing, body).catch((error: unknown) => outgoing.destroy(error as Error));
-      } else {
-        if (body) outgoing.setHeader("content-length", body.length);
-        outgoing.end(body);
-      }
+      body.onEnd = () => signal?.removeEventListener("abort", abortRequest);
     });
   }
 
-  #createResponse({ method }: Exchange, message: IncomingMessage): Response {
-    const { statusCode: status = 0, statusMessage: statusText } = message;
-    const isVisible = ([name]: string[]) =>
-      !this.realm.isBrowser || !/^set-cookie$/i.test(name ?? "");
-    const init = { status, statusText, headers: listHeaders(message).filter(isVisible) };
-    if ((method === "HEAD" && !this.realm.isBrowser) || NULL_BODY_STATUSES.includes(status)) {
-      message.resume();
-      return new Response(null, init);
-    }
-    if (method === "HEAD") return new Response(createBodyStream(message), init);
-    const convertError = (cause: Error) => this.#convertError(cause);
-    return new Response(createBodyStream(decodeContent(message), this.signal, convertError), init);
+  #createResponse({ method }: HttpRequest, { head, body }: HttpResponse): Response {
+    const { isBrowser } = this.realm;
+    const { status, statusText } = head;
+    const headers = head.headers.filter(([name]) => !isBrowser || name !== "set-cookie");
+    const isNull = (method === "HEAD" && !isBrowser) || NULL_BODY_STATUSES.includes(status);
+    return new Response(isNull ? null : body.createStream(), { status, statusText, headers });
   }
 
   /** A browser does not say why a request failed. */

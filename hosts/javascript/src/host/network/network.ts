@@ -30,6 +30,10 @@ function formatAddress(node: NodeId, serviceIndex: number): string {
   return node === "backend" ? `10.0.${serviceIndex}.1` : `10.1.${node >> 8}.${node & 0xff}`;
 }
 
+export function getPort(url: URL): number {
+  return Number(url.port) || (/^(https|wss):/.test(url.protocol) ? 443 : 80);
+}
+
 export class Network {
   readonly listeners: Listeners;
   readonly #runtime: Runtime;

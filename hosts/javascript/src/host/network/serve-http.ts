@@ -5,7 +5,8 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import type { RealmServices } from "../active-realm.js";
 import { HttpServer } from "../node/http.js";
 import type { Runtime } from "../runtime.js";
-import { createBodyStream, listHeaders } from "./http-client.js";
+import type { HeaderList } from "./http-parser.js";
+import { IncomingBody } from "./incoming-body.js";
 import { ANY_PORT } from "./listeners.js";
 
 type RequestHandler = (request: Request) => Response | Promise<Response>;
@@ -36,8 +37,28 @@ export function serveHttp(
       respond(body).catch((error: unknown) => runtime.reportException(error));
     });
   }
-  const server = new HttpServer({ maxHeaderSize: MAX_HEADER_BYTES }, answerRequest);
+  // An idle connection stays open until its client closes it.
+  const options = { maxHeaderSize: MAX_HEADER_BYTES, keepAliveTimeout: 0 };
+  const server = new HttpServer(options, answerRequest);
   network.listeners.addListener(ANY_PORT, server);
+}
+
+function listHeaders({ rawHeaders }: IncomingMessage): HeaderList {
+  const headers: HeaderList = [];
+  for (let index = 0; index < rawHeaders.length; index += 2) {
+    headers.push([rawHeaders[index] as string, rawHeaders[index + 1] as string]);
+  }
+  return headers;
+}
+
+function createBodyStream(incoming: IncomingMessage): ReadableStream<Uint8Array> {
+  const body = new IncomingBody({
+    setPaused: (isPaused) => (isPaused ? incoming.pause() : incoming.resume()),
+    cancel: () => void incoming.destroy(),
+  });
+  incoming.on("data", (chunk: Buffer) => body.write(chunk));
+  incoming.on("end", () => body.end()).on("error", (error) => body.fail(error));
+  return body.createStream();
 }
 
 /** A body of known length is passed on only when it is complete, so that reading it cannot fail. */

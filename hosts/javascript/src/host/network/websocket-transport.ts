@@ -8,7 +8,7 @@ import Receiver from "../../../node_modules/ws/lib/receiver.js";
 import Sender from "../../../node_modules/ws/lib/sender.js";
 import type { RealmServices } from "../active-realm.js";
 import type { Timeout } from "../timers.js";
-import { startRequest } from "./http-client.js";
+import { startUpgradeRequest } from "./upgrade-request.js";
 
 export interface TransportListener {
   onOpen(protocol: string): void;
@@ -57,7 +57,7 @@ export class WebSocketTransport {
       ...extraHeaders,
     };
     this.#timer = this.#startTimer("WebSocket handshake timeout", HANDSHAKE_TIMEOUT_MILLIS);
-    this.#request = startRequest(realm, url, "GET", headers, true)
+    this.#request = startUpgradeRequest(realm, url, headers)
       .on("error", () => (this.#hasFailed = true))
       .on("response", () => this.abort())
       .on("close", () => this.#socket ?? this.#reportClose())

@@ -4,6 +4,7 @@
  */
 
 import { getActiveRealm } from "../active-realm.js";
+import { BACKEND_ORIGIN } from "../network/network.js";
 import { getActiveRuntime } from "../runtime.js";
 import { adoptResults } from "./language.js";
 
@@ -20,7 +21,7 @@ function normalizeLineBreaks(text: string): string {
 }
 
 /** Returns the `multipart/form-data` encoding of the HTML standard, with a seeded boundary. */
-function encodeFormData(form: FormData): Blob {
+export function encodeFormData(form: FormData): Blob {
   const suffix = getActiveRuntime().random.fillBytes(Buffer.alloc(8)).toString("hex");
   const boundary = `----formdata-${suffix}`;
   const parts = [...form].flatMap(([name, value]) => {
@@ -99,6 +100,11 @@ export function patchConstructor(
   Reflect.set(globalThis, name, patched);
 }
 
+/** A browser resolves `url` against its `location`. Node accepts only an absolute URL. */
+function resolveUrl(url: unknown): string {
+  return getActiveRealm().isBrowser ? new URL(String(url), BACKEND_ORIGIN).href : String(url);
+}
+
 export function patchFetchClasses(): void {
   patchFormData();
   patchReaders(Request.prototype);
@@ -107,9 +113,13 @@ export function patchFetchClasses(): void {
   adoptResults(Headers.prototype, "getSetCookie");
   patchConstructor("Request", (parameters) => {
     const [input, init] = parameters as [unknown, RequestInit?];
-    if (!(init?.body instanceof FormData)) return parameters;
-    return [input, { ...init, body: encodeFormData(init.body) }];
+    if (parameters.length === 0) return parameters;
+    const target = input instanceof Request ? input : resolveUrl(input);
+    if (!(init?.body instanceof FormData)) return [target, init];
+    return [target, { ...init, body: encodeFormData(init.body) }];
   });
+  const createRedirect = Response.redirect.bind(Response);
+  Response.redirect = (url, status) => createRedirect(resolveUrl(url), status);
   patchConstructor("Response", ([body, ...rest]) => [
     body instanceof FormData ? encodeFormData(body) : body,
     ...rest,

@@ -88,6 +88,7 @@ function generateKey(
 }
 
 function createSubtle(runtime: Runtime): object {
+  const isBrowser = runtime.platform === "browser";
   const wrapMethod =
     (method: Method) =>
     (...parameters: unknown[]): Promise<unknown> => {
@@ -101,13 +102,20 @@ function createSubtle(runtime: Runtime): object {
         );
       }
       const subtle = loadNodeCrypto().subtle as unknown as Record<Method, AsyncMethod>;
-      return runtime.tasks.sequenceOperation(subtle[method](...parameters));
+      // Chromium uses a thread only for PBKDF2, and completes everything else within the calling task.
+      const usesThread =
+        method.startsWith("derive") && normalizeAlgorithm(parameters[0]).name === "PBKDF2";
+      return runtime.tasks.sequenceOperation(
+        subtle[method](...parameters),
+        isBrowser && !usesThread,
+      );
     };
   return {
     ...Object.fromEntries(METHODS.map((method) => [method, wrapMethod(method)])),
     generateKey: (algorithm: unknown, isExtractable: boolean, usages: KeyUsage[]) =>
       runtime.tasks.sequenceOperation(
         generateKey(runtime, normalizeAlgorithm(algorithm), isExtractable, usages),
+        isBrowser,
       ),
   };
 }

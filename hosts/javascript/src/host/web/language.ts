@@ -3,6 +3,8 @@
 import { toBuffer } from "../bytes.js";
 import { getActiveRealm } from "../active-realm.js";
 import type { Runtime } from "../runtime.js";
+import { installRecentBuiltins } from "./recent-builtins.js";
+import { cloneValue } from "./structured-clone.js";
 
 type Global = typeof globalThis;
 
@@ -120,19 +122,17 @@ function createWebAssembly(): object {
 }
 
 export function replaceLanguageBuiltins(global: Global, runtime: Runtime): void {
+  installRecentBuiltins(global);
   acceptHostInstances(global);
   global.Error.stackTraceLimit = Error.stackTraceLimit;
   global.Math.random = () => runtime.random.generateFloat();
   const rejectWait = (): never => runtime.rejectUnsupported("`Atomics.wait`", "use `setTimeout`");
   Object.assign(global.Atomics, { wait: rejectWait, waitAsync: rejectWait });
-  // Only recent versions have it. Without it, libraries load a polyfill, which reads `Date`.
-  Reflect.deleteProperty(global, "Temporal");
   Object.assign(global, {
     WeakRef: StrongWeakRef,
     FinalizationRegistry: InertFinalizationRegistry,
     WebAssembly: createWebAssembly(),
-    structuredClone(...parameters: Parameters<typeof structuredClone>): unknown {
-      return adoptClone(global, structuredClone(...parameters));
-    },
+    structuredClone: (value: unknown, options?: { transfer?: Iterable<unknown> }) =>
+      cloneValue(global, value, options?.transfer),
   });
 }

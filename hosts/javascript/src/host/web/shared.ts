@@ -11,12 +11,13 @@ import { patchConstructor, patchFetchClasses } from "./body.js";
 import { createPooledBufferClass } from "./buffer.js";
 import { replaceWallClock } from "./clocks.js";
 import { adoptResults } from "./language.js";
+import { prepareRecentBuiltins } from "./recent-builtins.js";
 
 /** Binary data has no literal syntax, so sharing its classes makes `instanceof` work throughout. */
 const BINARY_CLASSES = [
   ...["ArrayBuffer", "SharedArrayBuffer", "DataView", "Buffer", "Float32Array", "Float64Array"],
   ...["Int8Array", "Int16Array", "Int32Array", "BigInt64Array", "Uint8Array", "Uint8ClampedArray"],
-  ...["Uint16Array", "Uint32Array", "BigUint64Array", "Float16Array"],
+  ...["Uint16Array", "Uint32Array", "BigUint64Array"],
 ];
 const EAGER_GLOBALS = ["TextEncoder", "TextDecoder", "URL", "URLSearchParams", "queueMicrotask"];
 const FETCH_CLASSES = ["Headers", "Request", "Response", "FormData"];
@@ -106,6 +107,7 @@ export function prepareSharedGlobals(): void {
   process.cwd = () => "/";
   URL.createObjectURL = () => `blob:nodedata:${getActiveRealm().webCrypto.randomUUID()}`;
   replaceWallClock(globalThis, getActiveRuntime);
+  prepareRecentBuiltins();
   patchBlob();
   adoptResults(URLSearchParams.prototype, "getAll");
   adoptResults(Buffer.prototype as object, "toJSON");

@@ -87,7 +87,10 @@ export class PrivateDisk {
     }
   }
 
-  /** Replaces the content of `path` atomically and durably. */
+  /**
+   * Replaces the content of `path` atomically, but not durably: Chromium renames a swap file and syncs
+   * nothing. The sync here stands for ext4, which writes a file's data before a rename that replaces another.
+   */
   async replaceFile(path: string, content: Buffer): Promise<void> {
     const from = `${ROOT_PATH}.swap-${++getLockClient(this.realm).tab.profile.lastId}`;
     const handle = this.openFile(from, "create_or_truncate");
@@ -98,10 +101,6 @@ export class PrivateDisk {
       this.closeFile(handle);
     }
     this.makeCall({ type: "rename_path", from, to: path });
-    const directory = path.slice(0, path.lastIndexOf("/"));
-    const open: Call = { type: "open_path", path: directory, access: "read", mode: "existing" };
-    const directoryHandle = this.makeCall(open) as number;
-    await this.#syncHandle(directoryHandle).finally(() => this.closeFile(directoryHandle));
   }
 
   checkUnlocked(path: string, mode: LockMode = "exclusive"): void {

@@ -1,0 +1,56 @@
+//! Engines that rely on a guarantee which Chromium does not give fail, and their corrections pass.
+
+use syncsim_core::result::{Oracle, Outcome, Violation};
+use syncsim_executor::BuildTarget;
+use syncsim_generator::scenario::Scenario;
+
+use crate::project::{Project, assert_contains, execute_seed};
+
+static ENGINE: Project = Project::new("hosts/javascript/test/browser-defects", BuildTarget::Native);
+
+const SEED_COUNT: u64 = 4;
+const CRASH_SETTINGS: &str = "edit_count = 30\ncrashes.client_crash_count = 4";
+
+/// Returns the first violation of the defective engine. The corrected one must pass every seed.
+fn find_defect(feature: &str, settings: &str) -> Violation {
+    let text = format!("client_count = 1\nduration = \"3m\"\n{settings}");
+    let scenario = Scenario::parse(&text).unwrap();
+    let execute_seeds = |defect| -> Vec<Outcome> {
+        let options = [("feature", feature), ("defect", defect)];
+        let mut executor = ENGINE.start_executor(&options).unwrap();
+        (0..SEED_COUNT)
+            .map(|seed| execute_seed(&mut executor, &scenario, seed).outcome)
+            .collect()
+    };
+    for (seed, outcome) in execute_seeds("off").into_iter().enumerate() {
+        assert_eq!(outcome, Outcome::Pass, "seed {seed}");
+    }
+    match (execute_seeds("on").into_iter()).find(|outcome| *outcome != Outcome::Pass) {
+        Some(Outcome::Fail(violation)) => *violation,
+        outcome => panic!("expected a violation, but got {outcome:?}"),
+    }
+}
+
+#[test]
+fn closed_writable_stream_is_lost_in_a_power_loss() {
+    let violation = find_defect("writable_stream", CRASH_SETTINGS);
+    assert_eq!(violation.oracle, Oracle::Durability);
+}
+
+#[test]
+fn recent_cookie_is_lost_in_a_crash() {
+    let violation = find_defect("cookie", CRASH_SETTINGS);
+    assert_eq!(violation.oracle, Oracle::Durability);
+}
+
+#[test]
+fn web_lock_does_not_protect_a_counter_in_local_storage() {
+    let violation = find_defect("counter", "edit_count = 1\ndevices.tab_count = 2");
+    assert_contains(&violation.message, "each ID is allocated once");
+}
+
+#[test]
+fn browser_resends_a_post_after_a_reset_of_a_reused_connection() {
+    let violation = find_defect("post", "edit_count = 1\nconnectivity.reset_count = 6");
+    assert_contains(&violation.message, "each POST is applied once");
+}

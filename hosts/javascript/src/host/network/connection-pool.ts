@@ -1,0 +1,85 @@
+/**
+ * The idle HTTP connections of one process. If a reused connection is reset or closed before the head
+ * of the response, Chromium assumes that the server had closed it while it was idle, and sends the
+ * request again, whatever its method. One `fetch` can therefore reach a handler twice. Node never resends.
+ */
+
+import type { RealmServices } from "../active-realm.js";
+import {
+  CLOSED_ERROR_CODE,
+  HttpConnection,
+  type HttpRequest,
+  type ResponseListener,
+} from "./http-connection.js";
+import type { BodySource } from "./incoming-body.js";
+import { getPort } from "./network.js";
+
+const IDLE_TIMEOUT_MICROS = { browser: 300_000_000, node: 4_000_000 };
+const RESEND_ERROR_CODES = ["ECONNRESET", "ECONNABORTED", "EPIPE", CLOSED_ERROR_CODE];
+
+interface IdleConnection {
+  connection: HttpConnection;
+  origin: string;
+  expiryMicros: number;
+}
+
+class ConnectionPool {
+  /** The most recently used one is the last. */
+  #idleConnections: IdleConnection[] = [];
+
+  constructor(private readonly page: RealmServices) {
+    if (!page.isBrowser) return;
+    // Chromium closes its idle connections when the device's network changes.
+    page.runtime.globalEvents.addEventListener("offline", () => this.#closeExpired(Infinity));
+  }
+
+  sendRequest(request: HttpRequest, listener: ResponseListener): BodySource {
+    const mayResend = this.page.isBrowser && (!request.body || Buffer.isBuffer(request.body));
+    // Each resend removes an idle connection, so their number is bounded.
+    const startAttempt = (): BodySource => {
+      const reused = this.#takeIdleConnection(request.url.origin);
+      return (reused ?? this.#connect(request.url)).sendRequest(request, {
+        onResponse: (head) => listener.onResponse(head),
+        onError(error) {
+          const isResent = reused && mayResend && RESEND_ERROR_CODES.includes(error.code ?? "");
+          if (isResent) attempt = startAttempt();
+          else listener.onError(error);
+        },
+      });
+    };
+    let attempt = startAttempt();
+    return { setPaused: (isPaused) => attempt.setPaused(isPaused), cancel: () => attempt.cancel() };
+  }
+
+  #connect(url: URL): HttpConnection {
+    const { network, runtime } = this.page;
+    const connection = new HttpConnection(network.connect(url.hostname, getPort(url)), () => {
+      const expiryMicros = runtime.monotonicMicros + IDLE_TIMEOUT_MICROS[runtime.platform];
+      this.#idleConnections.push({ connection, origin: url.origin, expiryMicros });
+    });
+    return connection;
+  }
+
+  /** As in Chromium, a connection expires at the next request, and not by a timer. */
+  #takeIdleConnection(origin: string): HttpConnection | undefined {
+    this.#closeExpired(this.page.runtime.monotonicMicros);
+    const index = this.#idleConnections.findLastIndex((idle) => idle.origin === origin);
+    return index < 0 ? undefined : this.#idleConnections.splice(index, 1)[0]?.connection;
+  }
+
+  #closeExpired(nowMicros: number): void {
+    for (const { connection, expiryMicros } of this.#idleConnections) {
+      if (expiryMicros <= nowMicros) connection.close();
+    }
+    this.#idleConnections = this.#idleConnections.filter((idle) => !idle.connection.isClosed);
+  }
+}
+
+const pools = new WeakMap<RealmServices, ConnectionPool>();
+
+/** A page shares its pool with its workers. */
+export function getConnectionPool({ page }: RealmServices): ConnectionPool {
+  const pool = pools.get(page) ?? new ConnectionPool(page);
+  pools.set(page, pool);
+  return pool;
+}

@@ -1,0 +1,96 @@
+/**
+ * Gives a realm the same built-ins of the language under every version of Node. Those that V8 lacks
+ * come from core-js: polyfills.json names the modules for each, which are evaluated on its first use.
+ */
+
+import { readFileSync } from "node:fs";
+import { setFlagsFromString } from "node:v8";
+import { Script } from "node:vm";
+
+import POLYFILLS from "./polyfills.json";
+
+type Global = typeof globalThis;
+type ModuleLoaders = Record<string, () => void>;
+
+const BUNDLE = "polyfills.js";
+
+let script: Script | undefined;
+
+function findOwner(global: Global, path: string): object {
+  if (path === "Iterator.prototype") {
+    return Object.getPrototypeOf(Object.getPrototypeOf(new global.Array().values())) as object;
+  }
+  return path
+    .split(".")
+    .reduce<object>((owner, name) => Reflect.get(owner, name) as object, global);
+}
+
+/** Returns a function that evaluates the space-separated `modules` in `global`. */
+function createModuleLoader(global: Global): (modules: string) => void {
+  const originalPromise = global.Promise;
+  let loaders: ModuleLoaders | undefined;
+  return (modules) => {
+    script ??= new Script(readFileSync(BUNDLE, "utf8"), { filename: BUNDLE });
+    loaders ??= (
+      global === globalThis ? script.runInThisContext() : script.runInContext(global)
+    ) as ModuleLoaders;
+    // Dexie replaces the global `Promise` while a transaction's callback runs.
+    const currentPromise = global.Promise;
+    global.Promise = originalPromise;
+    for (const name of modules.split(" ")) loaders[name]?.();
+    global.Promise = currentPromise;
+  };
+}
+
+function definePolyfill(owner: object, name: string, loadPolyfill: () => void): void {
+  Object.defineProperty(owner, name, {
+    configurable: true,
+    get(this: unknown): unknown {
+      Reflect.deleteProperty(owner, name);
+      loadPolyfill();
+      return Reflect.get(owner, name, this);
+    },
+    set(this: object, value: unknown) {
+      Object.defineProperty(this, name, {
+        value,
+        writable: true,
+        enumerable: this !== owner,
+        configurable: true,
+      });
+    },
+  });
+}
+
+function addPolyfills(global: Global, isSelected: (ownerPath: string) => boolean): void {
+  const loadModules = createModuleLoader(global);
+  for (const [path, members] of Object.entries(POLYFILLS)) {
+    if (!isSelected(path)) continue;
+    const owner = findOwner(global, path);
+    for (const [name, modules] of Object.entries(members)) {
+      if (!Object.hasOwn(owner, name)) definePolyfill(owner, name, () => loadModules(modules));
+    }
+  }
+}
+
+/** All realms have the host's classes for binary data. */
+const isSharedOwner = (path: string): boolean => /^(ArrayBuffer|DataView|Uint8Array)\b/.test(path);
+
+/** Call it before the first realm is created. */
+export function prepareRecentBuiltins(): void {
+  if (!("rawJSON" in JSON)) setFlagsFromString("--harmony-json-parse-with-source");
+  addPolyfills(globalThis, isSharedOwner);
+}
+
+export function installRecentBuiltins(global: Global): void {
+  // core-js lacks these. Without `Temporal`, libraries load a polyfill, which reads `Date`.
+  for (const name of ["Float16Array", "Temporal"]) Reflect.deleteProperty(global, name);
+  Reflect.deleteProperty(global.Atomics, "pause");
+  // V8's versions of these take other numbers of microtasks than the polyfills.
+  Reflect.deleteProperty(global.Array, "fromAsync");
+  Reflect.deleteProperty(global, "AsyncDisposableStack");
+  for (const name of ["dispose", "asyncDispose"] as const) {
+    if (!(name in global.Symbol))
+      Object.defineProperty(global.Symbol, name, { value: Symbol[name] });
+  }
+  addPolyfills(global, (path) => !isSharedOwner(path));
+}
