@@ -27,6 +27,8 @@ pub enum DeviceEvent<'a> {
     },
     /// A lock may have become free since the process called `Context::watch_locks`.
     LockReleased,
+    /// The wall clock has jumped since the process called `Context::watch_wall_clock`.
+    WallClockChanged,
 }
 
 /// What [`Context::get_device_session`](super::Context::get_device_session) returns. A host uses it to

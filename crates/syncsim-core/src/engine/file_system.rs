@@ -43,7 +43,7 @@ pub enum OpenMode {
 pub enum LockMode {
     /// Conflicts with exclusive locks. It needs a readable handle.
     Shared,
-    /// Conflicts with every lock. It needs a writable handle.
+    /// Conflicts with every lock. It needs a writable handle, or that of a directory.
     Exclusive,
 }
 
@@ -59,6 +59,19 @@ pub struct Metadata {
     pub is_linked: bool,
     /// In bytes, and 0 for a directory.
     pub length: u64,
+}
+
+/// What a host stores with a file or directory. The disk never changes or interprets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileAttributes {
+    /// The type and the permissions, as in `st_mode`.
+    pub mode: u32,
+    /// `st_atime`, in nanoseconds since the Unix epoch.
+    pub access_nanos: u64,
+    /// `st_mtime`, in the same unit.
+    pub modification_nanos: u64,
+    /// `st_ctime`, in the same unit.
+    pub change_nanos: u64,
 }
 
 /// Why a storage call failed. A failed call other than a sync changes nothing.

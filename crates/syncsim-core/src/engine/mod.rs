@@ -142,7 +142,8 @@ pub trait Node {
             )),
             DeviceEvent::StorageEvicted
             | DeviceEvent::Notification { .. }
-            | DeviceEvent::LockReleased => Ok(()),
+            | DeviceEvent::LockReleased
+            | DeviceEvent::WallClockChanged => Ok(()),
         }
     }
 

@@ -1,4 +1,4 @@
-//! A device's wall clock.
+//! A device's wall clock, and the time for which it has been suspended.
 
 use crate::time::{ClockOffset, VirtualTime};
 
@@ -42,6 +42,27 @@ impl WallClock {
         let drift_micros =
             elapsed_millis.saturating_mul(self.drift_parts_per_million.into()) / 1_000;
         self.offset_micros.saturating_add(drift_micros)
+    }
+}
+
+/// The sum of a device's completed suspensions. Overlapping suspensions count once.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SuspensionClock {
+    total_micros: u64,
+    latest_start: VirtualTime,
+}
+
+impl SuspensionClock {
+    pub(super) fn begin_suspension(&mut self, now: VirtualTime) {
+        self.latest_start = now;
+    }
+
+    pub(super) fn end_suspension(&mut self, now: VirtualTime) {
+        self.total_micros += (now - self.latest_start).0;
+    }
+
+    pub(super) fn get_total_micros(&self) -> u64 {
+        self.total_micros
     }
 }
 

@@ -58,6 +58,12 @@ impl Context<'_> {
         Duration::from_micros(self.world.now.0)
     }
 
+    /// The part of the monotonic clock for which the device was suspended.
+    pub fn get_suspended_time(&self) -> Duration {
+        forward_call!(self.get_suspended_time());
+        Duration::from_micros(self.get_device().suspension_clock.get_total_micros())
+    }
+
     /// The device's wall clock since the Unix epoch. It may be wrong and may jump.
     #[inline]
     pub fn get_wall_clock(&self) -> Duration {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::clock::WallClock;
+use super::clock::{SuspensionClock, WallClock};
 use super::pending::Cause;
 use super::storage::Disk;
 use super::storage_errors::StorageErrors;
@@ -44,6 +44,7 @@ pub(super) struct Device {
     pub(super) eviction_count: u32,
     /// See `DeviceSession::number`.
     pub(super) session_number: u32,
+    pub(super) suspension_clock: SuspensionClock,
 }
 
 impl Device {
@@ -63,6 +64,7 @@ impl Device {
             pending_eviction: None,
             eviction_count: 0,
             session_number: 0,
+            suspension_clock: SuspensionClock::default(),
         }
     }
 

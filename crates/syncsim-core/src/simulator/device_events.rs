@@ -40,6 +40,13 @@ impl Context<'_> {
         self.world.processes[self.world.handler.process].is_watching_locks = true;
     }
 
+    /// Asks for one `DeviceEvent::WallClockChanged` after the next jump of the device's wall clock.
+    pub fn watch_wall_clock(&mut self) {
+        forward_call!(mut self.watch_wall_clock());
+        let handler = &self.world.handler;
+        self.world.processes[handler.process].wall_clock_watch = Some(handler.cause);
+    }
+
     /// Returns which processes of the device are running, and since which crash of all of them.
     pub fn get_device_session(&self) -> DeviceSession {
         forward_call!(self.get_device_session());
@@ -95,6 +102,19 @@ impl World {
         });
     }
 
+    /// Answers the calls of `Context::watch_wall_clock` on the device of `process`.
+    pub(super) fn report_wall_clock_change(&mut self, process: ProcessIndex) {
+        self.visit_device_processes(process, |world, watcher| {
+            if let Some(cause) = world.processes[watcher].wall_clock_watch.take() {
+                world.schedule_device_input(
+                    watcher,
+                    DeviceInput::WallClockChanged,
+                    cause.derive(1),
+                );
+            }
+        });
+    }
+
     fn schedule_device_input(&mut self, process: ProcessIndex, input: DeviceInput, cause: Cause) {
         let input = self.processes[process].create_device_input(input);
         let cause = self.derive_process_cause(process, cause);
@@ -141,6 +161,10 @@ impl<E: Engine> Simulation<'_, E> {
             DeviceInput::LockReleased => {
                 enter_handler(2);
                 DeviceEvent::LockReleased
+            }
+            DeviceInput::WallClockChanged => {
+                enter_handler(3);
+                DeviceEvent::WallClockChanged
             }
         };
         self.call_device_handler(process, event)

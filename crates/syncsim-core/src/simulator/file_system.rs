@@ -10,7 +10,7 @@ use super::storage_calls::MAX_FILE_BYTES;
 use super::storage_errors::StorageCall;
 use crate::engine::SyncId;
 use crate::engine::file_system::{
-    Access, FileHandle, LockMode, Metadata, OpenMode, StorageError, StorageResult,
+    Access, FileAttributes, FileHandle, LockMode, Metadata, OpenMode, StorageError, StorageResult,
 };
 
 /// Paths. All of them start at the root of the device's disk, with or without a leading slash. Each
@@ -146,6 +146,18 @@ impl Context<'_> {
         forward_call!(self.get_handle_metadata(handle));
         let file = self.get_open_file(handle)?.file;
         Ok(self.read_disk().get_metadata(file))
+    }
+
+    /// Returns what [`Context::set_file_attributes`] last stored for `file`.
+    pub fn get_file_attributes(&self, file: FileId) -> Option<FileAttributes> {
+        forward_call!(self.get_file_attributes(file));
+        self.get_disk().get_attributes(file)
+    }
+
+    /// Stores `attributes` with a file or directory. They need no sync, and last as long as it does.
+    pub fn set_file_attributes(&mut self, file: FileId, attributes: FileAttributes) {
+        forward_call!(mut self.set_file_attributes(file, attributes));
+        self.get_disk_mut().set_attributes(file, attributes);
     }
 
     /// Like `pread`. It returns fewer than `max_length` bytes only at the end of the file.

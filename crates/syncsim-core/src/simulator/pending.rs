@@ -173,6 +173,7 @@ pub(super) enum DeviceInput {
     StorageEvicted,
     Notification(PayloadId),
     LockReleased,
+    WallClockChanged,
 }
 
 /// What happens to a read or an edit that waits.

@@ -94,6 +94,8 @@ pub(super) struct Process {
     /// process counts as a new one.
     pub(super) logical_start_count: u32,
     pub(super) is_watching_locks: bool,
+    /// The cause of the handler that has called `Context::watch_wall_clock`.
+    pub(super) wall_clock_watch: Option<Cause>,
     pub(super) storage_history: StorageHistory,
 }
 
@@ -127,6 +129,7 @@ impl Process {
             is_closed: row.plan.starts_closed,
             logical_start_count: 0,
             is_watching_locks: false,
+            wall_clock_watch: None,
             storage_history: StorageHistory::default(),
         }
     }
@@ -212,6 +215,7 @@ impl Process {
         self.running_syncs.clear();
         self.listening_ports.clear();
         self.is_watching_locks = false;
+        self.wall_clock_watch = None;
         self.storage_history = StorageHistory::default();
         self.begin_downtime();
     }

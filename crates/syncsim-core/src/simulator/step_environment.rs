@@ -275,6 +275,7 @@ impl Environment for StepEnvironment<'_> {
     fn shift_clock(&mut self, offset: ClockOffset) {
         let device = self.world.get_device_mut(self.get_process());
         device.clock.shift(offset);
+        self.world.report_wall_clock_change(self.get_process());
     }
 
     fn set_clock_drift(&mut self, parts_per_million: i32) {

@@ -11,6 +11,8 @@ use crate::trace::TraceEvent;
 impl World {
     pub(super) fn suspend_device(&mut self, process: ProcessIndex) {
         if !self.processes[process].is_suspended() {
+            let now = self.now;
+            (self.get_device_mut(process).suspension_clock).begin_suspension(now);
             self.backend_pause.record_client_suspension(self.now);
             self.activity.record_suspension_change(process, self.now);
         }
@@ -22,6 +24,8 @@ impl World {
         self.change_device_processes(process, Process::end_suspension);
         if !self.processes[process].is_suspended() {
             self.activity.record_suspension_change(process, self.now);
+            let now = self.now;
+            (self.get_device_mut(process).suspension_clock).end_suspension(now);
             self.record_trace(process, || TraceEvent::Resumed);
             self.record_client_resumption();
         }

@@ -8,6 +8,7 @@ use syscalls::Sysno;
 
 use crate::linux::backtrace::capture_backtrace;
 use crate::linux::calls::call::Call;
+use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::error::{CallError, CallResult};
 use crate::linux::kernel::state::{Kernel, TimerOwner};
 use crate::linux::kernel::thread::{PendingCall, Signal};
@@ -39,7 +40,8 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
         if thread_count == 0 || kernel.ending.is_some() {
             return;
         } else if kernel.now > pause_time {
-            return kernel.set_timer(TimerOwner::Pause, "computation", kernel.now);
+            let deadline = kernel.create_deadline(Clock::Monotonic, 0, false);
+            return kernel.set_timer(TimerOwner::Pause, "computation", deadline);
         }
         let key = kernel.draw_random_key();
         let is_preempted = key.draw_below(PREEMPTION_DIVISORS[divisor_index as usize]) == 0;
@@ -54,11 +56,13 @@ pub fn run_threads(kernel: &mut Kernel, context: &mut Context<'_>) {
             call.report_unsupported(format!("the system call `{name}` {details}").trim_end());
         }
         current_thread = Some(thread_id).filter(|_| call.name != Sysno::sched_yield.name());
-        kernel.now += if current_thread.is_some() {
+        let duration = if current_thread.is_some() {
             CALL_NANOS
         } else {
             YIELD_NANOS
         };
+        kernel.now += duration;
+        kernel.cpu_time += duration;
     }
 }
 
@@ -137,7 +141,7 @@ impl Call<'_, '_> {
     }
 
     fn handle_fault(&mut self, number: i32, code: i32, address: u64) -> CallResult<()> {
-        let now = self.kernel.now;
+        let now = self.kernel.read_clock(Clock::Monotonic);
         let registers = &mut self.kernel.get_thread(self.thread_id).state.registers;
         let instruction = TrappedInstruction::ALL.into_iter().find(|instruction| {
             let bytes = instruction.get_replacement();

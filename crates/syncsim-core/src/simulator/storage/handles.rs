@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::directory::ROOT;
 use super::{Disk, FileId};
 use crate::engine::file_system::{
-    Access, FileHandle, LockMode, Metadata, StorageError, StorageResult,
+    Access, FileAttributes, FileHandle, LockMode, Metadata, StorageError, StorageResult,
 };
 use crate::index::ProcessIndex;
 
@@ -97,6 +97,20 @@ impl Disk {
         }
     }
 
+    pub(in crate::simulator) fn get_attributes(&self, file: FileId) -> Option<FileAttributes> {
+        self.inodes.get(file.0 as usize)?.attributes
+    }
+
+    pub(in crate::simulator) fn set_attributes(
+        &mut self,
+        file: FileId,
+        attributes: FileAttributes,
+    ) {
+        if let Some(inode) = self.inodes.get_mut(file.0 as usize) {
+            inode.attributes = Some(attributes);
+        }
+    }
+
     /// Replaces the locks of `handle` on `range` by one of `mode`, or by none.
     pub(in crate::simulator) fn set_lock(
         &mut self,
@@ -110,7 +124,9 @@ impl Disk {
             return Err(StorageError::InvalidArgument);
         }
         match (mode, open_file.access) {
-            (Some(LockMode::Shared), Access::Write) | (Some(LockMode::Exclusive), Access::Read) => {
+            (Some(LockMode::Shared), Access::Write) | (Some(LockMode::Exclusive), Access::Read)
+                if !self.is_directory(open_file.file) =>
+            {
                 return Err(StorageError::BadHandle);
             }
             (Some(mode), _)

@@ -23,6 +23,7 @@ use self::key_value::KeyValueIndex;
 pub(super) use self::key_value::describe_batch;
 pub(super) use self::path::{OpenTarget, Rename};
 use self::writeback::Writebacks;
+use crate::engine::file_system::FileAttributes;
 use crate::plan::UnsyncedWrites;
 use crate::random::RandomKey;
 use crate::time::VirtualTime;
@@ -56,6 +57,7 @@ struct Inode {
     name: String,
     /// The directory in which it has its name.
     parent: Option<FileId>,
+    attributes: Option<FileAttributes>,
     handle_count: u32,
     /// Whether the removal of its name is durable.
     is_orphan: bool,
@@ -281,6 +283,7 @@ impl Disk {
             entries,
             name: String::new(),
             parent: None,
+            attributes: None,
             handle_count: 0,
             is_orphan: false,
             is_listed_as_dirty: false,

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use libc::{EBADF, EINVAL, EMFILE, ETIMEDOUT};
 use syncsim_core::engine::Context;
 
+use crate::linux::kernel::clock::{Clock, Deadline};
 use crate::linux::kernel::description::{Description, DescriptionId, Object};
 use crate::linux::kernel::error::{CallError, CallResult, require};
 use crate::linux::kernel::process::{Descriptor, MAX_DESCRIPTOR_COUNT, Process};
@@ -122,7 +123,13 @@ impl<'a, 'b> Call<'a, 'b> {
 
     /// Makes `block` fail with `ETIMEDOUT` this many nanoseconds after the call's first execution.
     pub fn set_timeout(&mut self, timeout: Option<u64>) {
-        let deadline = timeout.map(|timeout| self.kernel.now.saturating_add(timeout));
+        self.set_deadline(
+            timeout.map(|delay| self.kernel.create_deadline(Clock::Monotonic, delay, false)),
+        );
+    }
+
+    /// Makes `block` fail with `ETIMEDOUT` at the `deadline` of the call's first execution.
+    pub fn set_deadline(&mut self, deadline: Option<Deadline>) {
         let call = self.get_pending_call();
         call.deadline = call.deadline.or(deadline);
     }
@@ -130,7 +137,7 @@ impl<'a, 'b> Call<'a, 'b> {
     /// Returns the nanoseconds until the call times out.
     pub fn get_remaining_time(&mut self) -> u64 {
         let deadline = self.get_pending_call().deadline;
-        deadline.unwrap_or(0).saturating_sub(self.kernel.now)
+        deadline.map_or(0, |deadline| self.kernel.get_time_until(deadline))
     }
 
     /// Replaces the signal mask by that at `address` until the call ends, unless `address` is 0.
@@ -155,7 +162,9 @@ impl<'a, 'b> Call<'a, 'b> {
             return CallError::Interrupted { is_restartable };
         }
         match deadline {
-            Some(deadline) if deadline <= self.kernel.now => return CallError::Errno(ETIMEDOUT),
+            Some(deadline) if self.kernel.get_time_until(deadline) == 0 => {
+                return CallError::Errno(ETIMEDOUT);
+            }
             Some(deadline) => {
                 (self.kernel).set_timer(TimerOwner::Thread(self.thread_id), self.name, deadline)
             }

@@ -194,7 +194,9 @@ impl Call<'_, '_> {
     }
 
     fn record_modification(&mut self, file: FileId) {
-        let time = self.kernel.get_wall_clock();
+        let time = self
+            .kernel
+            .read_clock(crate::linux::kernel::clock::Clock::Realtime);
         self.kernel.modification_times.insert(file, time);
     }
 

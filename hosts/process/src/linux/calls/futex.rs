@@ -3,6 +3,7 @@
 use libc::{EAGAIN, EFAULT, EINVAL};
 
 use super::call::Call;
+use crate::linux::kernel::clock::{Clock, Deadline};
 use crate::linux::kernel::error::{CallError, CallResult, reject_value, require};
 use crate::linux::kernel::thread::{FutexKey, WaitKey};
 use crate::linux::machine::region::Backing;
@@ -27,10 +28,13 @@ impl Call<'_, '_> {
                 self.wait_for_futex(address, value, ALL_BITS)
             }
             libc::FUTEX_WAIT_BITSET => {
-                let now = self.read_clock(operation & libc::FUTEX_CLOCK_REALTIME != 0);
-                self.set_timeout(
+                let clock = match operation & libc::FUTEX_CLOCK_REALTIME {
+                    0 => Clock::Monotonic,
+                    _ => Clock::Realtime,
+                };
+                self.set_deadline(
                     self.read_timespec(argument)?
-                        .map(|time| time.saturating_sub(now)),
+                        .map(|time| Deadline { clock, time }),
                 );
                 self.wait_for_futex(address, value, extra)
             }

@@ -121,6 +121,7 @@ impl Call<'_, '_> {
             .remove_other_threads(process_id, Some(self.thread_id));
         (self.kernel).close_descriptors(self.context, process_id, |_, it| it.closes_on_exec);
         self.kernel.release_memory(self.context, process_id);
+        self.kernel.delete_signal_timers(process_id, 0);
         let process = self.get_process();
         process.executable_path = program.executable_path;
         process.memory = program.memory;

@@ -6,11 +6,12 @@ use super::call::{Call, map_timeout};
 use crate::linux::kernel::description::Object;
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with, require};
 use crate::linux::kernel::process::SignalAction;
-use crate::linux::kernel::signal::{DEFAULT_HANDLER, IGNORING_HANDLER, UNBLOCKABLE_SIGNALS};
+use crate::linux::kernel::signal::{
+    DEFAULT_HANDLER, IGNORING_HANDLER, MAX_SIGNAL, UNBLOCKABLE_SIGNALS,
+};
 use crate::linux::kernel::thread::{Signal, WaitKey, get_signal_bit};
 use crate::linux::machine::cpu::{INITIAL_FLAGS, Registers};
 
-const MAX_SIGNAL: i32 = 64;
 const RED_ZONE_BYTES: u64 = 128;
 /// The offsets in `rt_sigframe`, in words. It begins with the handler's return address.
 const CONTEXT_INDEX: usize = 1;

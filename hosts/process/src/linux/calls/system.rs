@@ -2,8 +2,9 @@
 
 use libc::{EINVAL, RLIM_INFINITY};
 
-use super::call::Call;
+use super::call::{Call, encode_time};
 use super::transfer::MAX_ENTROPY_BYTES;
+use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::error::{CallResult, check_flags, fail_with, reject_value, require};
 use crate::linux::kernel::process::{MAX_DESCRIPTOR_COUNT, USER_ID};
 use crate::linux::kernel::state::{MEMORY_BYTES, PROCESSOR_COUNT};
@@ -78,6 +79,7 @@ impl Call<'_, '_> {
     /// `getrusage`. Computing takes no virtual time.
     pub fn report_process_usage(&mut self, output: u64) -> CallResult {
         let mut words = [0; 18];
+        words[..2].copy_from_slice(&encode_time(self.kernel.cpu_time, 1_000));
         words[4] = RESIDENT_BYTES >> 10;
         self.memory.write_value(output, words)?;
         Ok(0)
@@ -85,8 +87,10 @@ impl Call<'_, '_> {
 
     /// `times`.
     pub fn report_process_times(&mut self, output: u64) -> CallResult {
-        self.memory.write_optional(output, [0_u64; 4])?;
-        Ok(self.kernel.now / (NANOS_PER_SECOND / 100))
+        let [cpu_ticks, elapsed_ticks] = [Clock::Cpu, Clock::Monotonic]
+            .map(|clock| self.kernel.read_clock(clock) / (NANOS_PER_SECOND / 100));
+        self.memory.write_optional(output, [cpu_ticks, 0, 0, 0])?;
+        Ok(elapsed_ticks)
     }
 
     /// `sched_getaffinity`.

@@ -245,7 +245,7 @@ impl Call<'_, '_> {
                         source[0],
                         source[1],
                     ]);
-                    fields[10] = signal.status;
+                    fields[10] = signal.status as i32;
                     bytemuck::bytes_of(&fields).to_vec()
                 }));
             }

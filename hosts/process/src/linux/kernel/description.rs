@@ -8,6 +8,7 @@ use syncsim_core::engine::file_system::FileHandle;
 use syncsim_core::engine::stream::StreamId;
 
 use super::address::SocketAddress;
+use super::clock::Clock;
 use crate::linux::image::ImageFile;
 
 /// IDs are never reused, so a stale one finds nothing.
@@ -133,7 +134,7 @@ pub struct Interest {
 
 #[derive(Clone, Copy, Default)]
 pub struct IntervalTimer {
-    pub is_realtime: bool,
+    pub clock: Clock,
     /// In nanoseconds. It is 0 for a timer that expires once.
     pub interval: u64,
     pub expiration_count: u64,

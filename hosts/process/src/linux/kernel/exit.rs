@@ -6,7 +6,7 @@ use syncsim_core::engine::Context;
 
 use super::process::Zombie;
 use super::signal::IGNORING_HANDLER;
-use super::state::{Ending, Kernel, TimerOwner};
+use super::state::{Ending, Kernel};
 use super::thread::{Signal, WaitKey};
 use crate::linux::backtrace::capture_backtrace;
 
@@ -17,7 +17,7 @@ pub fn create_child_signal(process_id: u32, status: i32) -> Signal {
         false => (libc::CLD_EXITED, libc::WEXITSTATUS(status)),
     };
     Signal {
-        status,
+        status: status.into(),
         ..Signal::from_process(libc::SIGCHLD, code, process_id)
     }
 }
@@ -37,7 +37,7 @@ impl Kernel {
             return;
         }
         self.remove_other_threads(process_id, None);
-        self.cancel_timer(TimerOwner::Alarm(process_id));
+        self.delete_signal_timers(process_id, i32::MIN);
         self.close_descriptors(context, process_id, |_, _| true);
         self.release_memory(context, process_id);
         let process = self.processes.remove(&process_id).expect("it ends once");

@@ -4,6 +4,7 @@
 
 pub mod address;
 pub mod channel;
+pub mod clock;
 pub mod description;
 pub mod error;
 pub mod exit;

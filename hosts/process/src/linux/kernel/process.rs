@@ -6,6 +6,7 @@ use std::rc::Rc;
 use syncsim_core::engine::FileId;
 use syncsim_core::engine::file_system::FileHandle;
 
+use super::clock::Clock;
 use super::description::DescriptionId;
 use super::thread::Signal;
 use crate::linux::machine::address_space::AddressSpace;
@@ -24,6 +25,19 @@ pub struct Descriptor {
 /// The kernel's `struct sigaction`: the handler, the flags, the restorer and the mask.
 pub type SignalAction = [u64; 4];
 
+/// A timer whose expiration sends a signal.
+#[derive(Clone, Copy, Default)]
+pub struct SignalTimer {
+    pub clock: Clock,
+    /// In nanoseconds. It is 0 for a timer that expires once.
+    pub interval: u64,
+    pub signal: Option<Signal>,
+    /// The receiver, unless that is the whole process.
+    pub thread_id: Option<u32>,
+    /// The periods that the latest expiration has skipped.
+    pub overrun_count: u64,
+}
+
 pub struct Process {
     /// 0 for the main process and for orphans.
     pub parent_id: u32,
@@ -36,8 +50,8 @@ pub struct Process {
     pub umask: u64,
     pub signal_actions: BTreeMap<i32, SignalAction>,
     pub pending_signals: Vec<Signal>,
-    /// The interval of `ITIMER_REAL` in nanoseconds.
-    pub alarm_interval: u64,
+    /// The POSIX timers by ID. The timer `which` of `setitimer` has the key `-1 - which`.
+    pub signal_timers: BTreeMap<i32, SignalTimer>,
     /// The handles that hold the process's record locks.
     pub lock_handles: BTreeMap<FileId, FileHandle>,
     /// The limits that it has set.
@@ -64,7 +78,7 @@ impl Process {
             umask: 0o022,
             signal_actions: BTreeMap::new(),
             pending_signals: Vec::new(),
-            alarm_interval: 0,
+            signal_timers: BTreeMap::new(),
             lock_handles: BTreeMap::new(),
             resource_limits: BTreeMap::new(),
         }

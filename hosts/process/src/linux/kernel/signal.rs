@@ -7,6 +7,7 @@ use super::process::{Process, USER_ID};
 use super::state::Kernel;
 use super::thread::{Signal, WaitKey, get_signal_bit};
 
+pub const MAX_SIGNAL: i32 = 64;
 pub const DEFAULT_HANDLER: u64 = 0;
 pub const IGNORING_HANDLER: u64 = 1;
 pub const UNBLOCKABLE_SIGNALS: u64 = get_signal_bit(SIGKILL) | get_signal_bit(SIGSTOP);
@@ -34,8 +35,8 @@ impl Signal {
     /// Returns the `siginfo_t`.
     pub fn encode(&self) -> [u64; 16] {
         let mut words = [0; 16];
-        let [number, code, status] = [self.number, self.code, self.status].map(|it| it as u32);
-        words[..4].copy_from_slice(&[number.into(), code.into(), self.source, status.into()]);
+        let [number, code] = [self.number, self.code].map(|field| u64::from(field as u32));
+        words[..4].copy_from_slice(&[number, code, self.source, self.status as u64]);
         words
     }
 }

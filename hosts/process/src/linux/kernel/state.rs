@@ -11,6 +11,7 @@ use syncsim_core::engine::{FileId, TimerId};
 use syncsim_core::index::DeviceIndex;
 use syncsim_core::random::RandomKey;
 
+use super::clock::Deadline;
 use super::description::{Description, DescriptionId, Object};
 use super::process::{Process, Zombie};
 use super::thread::{Thread, WaitKey};
@@ -43,19 +44,20 @@ pub struct NodeSettings {
 pub enum TimerOwner {
     /// The timeout of this thread's call.
     Thread(u32),
-    /// The `ITIMER_REAL` of this process.
-    Alarm(u32),
+    /// A process, and a key of its `signal_timers`.
+    Process(u32, i32),
     Description(DescriptionId),
     /// The end of a pause of the whole node.
     Pause,
 }
 
 pub struct Timer {
-    pub deadline: u64,
+    pub deadline: Deadline,
     /// What traces call it.
     pub name: &'static str,
-    /// It is set only at the end of a handler, because most timeouts are canceled before.
-    pub id: Option<TimerId>,
+    /// The simulator's timer, and the value of `Kernel::now` at which it fires. It is set only at the
+    /// end of a handler, because most timeouts are canceled before.
+    pub registration: Option<(TimerId, u64)>,
 }
 
 /// How the main process has ended.
@@ -88,12 +90,16 @@ pub struct Kernel {
     pub modification_times: BTreeMap<FileId, u64>,
     pub timers: BTreeMap<TimerOwner, Timer>,
     pub canceled_timers: Vec<TimerId>,
-    /// No timer has an earlier deadline.
+    /// No timer expires before `now` has this value.
     pub next_deadline: u64,
-    /// The monotonic clock in nanoseconds. Each call advances it, so it may lead the simulator's.
+    /// `CLOCK_BOOTTIME` in nanoseconds. Each call advances it, so it may lead the simulator's.
     pub now: u64,
     /// What the wall clock adds to `now`, with wraparound.
     pub wall_clock_offset: u64,
+    /// The part of `now` for which the device was suspended.
+    pub suspended_time: u64,
+    /// The time that all system calls have taken.
+    pub cpu_time: u64,
     /// It is drawn anew in each handler, so that shrinking leaves unrelated choices alone.
     pub random_key: RandomKey,
     pub output: OutputLog,
@@ -127,6 +133,8 @@ impl Kernel {
             next_deadline: u64::MAX,
             now: 0,
             wall_clock_offset: 0,
+            suspended_time: 0,
+            cpu_time: 0,
             random_key: RandomKey::default(),
             output: OutputLog::default(),
             driver_output: Vec::new(),
@@ -157,11 +165,6 @@ impl Kernel {
         let key = self.draw_random_key();
         let words = (0..).flat_map(|index| key.derive(index).0.to_le_bytes());
         words.take(byte_count).collect()
-    }
-
-    /// The wall clock in nanoseconds since the Unix epoch.
-    pub fn get_wall_clock(&self) -> u64 {
-        self.now.wrapping_add(self.wall_clock_offset)
     }
 
     /// Adds a description to which no descriptor refers yet.
@@ -228,29 +231,8 @@ impl Kernel {
         }
     }
 
-    /// Replaces the timer of `owner`.
-    pub fn set_timer(&mut self, owner: TimerOwner, name: &'static str, deadline: u64) {
-        if self
-            .timers
-            .get(&owner)
-            .is_some_and(|it| it.deadline == deadline)
-        {
-            return;
-        }
-        self.cancel_timer(owner);
-        let id = None;
-        self.timers.insert(owner, Timer { deadline, name, id });
-        self.next_deadline = self.next_deadline.min(deadline);
-    }
-
     pub fn cancel_timer(&mut self, owner: TimerOwner) {
-        let timer = self.timers.remove(&owner);
-        self.canceled_timers.extend(timer.and_then(|it| it.id));
-    }
-
-    /// Returns the time until the timer of `owner` expires, or 0 if it has none.
-    pub fn get_remaining_time(&self, owner: TimerOwner) -> u64 {
-        let timer = self.timers.get(&owner);
-        timer.map_or(0, |timer| timer.deadline.saturating_sub(self.now).max(1))
+        let registration = (self.timers.remove(&owner)).and_then(|timer| timer.registration);
+        self.canceled_timers.extend(registration.map(|(id, _)| id));
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use syncsim_core::engine::SyncId;
 
+use super::clock::Deadline;
 use super::description::DescriptionId;
 use crate::linux::machine::cpu::ThreadState;
 
@@ -31,7 +32,7 @@ pub enum FutexKey {
 #[derive(Clone, Copy, Default)]
 pub struct PendingCall {
     /// The time at which it times out, once it has been computed.
-    pub deadline: Option<u64>,
+    pub deadline: Option<Deadline>,
     /// How many bytes it has transferred.
     pub transferred_bytes: u64,
     /// The value that whoever woke the thread has decided on.
@@ -51,8 +52,8 @@ pub struct Signal {
     pub code: i32,
     /// The address of a fault, or the ID of the sender and of its user.
     pub source: u64,
-    /// The status of a child.
-    pub status: i32,
+    /// The status of a child, or the value of a timer.
+    pub status: i64,
 }
 
 pub struct Thread {
