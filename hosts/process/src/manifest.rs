@@ -19,6 +19,8 @@ pub const ROOT_DIRECTORY: &str = "root";
 pub const PROJECT_DIRECTORY: &str = "/app";
 /// The name of the empty file, which no guest sees, that stands for an empty directory in a build.
 pub const DIRECTORY_MARKER: &str = ".syncsim-directory";
+/// The suffix of the file that stands for a symbolic link in a build, and holds its absolute target.
+pub const LINK_SUFFIX: &str = ".syncsim-link";
 /// The time at which every file of a build was last modified, in seconds since the Unix epoch.
 pub const IMAGE_MODIFICATION_SECONDS: u32 = 1_700_000_000;
 

@@ -62,7 +62,7 @@ pub struct Metadata {
 }
 
 /// What a host stores with a file or directory. The disk never changes or interprets it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileAttributes {
     /// The type and the permissions, as in `st_mode`.
     pub mode: u32,
@@ -72,6 +72,8 @@ pub struct FileAttributes {
     pub modification_nanos: u64,
     /// `st_ctime`, in the same unit.
     pub change_nanos: u64,
+    /// The target, if the file is a symbolic link.
+    pub link_target: Option<String>,
 }
 
 /// Why a storage call failed. A failed call other than a sync changes nothing.

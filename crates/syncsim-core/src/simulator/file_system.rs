@@ -264,6 +264,15 @@ impl Context<'_> {
         Ok(lock.cloned())
     }
 
+    /// Returns the locks that `handle` holds.
+    pub fn list_handle_locks(
+        &self,
+        handle: FileHandle,
+    ) -> StorageResult<Vec<(Range<u64>, LockMode)>> {
+        forward_call!(self.list_handle_locks(handle));
+        Ok(self.get_open_file(handle)?.locks.clone())
+    }
+
     /// Releases the parts of the handle's locks that are within `range`.
     pub fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()> {
         forward_call!(mut self.unlock_range(handle, range));

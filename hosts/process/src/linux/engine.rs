@@ -14,6 +14,7 @@ use syncsim_core::model::Model;
 use crate::linux::driver::Notification;
 use crate::linux::image::Image;
 use crate::linux::kernel::address::{get_node_address, get_service_address};
+use crate::linux::kernel::lock_wait::LockWaits;
 use crate::linux::kernel::state::{MappedFiles, NodeSettings};
 use crate::linux::kernel::synthetic_file::BACKEND_HOST_NAME;
 use crate::linux::node::ProcessNode;
@@ -26,6 +27,7 @@ pub struct ProcessEngine<M> {
     contract: Contract,
     image: Rc<Image>,
     mapped_files: Rc<MappedFiles>,
+    lock_waits: Rc<LockWaits>,
     model: PhantomData<M>,
 }
 
@@ -37,6 +39,7 @@ impl<M: Model> ProcessEngine<M> {
             contract: part.contract,
             image: Rc::new(Image::new(part.root_directory)),
             mapped_files: Rc::default(),
+            lock_waits: Rc::default(),
             model: PhantomData,
         }
     }
@@ -65,6 +68,7 @@ impl<M: Model> ProcessEngine<M> {
         let settings = NodeSettings {
             image: self.image.clone(),
             mapped_files: self.mapped_files.clone(),
+            lock_waits: self.lock_waits.clone(),
             device: plan.device,
             host_name,
             address,

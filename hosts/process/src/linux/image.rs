@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use crate::linux::machine::platform::require_success;
-use crate::manifest::DIRECTORY_MARKER;
+use crate::manifest::{DIRECTORY_MARKER, LINK_SUFFIX};
 
 pub struct Image {
     root: PathBuf,
@@ -21,6 +21,8 @@ pub struct Image {
 pub enum ImageEntry {
     Directory,
     File(Rc<ImageFile>),
+    /// A symbolic link, with the absolute path of a file.
+    Link(String),
 }
 
 pub struct ImageFile {
@@ -50,7 +52,7 @@ impl Image {
             matches!(kind, NotFound | NotADirectory | InvalidFilename)
         };
         let entry = match real_path.metadata() {
-            Err(error) if is_absent(error.kind()) => None,
+            Err(error) if is_absent(error.kind()) => self.find_link(path),
             result => Some(match require_success("read the build", result) {
                 metadata if metadata.is_dir() => ImageEntry::Directory,
                 metadata => ImageEntry::File(Rc::new(ImageFile {
@@ -65,6 +67,15 @@ impl Image {
         entry
     }
 
+    fn find_link(&self, path: &str) -> Option<ImageEntry> {
+        let marker_path = (!path.ends_with(LINK_SUFFIX)).then(|| format!("{path}{LINK_SUFFIX}"))?;
+        let ImageEntry::File(marker) = self.find_entry(&marker_path)? else {
+            return None;
+        };
+        let target = marker.read_bytes(0, marker.length);
+        Some(ImageEntry::Link(String::from_utf8_lossy(&target).into()))
+    }
+
     /// Returns the names in the directory `path` in ascending order, or none if there is no such one.
     pub fn list_names(&self, path: &str) -> Vec<String> {
         if !matches!(self.find_entry(path), Some(ImageEntry::Directory)) {
@@ -72,7 +83,13 @@ impl Image {
         }
         let entries = require_success("list the build", self.root.join(&path[1..]).read_dir());
         let entries = entries.map(|entry| require_success("list the build", entry));
-        let mut names = Vec::from_iter(entries.map(|it| it.file_name().to_string_lossy().into()));
+        let mut names = Vec::from_iter(entries.map(|entry| {
+            entry
+                .file_name()
+                .to_string_lossy()
+                .trim_end_matches(LINK_SUFFIX)
+                .to_owned()
+        }));
         names.retain(|name| name != DIRECTORY_MARKER);
         names.sort();
         names

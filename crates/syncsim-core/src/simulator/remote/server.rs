@@ -92,6 +92,7 @@ define_plain_calls! {
     is_online(),
     list_directory(path),
     list_files(),
+    list_handle_locks(handle),
     listen(port),
     may_exit_process(),
     notify_device_processes(payload),

@@ -17,7 +17,7 @@ pub(in crate::simulator) struct OpenFile {
     /// The process that opened it.
     owner: ProcessIndex,
     /// No two of the ranges overlap.
-    locks: Vec<(Range<u64>, LockMode)>,
+    pub(in crate::simulator) locks: Vec<(Range<u64>, LockMode)>,
 }
 
 impl OpenFile {
@@ -98,7 +98,11 @@ impl Disk {
     }
 
     pub(in crate::simulator) fn get_attributes(&self, file: FileId) -> Option<FileAttributes> {
-        self.inodes.get(file.0 as usize)?.attributes
+        self.inodes
+            .get(file.0 as usize)?
+            .attributes
+            .as_deref()
+            .cloned()
     }
 
     pub(in crate::simulator) fn set_attributes(
@@ -107,7 +111,7 @@ impl Disk {
         attributes: FileAttributes,
     ) {
         if let Some(inode) = self.inodes.get_mut(file.0 as usize) {
-            inode.attributes = Some(attributes);
+            inode.attributes = Some(Box::new(attributes));
         }
     }
 

@@ -57,7 +57,7 @@ struct Inode {
     name: String,
     /// The directory in which it has its name.
     parent: Option<FileId>,
-    attributes: Option<FileAttributes>,
+    attributes: Option<Box<FileAttributes>>,
     handle_count: u32,
     /// Whether the removal of its name is durable.
     is_orphan: bool,

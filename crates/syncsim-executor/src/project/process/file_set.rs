@@ -9,7 +9,8 @@ use object::LittleEndian as LE;
 use object::elf::{self, FileHeader64};
 use object::read::elf::{FileHeader, ProgramHeader};
 use syncsim_process::manifest::{
-    DIRECTORY_MARKER, IMAGE_MODIFICATION_SECONDS, PROJECT_DIRECTORY, ROOT_DIRECTORY, normalize_path,
+    DIRECTORY_MARKER, IMAGE_MODIFICATION_SECONDS, LINK_SUFFIX, PROJECT_DIRECTORY, ROOT_DIRECTORY,
+    normalize_path,
 };
 
 use super::instruction_patch::patch_instructions;
@@ -101,6 +102,11 @@ impl FileSet {
             }
         }
         Ok(&self.files[&guest_path])
+    }
+
+    /// Adds a symbolic link to a file. Both paths are those that a guest sees.
+    pub fn add_link(&mut self, path: &str, target: &str) {
+        (self.files).insert(format!("{path}{LINK_SUFFIX}"), target.into());
     }
 
     /// Returns the directories of libraries that the dynamic loader may know only from its cache.

@@ -31,6 +31,7 @@ pub fn add_program(
     cargo_executables: &[PathBuf],
 ) -> Result<(), ExecutorError> {
     let name = program.command[0].clone();
+    let mut link_path = None;
     let (path, guest_path) = match cargo_executables
         .iter()
         .find(|path| path.file_name() == Some(name.as_ref()))
@@ -39,11 +40,16 @@ pub fn add_program(
         None => {
             let path = find_program(&files.project_directory, &name)?;
             let path = add_runtime(files, program, path)?;
+            // A program such as redis-server or busybox chooses its behavior by `argv[0]`.
+            link_path = path.is_symlink().then(|| files.get_guest_path(&path));
             let path = path.canonicalize().unwrap_or(path);
             let guest_path = files.get_guest_path(&path);
             (path, guest_path)
         }
     };
+    if let Some(link_path) = &link_path {
+        files.add_link(link_path, &guest_path);
+    }
     let bytes = files.add_file(&path, guest_path.clone())?;
     if !is_native_code(bytes) {
         return Err(InvalidInput(format!(
@@ -52,7 +58,7 @@ pub fn add_program(
             path.display()
         )));
     }
-    program.command[0] = guest_path;
+    program.command[0] = link_path.unwrap_or(guest_path);
     Ok(())
 }
 
@@ -128,5 +134,6 @@ fn add_runtime(
             [files.get_guest_path(packages).as_str()],
         );
     }
-    Ok(interpreter.to_owned())
+    // The link of a virtual environment would make Python look for files that the build lacks.
+    Ok((interpreter.canonicalize()).unwrap_or_else(|_| interpreter.to_owned()))
 }

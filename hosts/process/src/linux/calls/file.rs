@@ -4,6 +4,7 @@ use libc::{EBADF, EINVAL, ENOTDIR, ESPIPE};
 use syncsim_core::engine::FileId;
 use syncsim_core::engine::SyncScope;
 use syncsim_core::engine::file_system::{Access, FileHandle, OpenMode, StorageError};
+use syncsim_core::random::RandomKey;
 
 use super::call::Call;
 use crate::linux::kernel::description::{DescriptionId, DiskFile, Object};
@@ -36,7 +37,7 @@ impl Call<'_, '_> {
         if let Some(object) = self.kernel.find_mapped_file(opened.file) {
             object.write_bytes(start, bytes);
         }
-        self.record_modification(opened.file);
+        self.record_modification(opened)?;
         match flags & libc::O_DSYNC {
             0 => Ok(bytes.len() as u64),
             _ => self.wait_for_sync(opened.handle, bytes.len() as u64),
@@ -85,7 +86,7 @@ impl Call<'_, '_> {
         if let Some(object) = self.kernel.find_mapped_file(opened.file) {
             object.set_length(length);
         }
-        self.record_modification(opened.file);
+        self.record_modification(opened)?;
         Ok(0)
     }
 
@@ -157,6 +158,9 @@ impl Call<'_, '_> {
         if start_index == 0 {
             names = vec![".".into(), "..".into()];
             names.extend(self.kernel.list_names(self.context, &path)?);
+            // As on ext4, the order is that of a salted hash. The salt differs between starts.
+            let salt = RandomKey(self.kernel.main_process_id.into());
+            names[2..].sort_by_cached_key(|name| salt.derive_named(name).0);
         }
         let mut bytes = Vec::new();
         let mut end_index = start_index;
@@ -177,7 +181,7 @@ impl Call<'_, '_> {
                         .as_flattened(),
                 );
                 bytes.extend((length as u16).to_le_bytes());
-                bytes.push((status.mode >> 12) as u8);
+                bytes.push((status.attributes.mode >> 12) as u8);
                 bytes.extend(name.as_bytes());
                 bytes.resize(end, 0);
             }
@@ -193,11 +197,10 @@ impl Call<'_, '_> {
         Ok(bytes.len() as u64)
     }
 
-    fn record_modification(&mut self, file: FileId) {
-        let time = self
-            .kernel
-            .read_clock(crate::linux::kernel::clock::Clock::Realtime);
-        self.kernel.modification_times.insert(file, time);
+    fn record_modification(&mut self, opened: DiskFile) -> CallResult<()> {
+        let metadata = self.context.get_handle_metadata(opened.handle)?;
+        self.kernel.record_modification(self.context, metadata);
+        Ok(())
     }
 
     fn sync_and_close(&mut self, handle: FileHandle) -> CallResult {

@@ -1,14 +1,12 @@
 //! `futex`, within a process and across shared mappings.
 
-use libc::{EAGAIN, EFAULT, EINVAL};
+use libc::{EAGAIN, EINVAL};
 
 use super::call::Call;
 use crate::linux::kernel::clock::{Clock, Deadline};
-use crate::linux::kernel::error::{CallError, CallResult, reject_value, require};
-use crate::linux::kernel::thread::{FutexKey, WaitKey};
-use crate::linux::machine::region::Backing;
-
-const ALL_BITS: u32 = u32::MAX;
+use crate::linux::kernel::error::{CallResult, reject_value, require};
+use crate::linux::kernel::futex::ALL_BITS;
+use crate::linux::kernel::thread::WaitKey;
 
 impl Call<'_, '_> {
     /// `argument` is the address of a timeout, or the number of waiters to requeue.
@@ -45,7 +43,11 @@ impl Call<'_, '_> {
                 require(is_expected || command == libc::FUTEX_REQUEUE, EAGAIN)?;
                 let woken_count = self.wake_futex(address, value, ALL_BITS)?;
                 let target = self.find_futex_key(target)?;
-                let waiters = self.list_futex_waiters(address, argument as u32, ALL_BITS)?;
+                let waiters = self.kernel.list_futex_waiters(
+                    self.find_futex_key(address)?,
+                    argument as u32,
+                    ALL_BITS,
+                );
                 for &thread_id in &waiters {
                     self.kernel.get_thread(thread_id).wait_keys = vec![target];
                 }
@@ -56,11 +58,9 @@ impl Call<'_, '_> {
     }
 
     pub fn wake_futex(&mut self, address: u64, max_count: u32, mask: u32) -> CallResult {
-        let waiters = self.list_futex_waiters(address, max_count, mask)?;
-        for &thread_id in &waiters {
-            self.kernel.wake_thread(thread_id, Some(0));
-        }
-        Ok(waiters.len() as u64)
+        Ok(self
+            .kernel
+            .wake_futex(self.find_futex_key(address)?, max_count, mask))
     }
 
     fn wait_for_futex(&mut self, address: u64, expected: u32, mask: u32) -> CallResult {
@@ -70,43 +70,7 @@ impl Call<'_, '_> {
         Err(self.block([self.find_futex_key(address)?], true))
     }
 
-    /// Returns the threads that have waited longest.
-    fn list_futex_waiters(&self, address: u64, max_count: u32, mask: u32) -> CallResult<Vec<u32>> {
-        let key = self.find_futex_key(address)?;
-        let waiters = self
-            .kernel
-            .threads
-            .iter()
-            .filter_map(|(&thread_id, thread)| {
-                let call = thread.call.filter(|call| call.futex_mask & mask != 0)?;
-                thread
-                    .wait_keys
-                    .contains(&key)
-                    .then_some((call.wait_sequence, thread_id))
-            });
-        let mut waiters = Vec::from_iter(waiters);
-        waiters.sort_unstable();
-        Ok(waiters
-            .iter()
-            .take(max_count as usize)
-            .map(|it| it.1)
-            .collect())
-    }
-
     fn find_futex_key(&self, address: u64) -> CallResult<WaitKey> {
-        let regions = self.memory.get_regions();
-        let region = regions
-            .find_region(address)
-            .ok_or(CallError::Errno(EFAULT))?;
-        Ok(WaitKey::Futex(match &region.backing {
-            Backing::Shared(object) => FutexKey::Shared {
-                object_id: object.id,
-                offset: region.offset + (address - region.range.start),
-            },
-            Backing::Anonymous | Backing::Image(_) => FutexKey::Private {
-                process_id: self.process_id,
-                address,
-            },
-        }))
+        self.kernel.find_futex_key(self.process_id, address)
     }
 }

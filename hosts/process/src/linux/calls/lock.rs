@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use libc::{EAGAIN, EBADF, EINVAL, F_RDLCK, F_UNLCK, F_WRLCK};
-use syncsim_core::engine::file_system::{Access, FileHandle, LockMode, StorageError};
+use syncsim_core::engine::file_system::{Access, FileHandle, LockMode, OpenMode, StorageError};
 
 use super::call::Call;
 use crate::linux::kernel::description::{DiskFile, Object};
 use crate::linux::kernel::error::{CallError, CallResult, fail_with, require};
+use crate::linux::kernel::lock_wait::{LockWait, RecordLock};
 use crate::linux::kernel::thread::WaitKey;
 
 /// Record locks end here.
@@ -46,12 +47,23 @@ impl Call<'_, '_> {
             libc::F_OFD_GETLK | libc::F_OFD_SETLK | libc::F_OFD_SETLKW => opened.handle,
             _ => self.get_process_lock_handle(opened)?,
         };
+        let create_lock = |(range, mode)| RecordLock {
+            file: opened.file,
+            range,
+            mode,
+        };
         if is_query {
             let mode = mode.ok_or(CallError::Errno(EINVAL))?;
-            return self.report_lock(
-                address,
-                self.context.find_conflicting_lock(handle, range, mode)?,
-            );
+            let lock = self.context.find_conflicting_lock(handle, range, mode)?;
+            return self.report_lock(address, lock.map(create_lock));
+        }
+        if let (libc::F_SETLKW, Some(mode)) = (command, mode)
+            && self
+                .context
+                .find_conflicting_lock(handle, range.clone(), mode)?
+                .is_some()
+        {
+            return self.wait_for_record_lock(create_lock((range, mode)));
         }
         self.set_lock(
             handle,
@@ -70,19 +82,64 @@ impl Call<'_, '_> {
             _ => return fail_with(EINVAL),
         };
         let id = self.find_description_id(number)?;
-        let Object::DiskFile(opened) = self.kernel.get_description(id).object else {
-            return Ok(0);
+        let object = &self.kernel.get_description(id).object;
+        let (file_handle, range) = match object {
+            Object::DiskFile(opened) => (Some(opened.handle), FLOCK_RANGE),
+            // A directory or a file of the build is locked as one byte of the disk's root directory.
+            _ if object.is_seekable() => {
+                let inode = self.describe_description(id)?.inode;
+                (None, inode..inode + 1)
+            }
+            _ => return Ok(0),
         };
-        let handle = match self.kernel.flock_handles.get(&id) {
-            Some(&handle) => handle,
-            None => self
+        let handle = match (self.kernel.flock_handles.get(&id), file_handle) {
+            (Some(&handle), _) => handle,
+            (None, Some(handle)) => self.context.reopen_handle(handle, Access::ReadWrite)?,
+            (None, None) => self
                 .context
-                .reopen_handle(opened.handle, Access::ReadWrite)?,
+                .open_path("/", Access::Read, OpenMode::Existing)?,
         };
         self.kernel.flock_handles.insert(id, handle);
-        // A conversion releases the old lock first.
-        self.set_lock(handle, FLOCK_RANGE, None, false)?;
-        self.set_lock(handle, FLOCK_RANGE, mode, operation & libc::LOCK_NB == 0)
+        let held_mode = self
+            .context
+            .list_handle_locks(handle)?
+            .pop()
+            .map(|(_, mode)| mode);
+        if held_mode == mode {
+            return Ok(0);
+        } else if held_mode.is_some() {
+            // A conversion releases the old lock first.
+            self.set_lock(handle, range.clone(), None, false)?;
+        }
+        self.set_lock(handle, range, mode, operation & libc::LOCK_NB == 0)
+    }
+
+    fn wait_for_record_lock(&mut self, requested_lock: RecordLock) -> CallResult {
+        let settings = &self.kernel.settings;
+        let wait = settings.lock_waits.register_wait(LockWait {
+            device: settings.device,
+            owner: (self.context.get_device_session().own_start, self.process_id),
+            requested_lock,
+            held_locks: self.list_record_locks(self.process_id),
+        });
+        require(wait.is_some(), libc::EDEADLK)?;
+        let error = self.block_on_lock();
+        self.get_thread().lock_wait = wait.filter(|_| error == CallError::Blocked);
+        Err(error)
+    }
+
+    fn block_on_lock(&mut self) -> CallError {
+        self.context.watch_locks();
+        self.block([WaitKey::Lock], true)
+    }
+
+    fn list_record_locks(&self, process_id: u32) -> Vec<RecordLock> {
+        let handles = self.kernel.processes[&process_id].lock_handles.iter();
+        let locks = handles.flat_map(|(&file, &handle)| {
+            let locks = self.context.list_handle_locks(handle).unwrap_or_default();
+            (locks.into_iter()).map(move |(range, mode)| RecordLock { file, range, mode })
+        });
+        locks.collect()
     }
 
     /// Returns the one handle that holds all record locks of this process on the file.
@@ -110,8 +167,7 @@ impl Call<'_, '_> {
         };
         if result == Err(StorageError::Locked) {
             require(may_wait, EAGAIN)?;
-            self.context.watch_locks();
-            return Err(self.block([WaitKey::Lock], true));
+            return Err(self.block_on_lock());
         }
         result?;
         self.kernel.wake_waiters(WaitKey::Lock, None);
@@ -142,10 +198,15 @@ impl Call<'_, '_> {
         Ok(first as u64..end)
     }
 
-    fn report_lock(&mut self, address: u64, lock: Option<(Range<u64>, LockMode)>) -> CallResult {
+    fn report_lock(&mut self, address: u64, lock: Option<RecordLock>) -> CallResult {
         match lock {
             None => self.memory.write_value(address, F_UNLCK as i16)?,
-            Some((range, mode)) => {
+            Some(lock) => {
+                // The holder's ID is -1 for the lock of a description, and for that of another node.
+                let holder_id = self.kernel.processes.keys().copied().find(|&process_id| {
+                    (self.list_record_locks(process_id).iter()).any(|other| *other == lock)
+                });
+                let RecordLock { range, mode, .. } = lock;
                 let kind = if mode == LockMode::Shared {
                     F_RDLCK
                 } else {
@@ -156,9 +217,15 @@ impl Call<'_, '_> {
                 } else {
                     range.end - range.start
                 };
-                // The holder's ID is -1, as for the lock of a description.
-                self.memory
-                    .write_value(address, [kind as u64, range.start, length, u32::MAX.into()])?;
+                self.memory.write_value(
+                    address,
+                    [
+                        kind as u64,
+                        range.start,
+                        length,
+                        holder_id.unwrap_or(u32::MAX).into(),
+                    ],
+                )?;
             }
         }
         Ok(0)

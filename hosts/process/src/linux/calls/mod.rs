@@ -18,7 +18,9 @@ mod system;
 mod time;
 mod transfer;
 
-use libc::{AT_EMPTY_PATH, AT_FDCWD, CLOCK_MONOTONIC, O_CREAT, O_TRUNC, O_WRONLY};
+use libc::{
+    AT_EMPTY_PATH, AT_FDCWD, AT_SYMLINK_NOFOLLOW, CLOCK_MONOTONIC, O_CREAT, O_TRUNC, O_WRONLY,
+};
 use syscalls::Sysno as S;
 
 use self::call::Call;
@@ -26,6 +28,7 @@ use self::lifecycle::VFORK_FLAGS;
 use self::poll::decode_millis;
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with};
 use crate::linux::kernel::process::USER_ID;
+use crate::linux::kernel::timer::NANOS_PER_SECOND;
 
 /// Calls that an older or smaller kernel lacks too, and whose callers therefore fall back.
 const ABSENT_CALLS: [S; 19] = [
@@ -197,9 +200,14 @@ impl Call<'_, '_> {
     fn execute_file_call(&mut self, call: S, arguments: Arguments) -> CallResult {
         let Arguments(word, int) = arguments;
         match call {
-            S::open => self.open_path(AT_FDCWD, word[0], int[1]),
-            S::openat => self.open_path(int[0], word[1], int[2]),
-            S::creat => self.open_path(AT_FDCWD, word[0], O_CREAT | O_WRONLY | O_TRUNC),
+            S::open => self.open_path(AT_FDCWD, word[0], int[1], int[2] as u32),
+            S::openat => self.open_path(int[0], word[1], int[2], int[3] as u32),
+            S::creat => self.open_path(
+                AT_FDCWD,
+                word[0],
+                O_CREAT | O_WRONLY | O_TRUNC,
+                int[1] as u32,
+            ),
             S::lseek => self.seek_descriptor(int[0], word[1] as i64, int[2]),
             S::truncate => self.truncate_path(word[0], word[1] as i64),
             S::ftruncate => self.truncate_descriptor(int[0], word[1] as i64),
@@ -208,8 +216,12 @@ impl Call<'_, '_> {
             S::sync | S::syncfs => self.sync_disk(),
             S::flock => self.lock_file(int[0], int[1]),
             S::getdents64 => self.read_directory(int[0], word[1], int[2] as u32),
-            S::mkdir => self.create_directory(AT_FDCWD, word[0]),
-            S::mkdirat => self.create_directory(int[0], word[1]),
+            S::mkdir => self.create_directory(AT_FDCWD, word[0], int[1] as u32),
+            S::mkdirat => self.create_directory(int[0], word[1], int[2] as u32),
+            S::mknod => self.create_node(AT_FDCWD, word[0], int[1] as u32),
+            S::mknodat => self.create_node(int[0], word[1], int[2] as u32),
+            S::symlink => self.create_link(word[0], AT_FDCWD, word[1]),
+            S::symlinkat => self.create_link(word[0], int[1], word[2]),
             S::rmdir => self.remove_path(AT_FDCWD, word[0], libc::AT_REMOVEDIR),
             S::unlink => self.remove_path(AT_FDCWD, word[0], 0),
             S::unlinkat => self.remove_path(int[0], word[1], int[2]),
@@ -223,20 +235,33 @@ impl Call<'_, '_> {
             S::chdir => self.change_directory(AT_FDCWD, word[0]),
             S::fchdir => self.change_directory(int[0], 0),
             S::getcwd => self.get_working_directory(word[0], word[1]),
-            S::stat | S::lstat => self.report_status(AT_FDCWD, word[0], word[1], 0),
+            _ => self.execute_status_call(call, arguments),
+        }
+    }
+
+    fn execute_status_call(&mut self, call: S, arguments: Arguments) -> CallResult {
+        let Arguments(word, int) = arguments;
+        match call {
+            S::stat => self.report_status(AT_FDCWD, word[0], word[1], 0),
+            S::lstat => self.report_status(AT_FDCWD, word[0], word[1], AT_SYMLINK_NOFOLLOW),
             S::fstat => self.report_status(int[0], 0, word[1], AT_EMPTY_PATH),
             S::newfstatat => self.report_status(int[0], word[1], word[2], int[3]),
             S::statx => self.report_extended_status(int[0], word[1], int[2], word[4]),
             S::statfs => self.report_file_system(AT_FDCWD, word[0], word[1]),
             S::fstatfs => self.report_file_system(int[0], 0, word[1]),
-            S::chmod | S::chown | S::lchown | S::utime | S::utimes => {
-                self.check_existence(AT_FDCWD, word[0])
-            }
-            S::fchmodat | S::fchownat | S::utimensat => self.check_existence(int[0], word[1]),
+            S::chmod => self.change_mode(AT_FDCWD, word[0], int[1] as u32),
+            S::fchmod => self.change_mode(int[0], 0, int[1] as u32),
+            S::fchmodat => self.change_mode(int[0], word[1], int[2] as u32),
+            S::chown => self.change_owner(AT_FDCWD, word[0], &word[1..3], 0),
+            S::lchown => self.change_owner(AT_FDCWD, word[0], &word[1..3], AT_SYMLINK_NOFOLLOW),
+            S::fchown => self.change_owner(int[0], 0, &word[1..3], 0),
+            S::fchownat => self.change_owner(int[0], word[1], &word[2..4], int[4]),
+            S::utime => self.change_times(AT_FDCWD, word[0], word[1], NANOS_PER_SECOND, 0),
+            S::utimes => self.change_times(AT_FDCWD, word[0], word[1], 1_000, 0),
+            S::futimesat => self.change_times(int[0], word[1], word[2], 1_000, 0),
+            S::utimensat => self.change_times(int[0], word[1], word[2], 1, int[3]),
             // `sync_file_range` makes nothing durable on Linux either.
-            S::fchmod | S::fchown | S::fadvise64 | S::readahead | S::sync_file_range => {
-                self.check_existence(int[0], 0)
-            }
+            S::fadvise64 | S::readahead | S::sync_file_range => self.check_existence(int[0], 0),
             S::getxattr
             | S::lgetxattr
             | S::fgetxattr
@@ -281,6 +306,10 @@ impl Call<'_, '_> {
             S::set_tid_address => {
                 self.get_thread().clear_address = word[0];
                 Ok(self.thread_id.into())
+            }
+            S::set_robust_list => {
+                self.get_thread().robust_list_address = word[0];
+                Ok(0)
             }
             S::gettid => Ok(self.thread_id.into()),
             S::getpid => Ok(self.process_id.into()),
@@ -332,8 +361,7 @@ impl Call<'_, '_> {
             S::sched_getaffinity => self.report_processors(word[1], word[2]),
             S::sched_getparam => self.report_integers(&word[1..2], 0),
             S::getpriority => Ok(20),
-            // The seed alone orders threads. A robust futex matters only to a process that survives
-            // the holder, and `FUTEX_OWNER_DIED` is never set.
+            // The seed alone orders threads.
             S::sched_yield
             | S::sched_setaffinity
             | S::sched_getscheduler
@@ -341,8 +369,7 @@ impl Call<'_, '_> {
             | S::sched_get_priority_min
             | S::sched_get_priority_max
             | S::setpriority
-            | S::getgroups
-            | S::set_robust_list => Ok(0),
+            | S::getgroups => Ok(0),
             _ if ABSENT_CALLS.contains(&call) => fail_with(libc::ENOSYS),
             _ => Err(CallError::Unsupported(String::new())),
         }

@@ -1,13 +1,14 @@
 //! The calls that take a path.
 
-use libc::{AT_FDCWD, EACCES, EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EROFS, O_CREAT, O_TRUNC};
+use libc::{AT_FDCWD, EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EROFS, O_CREAT, O_TRUNC};
 use syncsim_core::engine::file_system::{Access, OpenMode};
 
 use super::call::Call;
+use crate::linux::kernel::attributes::{create_attributes, get_attributes};
+use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{Directory, DiskFile, Object};
 use crate::linux::kernel::error::{CallError, CallResult, check_flags, fail_with, require};
-use crate::linux::kernel::file_tree::{Entry, get_parent};
-use crate::manifest::normalize_path;
+use crate::linux::kernel::file_tree::{Entry, check_permission, get_parent, is_within};
 
 /// libc defines it as 0, but other runtimes pass it, and `F_GETFL` returns it.
 const O_LARGEFILE: i32 = 0o100_000;
@@ -26,7 +27,7 @@ const OPEN_FLAGS: i32 = CREATION_FLAGS
     | libc::O_NOATIME
     | libc::O_CLOEXEC
     | libc::O_PATH;
-const EXECUTABLE_LINK: &str = "/proc/self/exe";
+pub const PERMISSION_BITS: u32 = 0o7777;
 
 pub struct GuestPath {
     /// Absolute and normalized.
@@ -45,22 +46,31 @@ fn parse_descriptor_path(path: &str) -> Option<i32> {
     }
 }
 
+fn decode_path(bytes: &[u8]) -> CallResult<&str> {
+    require(!bytes.is_empty(), ENOENT)?;
+    require(bytes.len() < libc::PATH_MAX as usize, libc::ENAMETOOLONG)?;
+    str::from_utf8(bytes)
+        .map_err(|_| CallError::Unsupported("with a path that is not UTF-8".into()))
+}
+
 impl Call<'_, '_> {
     /// Reads the path at `address`, which is relative to the descriptor `directory`.
     pub fn resolve_path(&mut self, directory: i32, address: u64) -> CallResult<GuestPath> {
-        let mut path = self.resolve_link_path(directory, &self.memory.read_string(address)?)?;
-        if path.text == EXECUTABLE_LINK {
-            path.text.clone_from(&self.get_process().executable_path);
-        }
-        Ok(path)
+        self.walk_path(directory, &self.memory.read_string(address)?, true)
     }
 
-    /// Like `resolve_path`, but for the bytes of a path, and without following the one symbolic link.
-    pub fn resolve_link_path(&mut self, directory: i32, bytes: &[u8]) -> CallResult<GuestPath> {
-        let path = str::from_utf8(bytes);
-        let path =
-            path.map_err(|_| CallError::Unsupported("with a path that is not UTF-8".into()))?;
-        require(!path.is_empty(), ENOENT)?;
+    /// Like `resolve_path`, but it does not follow a symbolic link in the last component.
+    pub fn resolve_link_path(&mut self, directory: i32, address: u64) -> CallResult<GuestPath> {
+        self.walk_path(directory, &self.memory.read_string(address)?, false)
+    }
+
+    pub fn walk_path(
+        &mut self,
+        directory: i32,
+        bytes: &[u8],
+        follows_link: bool,
+    ) -> CallResult<GuestPath> {
+        let path = decode_path(bytes)?;
         let base = match directory {
             _ if path.starts_with('/') => "",
             AT_FDCWD => &self.get_process().working_directory,
@@ -69,8 +79,14 @@ impl Call<'_, '_> {
                 _ => return fail_with(ENOTDIR),
             },
         };
+        let absolute_path = format!("{base}/{path}");
         Ok(GuestPath {
-            text: normalize_path(base, path),
+            text: self.kernel.walk_path(
+                self.context,
+                self.process_id,
+                absolute_path,
+                follows_link,
+            )?,
             needs_directory: path.ends_with('/') || path.ends_with("/."),
         })
     }
@@ -87,11 +103,13 @@ impl Call<'_, '_> {
     }
 
     /// `openat`.
-    pub fn open_path(&mut self, directory: i32, address: u64, flags: i32) -> CallResult {
+    pub fn open_path(&mut self, directory: i32, address: u64, flags: i32, mode: u32) -> CallResult {
         require(flags & libc::O_TMPFILE != libc::O_TMPFILE, libc::EOPNOTSUPP)?;
         check_flags(flags, OPEN_FLAGS)?;
-        let path = self.resolve_path(directory, address)?;
         let is_creation = flags & O_CREAT != 0;
+        let is_exclusive = is_creation && flags & libc::O_EXCL != 0;
+        let follows_link = !is_exclusive && flags & libc::O_NOFOLLOW == 0;
+        let path = self.walk_path(directory, &self.memory.read_string(address)?, follows_link)?;
         require(!is_creation || !path.needs_directory, EISDIR)?;
         if let Some(number) = parse_descriptor_path(&path.text) {
             return self.duplicate_descriptor(number, 0, flags & libc::O_CLOEXEC != 0);
@@ -99,23 +117,39 @@ impl Call<'_, '_> {
         let is_write = flags & (libc::O_WRONLY | libc::O_RDWR | O_TRUNC) != 0;
         let object = match self.find_entry(&path) {
             Err(CallError::Errno(ENOENT)) if is_creation => {
-                self.kernel
-                    .prepare_creation(self.context, self.process_id, &path.text)?;
-                Object::DiskFile(self.open_disk_file(&path.text, flags, OpenMode::CreateNew)?)
+                self.create_entry(&path, libc::S_IFREG | mode & PERMISSION_BITS, None)?;
+                Object::DiskFile(self.open_disk_file(&path.text, flags)?)
             }
             Err(error) => return Err(error),
-            Ok(_) if is_creation && flags & libc::O_EXCL != 0 => return fail_with(EEXIST),
+            Ok(_) if is_exclusive => return fail_with(EEXIST),
             Ok(Entry::Directory { .. }) if is_write || is_creation => return fail_with(EISDIR),
             Ok(Entry::Directory { .. }) => Object::Directory(Directory {
                 path: path.text,
                 names: Vec::new(),
             }),
             Ok(_) if flags & libc::O_DIRECTORY != 0 => return fail_with(ENOTDIR),
+            Ok(Entry::Link { .. }) => {
+                return check_flags(flags & libc::O_PATH, 0).and(fail_with(libc::ELOOP));
+            }
             Ok(Entry::DiskFile(metadata)) => {
-                if flags & O_TRUNC != 0 && metadata.length > 0 {
-                    self.truncate_disk_file(&path.text, 0)?;
+                match get_attributes(self.context, metadata).mode & libc::S_IFMT {
+                    libc::S_IFSOCK => return fail_with(libc::ENXIO),
+                    // A reader waits for a writer, whose `open` is refused.
+                    libc::S_IFIFO if !is_write && flags & libc::O_NONBLOCK == 0 => {
+                        return Err(self.block([], true));
+                    }
+                    libc::S_IFIFO => return Err(CallError::Unsupported("of a FIFO".into())),
+                    _ => {}
                 }
-                Object::DiskFile(self.open_disk_file(&path.text, flags, OpenMode::Existing)?)
+                let is_read = flags & (libc::O_WRONLY | libc::O_PATH) == 0;
+                let access = i32::from(is_read) * libc::R_OK + i32::from(is_write) * libc::W_OK;
+                check_permission(self.context, &path.text, access)?;
+                match (flags & O_TRUNC, metadata.length) {
+                    (0, _) => {}
+                    (_, 0) => self.kernel.record_modification(self.context, metadata),
+                    _ => _ = self.truncate_disk_file(&path.text, 0)?,
+                }
+                Object::DiskFile(self.open_disk_file(&path.text, flags)?)
             }
             Ok(Entry::Device(device)) => Object::Device(device),
             Ok(_) if is_write => return fail_with(EROFS),
@@ -136,29 +170,72 @@ impl Call<'_, '_> {
         }
     }
 
-    pub fn create_directory(&mut self, directory: i32, address: u64) -> CallResult {
-        let path = self.resolve_path(directory, address)?.text;
-        require(
-            self.kernel
-                .find_entry(self.context, self.process_id, &path)
-                .is_err(),
-            EEXIST,
-        )?;
-        self.kernel
-            .prepare_creation(self.context, self.process_id, &path)?;
-        self.context.create_directory(&path)?;
+    /// `mkdirat`.
+    pub fn create_directory(&mut self, directory: i32, address: u64, mode: u32) -> CallResult {
+        let path = self.resolve_link_path(directory, address)?;
+        self.create_entry(&path, libc::S_IFDIR | mode & 0o1777, None)
+    }
+
+    /// `mknodat`.
+    pub fn create_node(&mut self, directory: i32, address: u64, mode: u32) -> CallResult {
+        let path = self.resolve_link_path(directory, address)?;
+        match mode & libc::S_IFMT {
+            0 => self.create_entry(&path, libc::S_IFREG | mode, None),
+            libc::S_IFREG | libc::S_IFIFO | libc::S_IFSOCK => self.create_entry(&path, mode, None),
+            _ => fail_with(libc::EPERM),
+        }
+    }
+
+    /// `symlinkat`.
+    pub fn create_link(&mut self, target: u64, directory: i32, address: u64) -> CallResult {
+        let target = decode_path(&self.memory.read_string(target)?)?.to_owned();
+        let path = self.resolve_link_path(directory, address)?;
+        self.create_entry(&path, libc::S_IFLNK | 0o777, Some(target))
+    }
+
+    /// Adds a file of the type in `mode` to the disk.
+    pub fn create_entry(
+        &mut self,
+        path: &GuestPath,
+        mode: u32,
+        link_target: Option<String>,
+    ) -> CallResult {
+        let is_directory = mode & libc::S_IFMT == libc::S_IFDIR;
+        let entry = (self.kernel).find_entry(self.context, self.process_id, &path.text);
+        require(entry.is_err(), EEXIST)?;
+        require(is_directory || !path.needs_directory, ENOENT)?;
+        (self.kernel).prepare_creation(self.context, self.process_id, &path.text)?;
+        if is_directory {
+            self.context.create_directory(&path.text)?;
+        } else {
+            let handle =
+                (self.context).open_path(&path.text, Access::Write, OpenMode::CreateNew)?;
+            self.context.close_handle(handle)?;
+        }
+        let umask = if link_target.is_some() {
+            0
+        } else {
+            self.get_process().umask as u32
+        };
+        let mut attributes =
+            create_attributes(mode & !umask, self.kernel.read_clock(Clock::Realtime));
+        attributes.link_target = link_target;
+        let file = self.context.get_path_metadata(&path.text)?.file;
+        self.context.set_file_attributes(file, attributes);
+        self.kernel.record_entry_change(self.context, &path.text);
         Ok(0)
     }
 
     /// `unlinkat`.
     pub fn remove_path(&mut self, directory: i32, address: u64, flags: i32) -> CallResult {
         check_flags(flags, libc::AT_REMOVEDIR)?;
-        let path = self.resolve_path(directory, address)?;
+        let path = self.resolve_link_path(directory, address)?;
         self.check_mutable(&path)?;
         match flags {
             0 => self.context.remove_file(&path.text)?,
             _ => self.context.remove_directory(&path.text)?,
         }
+        self.kernel.record_entry_change(self.context, &path.text);
         Ok(0)
     }
 
@@ -171,8 +248,8 @@ impl Call<'_, '_> {
     ) -> CallResult {
         // As on a file system that cannot exchange two names.
         require(flags & !(libc::RENAME_NOREPLACE as i32) == 0, EINVAL)?;
-        let source = self.resolve_path(source.0, source.1)?;
-        let target = self.resolve_path(target.0, target.1)?;
+        let source = self.resolve_link_path(source.0, source.1)?;
+        let target = self.resolve_link_path(target.0, target.1)?;
         for path in [&source, &target] {
             self.find_entry(&GuestPath {
                 text: get_parent(&path.text).into(),
@@ -188,7 +265,31 @@ impl Call<'_, '_> {
             result => result.and(require(flags == 0, EEXIST))?,
         }
         self.context.rename_path(&source.text, &target.text)?;
+        for path in [&source, &target] {
+            self.kernel.record_entry_change(self.context, &path.text);
+        }
+        let metadata = self.context.get_path_metadata(&target.text)?;
+        self.kernel
+            .change_attributes(self.context, metadata, |_| {});
+        if metadata.is_directory {
+            self.move_open_directories(&source.text, &target.text);
+        }
         Ok(0)
+    }
+
+    /// Makes the open and working directories at or beneath `source` follow its rename to `target`.
+    fn move_open_directories(&mut self, source: &str, target: &str) {
+        let descriptions = self.kernel.descriptions.values_mut();
+        let open_paths = descriptions.filter_map(|description| match &mut description.object {
+            Object::Directory(directory) => Some(&mut directory.path),
+            _ => None,
+        });
+        let processes = self.kernel.processes.values_mut();
+        for path in open_paths.chain(processes.map(|process| &mut process.working_directory)) {
+            if is_within(path, source) {
+                path.replace_range(..source.len(), target);
+            }
+        }
     }
 
     /// `faccessat`.
@@ -198,7 +299,9 @@ impl Call<'_, '_> {
             Entry::ImageFile(_) | Entry::SyntheticFile(_) if mode & libc::W_OK != 0 => {
                 fail_with(EROFS)
             }
-            Entry::DiskFile(_) if mode & libc::X_OK != 0 => fail_with(EACCES),
+            Entry::DiskFile(_) | Entry::Directory { is_fixed: false } => {
+                check_permission(self.context, &path.text, mode).map(|()| 0)
+            }
             _ => Ok(0),
         }
     }
@@ -211,11 +314,11 @@ impl Call<'_, '_> {
         output: u64,
         max_length: u64,
     ) -> CallResult {
-        let path = self.resolve_link_path(directory, &self.memory.read_string(address)?)?;
-        if path.text != EXECUTABLE_LINK {
-            return self.find_entry(&path).and(fail_with(EINVAL));
-        }
-        let mut target = self.get_process().executable_path.clone().into_bytes();
+        let path = self.resolve_link_path(directory, address)?;
+        let Entry::Link { target, .. } = self.find_entry(&path)? else {
+            return fail_with(EINVAL);
+        };
+        let mut target = target.into_bytes();
         target.truncate(max_length as usize);
         self.memory.write_bytes(output, &target)?;
         Ok(target.len() as u64)
@@ -224,7 +327,7 @@ impl Call<'_, '_> {
     /// `chdir`, or `fchdir` for the address 0.
     pub fn change_directory(&mut self, directory: i32, address: u64) -> CallResult {
         let mut path = match address {
-            0 => self.resolve_link_path(directory, b".")?,
+            0 => self.walk_path(directory, b".", true)?,
             _ => self.resolve_path(directory, address)?,
         };
         path.needs_directory = true;
@@ -243,28 +346,35 @@ impl Call<'_, '_> {
     /// Fails unless `path` exists on the disk, and may be removed or replaced.
     fn check_mutable(&self, path: &GuestPath) -> CallResult<()> {
         let entry = self.find_entry(path)?;
+        check_permission(self.context, get_parent(&path.text), libc::W_OK)?;
         require(
             matches!(
                 entry,
-                Entry::DiskFile(_) | Entry::Directory { is_fixed: false }
+                Entry::DiskFile(_)
+                    | Entry::Directory { is_fixed: false }
+                    | Entry::Link {
+                        metadata: Some(_),
+                        ..
+                    }
             ),
             EROFS,
         )
     }
 
-    fn open_disk_file(&mut self, path: &str, flags: i32, mode: OpenMode) -> CallResult<DiskFile> {
+    fn open_disk_file(&mut self, path: &str, flags: i32) -> CallResult<DiskFile> {
         let access = match flags & (libc::O_WRONLY | libc::O_RDWR) {
             libc::O_RDONLY => Access::Read,
             libc::O_WRONLY => Access::Write,
             _ => Access::ReadWrite,
         };
-        let handle = self.context.open_path(path, access, mode)?;
+        let handle = self.context.open_path(path, access, OpenMode::Existing)?;
         let file = self.context.get_handle_metadata(handle)?.file;
         Ok(DiskFile { handle, file })
     }
 
     fn truncate_disk_file(&mut self, path: &str, length: u64) -> CallResult {
-        let opened = self.open_disk_file(path, libc::O_WRONLY, OpenMode::Existing)?;
+        check_permission(self.context, path, libc::W_OK)?;
+        let opened = self.open_disk_file(path, libc::O_WRONLY)?;
         let result = self.set_file_length(opened, length);
         self.context.close_handle(opened.handle)?;
         result

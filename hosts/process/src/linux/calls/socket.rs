@@ -248,15 +248,9 @@ impl Call<'_, '_> {
         if let SocketAddress::Unix(name) = &address
             && name[0] != 0
         {
-            // The socket's file is a regular one, which a restart finds as it would the real one.
-            let path = self.resolve_link_path(libc::AT_FDCWD, name)?;
+            let path = self.walk_path(libc::AT_FDCWD, name, false)?;
             require(self.find_entry(&path).is_err(), EADDRINUSE)?;
-            self.kernel
-                .prepare_creation(self.context, self.process_id, &path.text)?;
-            let handle = self
-                .context
-                .open_path(&path.text, Access::Write, OpenMode::CreateNew)?;
-            self.context.close_handle(handle)?;
+            self.create_entry(&path, libc::S_IFSOCK | 0o777, None)?;
             address = SocketAddress::Unix(path.text.into_bytes());
         }
         self.kernel.get_socket(id).local_address = Some(address.clone());
@@ -291,7 +285,7 @@ impl Call<'_, '_> {
             SocketAddress::Internet(target) => target,
             SocketAddress::Unix(mut name) => {
                 if name[0] != 0 {
-                    let path = self.resolve_link_path(libc::AT_FDCWD, &name)?;
+                    let path = self.walk_path(libc::AT_FDCWD, &name, true)?;
                     self.find_entry(&path)?;
                     name = path.text.into_bytes();
                 }

@@ -1,17 +1,18 @@
-//! `stat` in all its forms, and the attributes that the simulated disk does not keep.
+//! `stat` in all its forms, and the calls that set what it reports.
 
 use libc::{AT_EMPTY_PATH, S_IFCHR, S_IFDIR, S_IFIFO, S_IFREG, S_IFSOCK};
-use syncsim_core::engine::file_system::Metadata;
+use syncsim_core::engine::file_system::{FileAttributes, Metadata};
 use syncsim_core::random::RandomKey;
 
-use super::call::{Call, encode_time};
+use super::call::{Call, decode_time, encode_time};
+use super::path::PERMISSION_BITS;
+use crate::linux::kernel::attributes::{IMAGE_NANOS, create_attributes, get_attributes};
+use crate::linux::kernel::clock::Clock;
 use crate::linux::kernel::description::{DescriptionId, Object};
 use crate::linux::kernel::error::{CallResult, check_flags};
-use crate::linux::kernel::file_tree::Entry;
+use crate::linux::kernel::file_tree::{Entry, create_durable_directory, is_on_disk};
 use crate::linux::kernel::process::USER_ID;
-use crate::linux::kernel::timer::NANOS_PER_SECOND;
 use crate::linux::machine::platform::PAGE_BYTES;
-use crate::manifest::IMAGE_MODIFICATION_SECONDS;
 
 const DEVICE_NUMBER: u64 = 1;
 const SECTOR_BYTES: u64 = 512;
@@ -21,11 +22,19 @@ const LOOKUP_FLAGS: i32 =
 
 pub struct FileStatus {
     pub inode: u64,
-    pub mode: u32,
+    pub attributes: FileAttributes,
     pub length: u64,
     link_count: u64,
-    /// In nanoseconds since the Unix epoch.
-    modification_time: u64,
+    location: Location,
+}
+
+/// Where the attributes of a file are stored.
+enum Location {
+    /// They are constant.
+    None,
+    Disk(Metadata),
+    /// The path of a fixed directory, which the disk may lack so far.
+    FixedDirectory(String),
 }
 
 impl FileStatus {
@@ -34,10 +43,10 @@ impl FileStatus {
         Self {
             // A double holds it exactly, and no file of the disk has it.
             inode: RandomKey(0).derive_named(name).0 >> 16 | 1 << 48,
-            mode,
+            attributes: create_attributes(mode, IMAGE_NANOS),
             length,
             link_count: 1,
-            modification_time: u64::from(IMAGE_MODIFICATION_SECONDS) * NANOS_PER_SECOND,
+            location: Location::None,
         }
     }
 
@@ -48,14 +57,21 @@ impl FileStatus {
             DEVICE_NUMBER,
             self.inode,
             self.link_count,
-            user << 32 | u64::from(self.mode),
+            user << 32 | u64::from(self.attributes.mode),
             user,
             0,
             self.length,
             PAGE_BYTES,
             self.length.div_ceil(SECTOR_BYTES),
         ]);
-        words[9..15].copy_from_slice([encode_time(self.modification_time, 1); 3].as_flattened());
+        let FileAttributes {
+            access_nanos,
+            modification_nanos,
+            change_nanos,
+            ..
+        } = self.attributes;
+        let times = [access_nanos, modification_nanos, change_nanos];
+        words[9..15].copy_from_slice(times.map(|time| encode_time(time, 1)).as_flattened());
         words
     }
 
@@ -63,15 +79,22 @@ impl FileStatus {
         let user = u64::from(USER_ID);
         let mut words = [0; 32];
         words[..7].copy_from_slice(&[
-            PAGE_BYTES << 32 | u64::from(libc::STATX_BASIC_STATS | libc::STATX_BTIME),
+            PAGE_BYTES << 32 | u64::from(libc::STATX_BASIC_STATS),
             0,
             user << 32 | self.link_count,
-            u64::from(self.mode) << 32 | user,
+            u64::from(self.attributes.mode) << 32 | user,
             self.inode,
             self.length,
             self.length.div_ceil(SECTOR_BYTES),
         ]);
-        words[8..16].copy_from_slice([encode_time(self.modification_time, 1); 4].as_flattened());
+        let FileAttributes {
+            access_nanos,
+            modification_nanos,
+            change_nanos,
+            ..
+        } = self.attributes;
+        let times = [access_nanos, 0, change_nanos, modification_nanos];
+        words[8..16].copy_from_slice(times.map(|time| encode_time(time, 1)).as_flattened());
         words[17] = DEVICE_NUMBER << 32;
         words
     }
@@ -114,7 +137,75 @@ impl Call<'_, '_> {
         Ok(0)
     }
 
-    /// Stands for the calls that set a mode, an owner or a time, which the disk does not keep.
+    /// `fchmodat`, or `fchmod` for the address 0.
+    pub fn change_mode(&mut self, directory: i32, address: u64, mode: u32) -> CallResult {
+        self.change_attributes(directory, address, 0, |attributes| {
+            attributes.mode = attributes.mode & libc::S_IFMT | mode & PERMISSION_BITS;
+        })
+    }
+
+    /// `fchownat`, or `fchown` for the address 0. `ids` are the user and the group.
+    pub fn change_owner(
+        &mut self,
+        directory: i32,
+        address: u64,
+        ids: &[u64],
+        flags: i32,
+    ) -> CallResult {
+        self.change_attributes(directory, address, flags, |_| {})?;
+        self.keep_identity(ids)
+    }
+
+    /// `utimensat`. `input` has two `timespec` for a `unit` of 1, two `timeval` for 1,000, and
+    /// otherwise two numbers of seconds.
+    pub fn change_times(
+        &mut self,
+        directory: i32,
+        address: u64,
+        input: u64,
+        unit: u64,
+        flags: i32,
+    ) -> CallResult {
+        let times: [[i64; 2]; 2] = match unit {
+            _ if input == 0 => [[0, libc::UTIME_NOW]; 2],
+            1 | 1_000 => self.memory.read_value(input)?,
+            _ => (self.memory.read_value::<[i64; 2]>(input)?).map(|seconds| [seconds, 0]),
+        };
+        let [access_time, modification_time] = times.map(|time| match time[1] {
+            libc::UTIME_OMIT => Ok(None),
+            libc::UTIME_NOW => Ok(Some(self.kernel.read_clock(Clock::Realtime))),
+            // Linux clamps a time to the range of the file system.
+            fraction => decode_time([time[0].max(0), fraction], unit).map(Some),
+        });
+        let (access_time, modification_time) = (access_time?, modification_time?);
+        self.change_attributes(directory, address, flags, |attributes| {
+            attributes.access_nanos = access_time.unwrap_or(attributes.access_nanos);
+            attributes.modification_nanos =
+                modification_time.unwrap_or(attributes.modification_nanos);
+        })
+    }
+
+    fn change_attributes(
+        &mut self,
+        directory: i32,
+        address: u64,
+        flags: i32,
+        change: impl FnOnce(&mut FileAttributes),
+    ) -> CallResult {
+        let flags = if address == 0 { AT_EMPTY_PATH } else { flags };
+        let metadata = match self.describe_path(directory, address, flags)?.location {
+            Location::None => return Ok(0),
+            Location::Disk(metadata) => metadata,
+            Location::FixedDirectory(path) => {
+                create_durable_directory(self.context, &path)?;
+                self.context.get_path_metadata(&path)?
+            }
+        };
+        self.kernel
+            .change_attributes(self.context, metadata, change);
+        Ok(0)
+    }
+
     pub fn check_existence(&mut self, directory: i32, address: u64) -> CallResult {
         self.describe_path(directory, address, AT_EMPTY_PATH)
             .map(|_| 0)
@@ -123,11 +214,18 @@ impl Call<'_, '_> {
     pub fn describe_entry(&self, entry: &Entry, path: &str) -> FileStatus {
         match entry {
             Entry::DiskFile(metadata) => self.describe_disk_file(*metadata),
-            Entry::ImageFile(file) => FileStatus::from_name(path, S_IFREG | 0o555, file.length),
+            Entry::ImageFile(file) => FileStatus::from_name(path, S_IFREG | 0o700, file.length),
             Entry::SyntheticFile(text) => {
                 FileStatus::from_name(path, S_IFREG | 0o444, text.len() as u64)
             }
-            Entry::Directory { .. } => FileStatus::from_name(path, S_IFDIR | 0o700, PAGE_BYTES),
+            Entry::Link {
+                metadata: Some(metadata),
+                ..
+            } => self.describe_disk_file(*metadata),
+            Entry::Link { target, .. } => {
+                FileStatus::from_name(path, libc::S_IFLNK | 0o777, target.len() as u64)
+            }
+            Entry::Directory { is_fixed } => self.describe_directory(path, *is_fixed),
             Entry::Device(_) => FileStatus::from_name(path, S_IFCHR | 0o666, 0),
         }
     }
@@ -143,9 +241,10 @@ impl Call<'_, '_> {
                 return Ok(self.describe_entry(&Entry::ImageFile(file.clone()), &file.path));
             }
             Object::Directory(directory) => {
-                return Ok(
-                    self.describe_entry(&Entry::Directory { is_fixed: false }, &directory.path)
-                );
+                let entry =
+                    (self.kernel).find_entry(self.context, self.process_id, &directory.path);
+                let is_fixed = matches!(entry, Ok(Entry::Directory { is_fixed: true }));
+                return Ok(self.describe_directory(&directory.path, is_fixed));
             }
             Object::SyntheticFile(content) => (S_IFREG | 0o444, content.len() as u64),
             Object::Device(_) => (S_IFCHR | 0o666, 0),
@@ -160,13 +259,35 @@ impl Call<'_, '_> {
     }
 
     fn describe_disk_file(&self, metadata: Metadata) -> FileStatus {
-        let status = FileStatus::from_name("", S_IFREG | 0o600, metadata.length);
-        let time = self.kernel.modification_times.get(&metadata.file);
+        let attributes = get_attributes(self.context, metadata);
         FileStatus {
             inode: u64::from(metadata.file.0) + 1,
+            length: match &attributes.link_target {
+                Some(target) => target.len() as u64,
+                None if metadata.is_directory => PAGE_BYTES,
+                None => metadata.length,
+            },
+            attributes,
             link_count: metadata.is_linked.into(),
-            modification_time: time.copied().unwrap_or(status.modification_time),
-            ..status
+            location: Location::Disk(metadata),
+        }
+    }
+
+    fn describe_directory(&self, path: &str, is_fixed: bool) -> FileStatus {
+        let mut status = FileStatus::from_name(path, S_IFDIR | 0o700, PAGE_BYTES);
+        if !is_on_disk(path) {
+            return status;
+        } else if is_fixed {
+            status.location = Location::FixedDirectory(path.into());
+        }
+        match self.context.get_path_metadata(path) {
+            // The inode number stays the same when the disk gets the directory.
+            Ok(metadata) if is_fixed => FileStatus {
+                attributes: get_attributes(self.context, metadata),
+                ..status
+            },
+            Ok(metadata) => self.describe_disk_file(metadata),
+            Err(_) => status,
         }
     }
 
@@ -182,7 +303,9 @@ impl Call<'_, '_> {
             let id = self.find_description_id(directory)?;
             return self.describe_description(id);
         }
-        let path = self.resolve_path(directory, address)?;
+        let bytes = self.memory.read_string(address)?;
+        let follows_link = flags & libc::AT_SYMLINK_NOFOLLOW == 0 || bytes.ends_with(b"/");
+        let path = self.walk_path(directory, &bytes, follows_link)?;
         Ok(self.describe_entry(&self.find_entry(&path)?, &path.text))
     }
 }

@@ -6,7 +6,7 @@ use syncsim_core::engine::Context;
 
 use super::process::Zombie;
 use super::signal::IGNORING_HANDLER;
-use super::state::{Ending, Kernel};
+use super::state::{Ending, Kernel, TimerOwner};
 use super::thread::{Signal, WaitKey};
 use crate::linux::backtrace::capture_backtrace;
 
@@ -70,6 +70,14 @@ impl Kernel {
         for thread_id in Vec::from_iter(threads.map(|(&id, _)| id)) {
             self.remove_thread(thread_id);
         }
+    }
+
+    pub fn remove_thread(&mut self, thread_id: u32) {
+        // Linux also ignores a robust list that has an invalid address.
+        let _ = self.release_robust_futexes(thread_id);
+        self.threads.remove(&thread_id);
+        self.runnable_threads.retain(|&other| other != thread_id);
+        self.cancel_timer(TimerOwner::Thread(thread_id));
     }
 
     /// Call it before a process gives up its address space.

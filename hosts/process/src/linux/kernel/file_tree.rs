@@ -7,6 +7,7 @@ use libc::{ENOENT, ENOTDIR, EROFS};
 use syncsim_core::engine::Context;
 use syncsim_core::engine::file_system::{Access, Metadata, OpenMode, StorageError};
 
+use super::attributes::get_attributes;
 use super::description::Device;
 use super::error::{CallResult, fail_with, require};
 use super::state::Kernel;
@@ -39,6 +40,8 @@ const STANDARD_DIRECTORIES: [&str; 12] = [
     "/var/run",
     "/var/tmp",
 ];
+/// Linux follows at most this many symbolic links in one path.
+const MAX_LINK_COUNT: usize = 40;
 
 /// What a path names.
 pub enum Entry {
@@ -50,6 +53,11 @@ pub enum Entry {
         is_fixed: bool,
     },
     Device(Device),
+    /// A symbolic link. Only one on the disk has metadata.
+    Link {
+        target: String,
+        metadata: Option<Metadata>,
+    },
 }
 
 /// Returns the directory that holds `path`.
@@ -57,12 +65,13 @@ pub fn get_parent(path: &str) -> &str {
     &path[..path.rfind('/').unwrap_or(0).max(1)]
 }
 
+/// Returns true if `path` is `directory` or is beneath it.
+pub fn is_within(path: &str, directory: &str) -> bool {
+    (path.strip_prefix(directory)).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
 pub fn is_on_disk(path: &str) -> bool {
-    let is_within = |directory| {
-        (path.strip_prefix(directory))
-            .is_some_and(|rest: &str| rest.is_empty() || rest.starts_with('/'))
-    };
-    WRITABLE_DIRECTORIES.into_iter().any(is_within)
+    (WRITABLE_DIRECTORIES.iter()).any(|directory| is_within(path, directory))
 }
 
 fn list_standard_directories() -> impl Iterator<Item = &'static str> {
@@ -80,6 +89,12 @@ impl Kernel {
         match self.settings.image.find_entry(path) {
             Some(ImageEntry::File(file)) => return Ok(Entry::ImageFile(file)),
             Some(ImageEntry::Directory) => return Ok(Entry::Directory { is_fixed: true }),
+            Some(ImageEntry::Link(target)) => {
+                return Ok(Entry::Link {
+                    target,
+                    metadata: None,
+                });
+            }
             None => {}
         }
         if list_standard_directories().any(|directory| directory == path) {
@@ -87,7 +102,18 @@ impl Kernel {
         } else if is_on_disk(path) {
             return Ok(match context.get_path_metadata(path)? {
                 metadata if metadata.is_directory => Entry::Directory { is_fixed: false },
-                metadata => Entry::DiskFile(metadata),
+                metadata => match get_attributes(context, metadata).link_target {
+                    Some(target) => Entry::Link {
+                        target,
+                        metadata: Some(metadata),
+                    },
+                    None => Entry::DiskFile(metadata),
+                },
+            });
+        } else if let Some(target) = self.find_process_link(process_id, path) {
+            return Ok(Entry::Link {
+                target,
+                metadata: None,
             });
         }
         match path {
@@ -96,6 +122,83 @@ impl Kernel {
             "/dev/random" | "/dev/urandom" => Ok(Entry::Device(Device::Random)),
             _ => (self.generate_file(process_id, path))
                 .map_or(fail_with(ENOENT), |text| Ok(Entry::SyntheticFile(text))),
+        }
+    }
+
+    /// Returns the absolute `path` without symbolic links, `.` and `..`. Its last component need not
+    /// exist, and is followed only if `follows_link`.
+    pub fn walk_path(
+        &self,
+        context: &Context<'_>,
+        process_id: u32,
+        mut path: String,
+        follows_link: bool,
+    ) -> CallResult<String> {
+        'expansion: for _ in 0..=MAX_LINK_COUNT {
+            let mut resolved = String::with_capacity(path.len());
+            let mut rest = path.as_str();
+            while !rest.is_empty() {
+                let name;
+                (name, rest) = rest.split_once('/').unwrap_or((rest, ""));
+                let parent_length = resolved.len();
+                match name {
+                    "" | "." => continue,
+                    ".." => {
+                        if is_on_disk(&resolved) {
+                            let entry = self.find_entry(context, process_id, &resolved);
+                            // A build omits the project's directories that hold no listed file.
+                            let is_omitted =
+                                entry.is_err() && resolved.starts_with(PROJECT_DIRECTORY);
+                            require(
+                                is_omitted || matches!(entry?, Entry::Directory { .. }),
+                                ENOTDIR,
+                            )?;
+                        }
+                        resolved.truncate(resolved.rfind('/').unwrap_or(0));
+                        continue;
+                    }
+                    _ => resolved.extend(["/", name]),
+                }
+                // The links of a build lead only to files.
+                let may_be_followed = match rest {
+                    "" => follows_link,
+                    _ => is_on_disk(&resolved) || resolved.starts_with("/proc/"),
+                };
+                if may_be_followed
+                    && let Ok(Entry::Link { target, .. }) =
+                        self.find_entry(context, process_id, &resolved)
+                {
+                    resolved.truncate(if target.starts_with('/') {
+                        0
+                    } else {
+                        parent_length
+                    });
+                    path = format!("{resolved}/{target}/{rest}");
+                    continue 'expansion;
+                }
+            }
+            return Ok(if resolved.is_empty() {
+                "/".into()
+            } else {
+                resolved
+            });
+        }
+        fail_with(libc::ELOOP)
+    }
+
+    /// Returns the target of a path such as `/proc/self/exe`.
+    fn find_process_link(&self, process_id: u32, path: &str) -> Option<String> {
+        let (owner, name) = path.strip_prefix("/proc/")?.split_once('/')?;
+        let owner_id = if owner == "self" {
+            process_id
+        } else {
+            owner.parse().ok()?
+        };
+        let process = self.processes.get(&owner_id)?;
+        match name {
+            "exe" => Some(process.executable_path.clone()),
+            "cwd" => Some(process.working_directory.clone()),
+            _ => None,
         }
     }
 
@@ -124,12 +227,22 @@ impl Kernel {
             return fail_with(ENOTDIR);
         };
         require(is_on_disk(parent), EROFS)?;
+        check_permission(context, parent, libc::W_OK)?;
         if is_fixed {
             create_durable_directory(context, parent)
         } else {
             Ok(())
         }
     }
+}
+
+/// Fails if `path` is on the disk, and its owner lacks one of `R_OK`, `W_OK` and `X_OK` in `access`.
+pub fn check_permission(context: &Context<'_>, path: &str, access: i32) -> CallResult<()> {
+    let Some(Ok(metadata)) = is_on_disk(path).then(|| context.get_path_metadata(path)) else {
+        return Ok(());
+    };
+    let permissions = (get_attributes(context, metadata).mode >> 6) as i32;
+    require(permissions & access == access, libc::EACCES)
 }
 
 /// Creates a directory and its ancestors as if they had always existed: no power loss removes them.

@@ -49,6 +49,7 @@ struct ElfFile {
 fn find_file(image: &Image, path: &str) -> CallResult<Rc<ImageFile>> {
     match image.find_entry(path) {
         Some(ImageEntry::File(file)) => Ok(file),
+        Some(ImageEntry::Link(target)) => find_file(image, &target),
         Some(ImageEntry::Directory) => fail_with(EACCES),
         None => fail_with(ENOENT),
     }

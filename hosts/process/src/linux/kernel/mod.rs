@@ -3,13 +3,16 @@
 //! The kernel holds no disk, network or clock of its own: it translates to the node's `Context`.
 
 pub mod address;
+pub mod attributes;
 pub mod channel;
 pub mod clock;
 pub mod description;
 pub mod error;
 pub mod exit;
 pub mod file_tree;
+pub mod futex;
 pub mod loader;
+pub mod lock_wait;
 pub mod mapped_file;
 pub mod network;
 pub mod process;

@@ -13,6 +13,7 @@ use syncsim_core::random::RandomKey;
 
 use super::clock::Deadline;
 use super::description::{Description, DescriptionId, Object};
+use super::lock_wait::LockWaits;
 use super::process::{Process, Zombie};
 use super::thread::{Thread, WaitKey};
 use crate::linux::image::Image;
@@ -31,6 +32,7 @@ pub type MappedFiles = RefCell<BTreeMap<(DeviceIndex, FileId), Weak<SharedObject
 pub struct NodeSettings {
     pub image: Rc<Image>,
     pub mapped_files: Rc<MappedFiles>,
+    pub lock_waits: Rc<LockWaits>,
     pub device: DeviceIndex,
     pub host_name: String,
     pub address: IpAddr,
@@ -86,8 +88,6 @@ pub struct Kernel {
     pub mapping_handles: BTreeMap<FileId, FileHandle>,
     /// The System V segments by ID, each with its key and length.
     pub segments: BTreeMap<u64, (i32, u64, Rc<SharedObject>)>,
-    /// The wall-clock time of each file that this node has written since its start.
-    pub modification_times: BTreeMap<FileId, u64>,
     pub timers: BTreeMap<TimerOwner, Timer>,
     pub canceled_timers: Vec<TimerId>,
     /// No timer expires before `now` has this value.
@@ -127,7 +127,6 @@ impl Kernel {
             flock_handles: BTreeMap::new(),
             mapping_handles: BTreeMap::new(),
             segments: BTreeMap::new(),
-            modification_times: BTreeMap::new(),
             timers: BTreeMap::new(),
             canceled_timers: Vec::new(),
             next_deadline: u64::MAX,
@@ -202,12 +201,6 @@ impl Kernel {
         self.runnable_threads.push(thread_id);
     }
 
-    pub fn remove_thread(&mut self, thread_id: u32) {
-        self.threads.remove(&thread_id);
-        self.runnable_threads.retain(|&other| other != thread_id);
-        self.cancel_timer(TimerOwner::Thread(thread_id));
-    }
-
     /// Makes a blocked thread execute its call again, or return `result` from it.
     pub fn wake_thread(&mut self, thread_id: u32, result: Option<i64>) {
         let thread = self.get_thread(thread_id);
@@ -218,6 +211,7 @@ impl Kernel {
             call.result = result;
             thread.is_blocked = false;
             thread.wait_keys.clear();
+            thread.lock_wait = None;
             self.runnable_threads.push(thread_id);
         }
     }

@@ -1,11 +1,13 @@
 //! A guest's thread. All threads of a node take turns on the simulator's one thread of control.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use syncsim_core::engine::SyncId;
 
 use super::clock::Deadline;
 use super::description::DescriptionId;
+use super::lock_wait::LockWait;
 use crate::linux::machine::cpu::ThreadState;
 
 /// What a blocked thread waits for.
@@ -64,6 +66,9 @@ pub struct Thread {
     pub wait_keys: Vec<WaitKey>,
     /// Is cleared and woken when the thread ends.
     pub clear_address: u64,
+    /// The argument of `set_robust_list`.
+    pub robust_list_address: u64,
+    pub lock_wait: Option<Rc<LockWait>>,
     pub signal_mask: u64,
     /// The mask to restore after a call that has replaced it.
     pub saved_signal_mask: Option<u64>,
@@ -85,6 +90,8 @@ impl Thread {
             is_blocked: false,
             wait_keys: Vec::new(),
             clear_address: 0,
+            robust_list_address: 0,
+            lock_wait: None,
             signal_mask,
             saved_signal_mask: None,
             pending_signals: Vec::new(),
