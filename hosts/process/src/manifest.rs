@@ -68,6 +68,8 @@ pub enum TrappedInstruction {
     Rdtsc,
     /// `rdtscp`.
     Rdtscp,
+    /// `xgetbv`.
+    Xgetbv,
 }
 
 /// Returns true if `metadata` is that of a build of this host.
@@ -89,7 +91,7 @@ impl Manifest {
 
 impl TrappedInstruction {
     /// Every such instruction.
-    pub const ALL: [Self; 3] = [Self::Cpuid, Self::Rdtsc, Self::Rdtscp];
+    pub const ALL: [Self; 4] = [Self::Cpuid, Self::Rdtsc, Self::Rdtscp, Self::Xgetbv];
 
     /// Returns the bytes of the instruction.
     pub fn get_encoding(self) -> &'static [u8] {
@@ -97,6 +99,7 @@ impl TrappedInstruction {
             Self::Cpuid => &[0x0f, 0xa2],
             Self::Rdtsc => &[0x0f, 0x31],
             Self::Rdtscp => &[0x0f, 0x01, 0xf9],
+            Self::Xgetbv => &[0x0f, 0x01, 0xd0],
         }
     }
 
@@ -106,6 +109,7 @@ impl TrappedInstruction {
             Self::Cpuid => &[0xcd, 0xc1],
             Self::Rdtsc => &[0xcd, 0xc2],
             Self::Rdtscp => &[0xcd, 0xc3, 0x90],
+            Self::Xgetbv => &[0xcd, 0xc4, 0x90],
         }
     }
 }

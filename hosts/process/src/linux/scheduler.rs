@@ -15,7 +15,7 @@ use crate::linux::kernel::thread::{PendingCall, Signal};
 use crate::linux::kernel::timer::get_simulator_time;
 use crate::linux::machine::call_site::CALL_BYTES;
 use crate::linux::machine::cpu::Exit;
-use crate::linux::machine::cpuid::execute_cpuid;
+use crate::linux::machine::cpuid::{STATE_COMPONENTS, execute_cpuid};
 use crate::linux::machine::monitor::has_exceeded_memory_limit;
 use crate::manifest::TrappedInstruction;
 
@@ -167,6 +167,9 @@ impl Call<'_, '_> {
                 [now & 0xffff_ffff, registers.rbx, registers.rcx, now >> 32]
             }
             TrappedInstruction::Rdtscp => [now & 0xffff_ffff, registers.rbx, 0, now >> 32],
+            TrappedInstruction::Xgetbv => {
+                [STATE_COMPONENTS.into(), registers.rbx, registers.rcx, 0]
+            }
         };
         Ok(())
     }

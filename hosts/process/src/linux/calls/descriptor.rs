@@ -10,7 +10,8 @@ use crate::linux::kernel::error::{
 };
 use crate::linux::kernel::process::{Descriptor, MAX_DESCRIPTOR_COUNT};
 
-const SETTABLE_FLAGS: i32 = libc::O_APPEND | O_NONBLOCK | libc::O_DIRECT | libc::O_NOATIME;
+const SETTABLE_FLAGS: i32 =
+    libc::O_APPEND | libc::O_ASYNC | O_NONBLOCK | libc::O_DIRECT | libc::O_NOATIME;
 /// The second byte of the requests for terminals, which no descriptor is.
 const TERMINAL_REQUEST_TYPE: u64 = 0x54;
 
@@ -83,9 +84,13 @@ impl Call<'_, '_> {
             }
             libc::F_GETFL => Ok(description.status_flags as u64),
             libc::F_SETFL => {
-                check_flags(argument as i32 & libc::O_ASYNC, 0)?;
                 description.status_flags &= !SETTABLE_FLAGS;
                 description.status_flags |= argument as i32 & SETTABLE_FLAGS;
+                Ok(0)
+            }
+            libc::F_GETOWN => Ok(description.owner_id.into()),
+            libc::F_SETOWN if argument as i32 >= 0 => {
+                description.owner_id = argument as u32;
                 Ok(0)
             }
             libc::F_GETPIPE_SZ => Ok(CHANNEL_CAPACITY_BYTES as u64),
@@ -105,10 +110,15 @@ impl Call<'_, '_> {
         let id = self.find_description_id(number)?;
         let description = self.kernel.get_description(id);
         match request.into() {
-            libc::FIONBIO => {
-                description.status_flags &= !O_NONBLOCK;
+            request @ (libc::FIONBIO | libc::FIOASYNC) => {
+                let flag = if request == libc::FIONBIO {
+                    O_NONBLOCK
+                } else {
+                    libc::O_ASYNC
+                };
+                description.status_flags &= !flag;
                 if self.memory.read_value::<i32>(argument)? != 0 {
-                    description.status_flags |= O_NONBLOCK;
+                    description.status_flags |= flag;
                 }
             }
             libc::FIOCLEX => *self.get_exec_flag(number) = true,

@@ -64,22 +64,15 @@ impl Call<'_, '_> {
             backing: Backing::Anonymous,
             offset: 0,
         };
-        let mut content = Vec::new();
         if flags & libc::MAP_ANONYMOUS == 0 {
             region.offset = offset;
-            content = self.attach_file(&mut region, number, is_shared)?;
+            self.attach_file(&mut region, number, is_shared)?;
         }
         if is_shared && matches!(region.backing, Backing::Anonymous) {
             let length = region.offset + range.end - range.start;
             region.backing = Backing::Shared(Rc::new(SharedObject::new(None, length)));
         }
-        if content.is_empty() {
-            self.memory.map_region(region);
-        } else {
-            self.memory.map_anonymous(range.clone(), READ_WRITE);
-            self.memory.write_bytes(range.start, &content)?;
-            self.memory.protect_range(range.clone(), protection)?;
-        }
+        self.memory.map_region(region);
         Ok(range.start)
     }
 
@@ -104,6 +97,11 @@ impl Call<'_, '_> {
         new_length: u64,
         flags: i32,
     ) -> CallResult {
+        // Callers fall back when a kernel lacks `MREMAP_DONTUNMAP`.
+        require(
+            flags & libc::MREMAP_DONTUNMAP == 0 && flags != libc::MREMAP_FIXED,
+            EINVAL,
+        )?;
         check_flags(flags, libc::MREMAP_MAYMOVE)?;
         require(old_length > 0 && new_length > 0, EINVAL)?;
         let old_range = find_pages(address, old_length)?;
@@ -303,13 +301,8 @@ impl Call<'_, '_> {
         find_pages(address.ok_or(CallError::Errno(ENOMEM))?, length)
     }
 
-    /// Sets the backing of `region`, or returns the content of its private pages.
-    fn attach_file(
-        &mut self,
-        region: &mut Region,
-        number: i32,
-        is_shared: bool,
-    ) -> CallResult<Vec<u8>> {
+    /// Sets the backing of `region`.
+    fn attach_file(&mut self, region: &mut Region, number: i32, is_shared: bool) -> CallResult<()> {
         let description = self.find_description(number)?;
         let needs_write = is_shared && region.protection & PROT_WRITE != 0;
         require(
@@ -322,16 +315,11 @@ impl Call<'_, '_> {
                 region.backing = Backing::Shared(self.kernel.map_file(self.context, opened)?);
             }
             Object::DiskFile(opened) => {
-                self.kernel.flush_mapped_file(self.context, opened.file)?;
-                let length = (region.range.end - region.range.start) as usize;
-                return Ok(self
-                    .context
-                    .read_handle(opened.handle, region.offset, length)?
-                    .to_vec());
+                region.backing = Backing::Private(self.kernel.map_file(self.context, opened)?);
             }
             Object::Device(Device::Zero) => {}
             _ => return fail_with(ENODEV),
         }
-        Ok(Vec::new())
+        Ok(())
     }
 }

@@ -6,7 +6,6 @@ use libc::{
     AF_INET, AF_INET6, AF_UNIX, EADDRINUSE, ECONNREFUSED, EINVAL, ENOTCONN, O_CLOEXEC, O_NONBLOCK,
     SOCK_DGRAM, SOCK_SEQPACKET, SOCK_STREAM,
 };
-use syncsim_core::engine::file_system::{Access, OpenMode};
 
 use super::call::Call;
 use crate::linux::kernel::address::{SocketAddress, get_service_address};
@@ -334,7 +333,7 @@ impl Call<'_, '_> {
 
     /// Returns false if no socket of this node listens at `target`.
     fn connect_locally(&mut self, id: DescriptionId, target: SocketAddress) -> bool {
-        let Some(listener) = self.kernel.find_listener(&target) else {
+        let Some(listener) = self.kernel.choose_listener(&target) else {
             return false;
         };
         let own_address = self.kernel.get_socket(id).local_address.clone();

@@ -37,6 +37,14 @@ fn find_settable_option(level: i32, name: i32) -> CallResult<(Layout, i64)> {
             libc::SO_REUSEADDR | libc::SO_REUSEPORT | libc::SO_KEEPALIVE | libc::SO_BROADCAST,
         )
         | (
+            SOL_SOCKET,
+            libc::SO_PRIORITY
+            | libc::SO_INCOMING_CPU
+            | libc::SO_INCOMING_NAPI_ID
+            | libc::SO_BUSY_POLL
+            | libc::SO_DONTROUTE,
+        )
+        | (
             IPPROTO_TCP,
             libc::TCP_NODELAY | libc::TCP_CORK | libc::TCP_QUICKACK | libc::TCP_USER_TIMEOUT,
         )

@@ -32,12 +32,24 @@ impl Kernel {
                 return fail_with(EAGAIN);
             }
         }
+        // A read ends with the first message that has descriptors.
+        let max_length = (channel.passed_rights.front()).map_or(max_length, |rights| {
+            max_length.min(rights.positions.end - channel.consumed_bytes)
+        });
         let bytes = channel.received.make_contiguous();
         Ok(&bytes[..max_length.min(bytes.len())])
     }
 
     /// Removes `length` received bytes, which makes room for the writer.
     pub fn consume_channel(&mut self, context: &mut Context<'_>, id: DescriptionId, length: usize) {
+        let channel = self.get_channel(id);
+        channel.consumed_bytes += length;
+        let position = channel.consumed_bytes;
+        if (channel.passed_rights.front()).is_some_and(|rights| rights.positions.start < position)
+            && let Some(rights) = channel.passed_rights.pop_front()
+        {
+            self.release_references(context, &rights.descriptions);
+        }
         let channel = self.get_channel(id);
         let was_full = channel.received.len() >= CHANNEL_CAPACITY_BYTES;
         channel.received.drain(..length);

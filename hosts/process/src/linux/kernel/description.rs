@@ -25,6 +25,8 @@ pub struct Description {
     pub reference_count: u32,
     /// The epoll instances that watch it, each with the descriptor by which it was added.
     pub watchers: Vec<(DescriptionId, i32)>,
+    /// The process that gets `SIGIO` under `O_ASYNC`, or 0.
+    pub owner_id: u32,
 }
 
 pub enum Object {
@@ -84,11 +86,22 @@ pub enum Peer {
     Driver,
 }
 
+/// The descriptions of an `SCM_RIGHTS` message, to each of which it holds a reference.
+#[derive(Clone, Default)]
+pub struct PassedRights {
+    /// The positions of the message's bytes in the stream.
+    pub positions: std::ops::Range<usize>,
+    pub descriptions: Vec<DescriptionId>,
+}
+
 /// One end of a pipe or of a connection.
 #[derive(Default)]
 pub struct Channel {
     pub peer: Peer,
     pub received: VecDeque<u8>,
+    /// The position of `received` in the stream.
+    pub consumed_bytes: usize,
+    pub passed_rights: VecDeque<PassedRights>,
     pub has_input_ended: bool,
     pub has_output_ended: bool,
     /// Whether the latest write found no room.

@@ -68,7 +68,7 @@ impl Kernel {
     /// Flushes the files of regions that are being unmapped.
     pub fn release_regions(&mut self, context: &mut Context<'_>, regions: Vec<Region>) {
         for region in regions {
-            if let Backing::Shared(object) = region.backing
+            if let Backing::Shared(object) | Backing::Private(object) = region.backing
                 && let Some(file) = object.file
             {
                 // Linux has no one to report a failure of this writeback to either.

@@ -66,11 +66,21 @@ impl Kernel {
         })
     }
 
-    pub fn find_listener(&self, target: &SocketAddress) -> Option<DescriptionId> {
-        let mut sockets = self.list_bound_sockets();
-        let listener =
-            sockets.find(|(_, it)| it.state == SocketState::Listening && it.is_bound_to(target));
-        listener.map(|(id, _)| id)
+    pub fn list_listeners(&self, target: &SocketAddress) -> impl Iterator<Item = DescriptionId> {
+        (self.list_bound_sockets())
+            .filter(|(_, socket)| {
+                socket.state == SocketState::Listening && socket.is_bound_to(target)
+            })
+            .map(|(id, _)| id)
+    }
+
+    /// Returns the listener that gets a new connection. The seed chooses among those of `SO_REUSEPORT`.
+    pub fn choose_listener(&mut self, target: &SocketAddress) -> Option<DescriptionId> {
+        let listeners = Vec::from_iter(self.list_listeners(target));
+        match listeners.len() as u64 {
+            0 | 1 => listeners.first().copied(),
+            count => Some(listeners[self.draw_random_key().draw_below(count) as usize]),
+        }
     }
 
     /// Returns this node's own address with `port`.
@@ -108,7 +118,7 @@ impl Kernel {
         match event {
             StreamEvent::Accepted { stream, peer, port } => {
                 let address = self.get_public_address(port);
-                let Some(listener) = self.find_listener(&address) else {
+                let Some(listener) = self.choose_listener(&address) else {
                     // The only error is that the stream has ended already.
                     let _ = context.reset_stream(stream);
                     return;

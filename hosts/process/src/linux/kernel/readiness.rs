@@ -6,7 +6,7 @@ use libc::{
 
 use super::description::{Channel, DescriptionId, Epoll, Interest, Object, Socket, SocketState};
 use super::state::Kernel;
-use super::thread::WaitKey;
+use super::thread::{Signal, WaitKey};
 
 pub const READABLE: i32 = EPOLLIN | EPOLLRDNORM;
 pub const WRITABLE: i32 = EPOLLOUT | EPOLLWRNORM;
@@ -80,6 +80,10 @@ impl Kernel {
     /// interested in one of `events`.
     pub fn notify_watchers(&mut self, id: DescriptionId, events: i32) {
         self.wake_waiters(WaitKey::Description(id), None);
+        let description = &self.descriptions[&id];
+        if description.status_flags & libc::O_ASYNC != 0 {
+            self.signal_process(description.owner_id, Signal::from_kernel(libc::SIGIO));
+        }
         for index in 0..self.get_description(id).watchers.len() {
             let (epoll_id, number) = self.get_description(id).watchers[index];
             self.queue_interest(epoll_id, (id, number), events);

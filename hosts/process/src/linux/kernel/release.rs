@@ -17,8 +17,6 @@ impl Kernel {
         descriptor: Descriptor,
     ) {
         let description = self.get_description(descriptor.description);
-        description.reference_count -= 1;
-        let is_last = description.reference_count == 0;
         // Closing any descriptor of a file releases all record locks of the process on it.
         if let Object::DiskFile(opened) = description.object
             && let Some(handle) = self
@@ -30,9 +28,7 @@ impl Kernel {
             let _ = context.close_handle(handle);
             self.wake_waiters(WaitKey::Lock, None);
         }
-        if is_last {
-            self.release_description(context, descriptor.description);
-        }
+        self.release_references(context, &[descriptor.description]);
     }
 
     /// Closes the descriptors of a process for which `is_selected` holds.
@@ -46,6 +42,22 @@ impl Kernel {
             let entry = &mut self.get_process(process_id).descriptors[number];
             if let Some(descriptor) = entry.take_if(|descriptor| is_selected(number, *descriptor)) {
                 self.close_descriptor(context, process_id, descriptor);
+            }
+        }
+    }
+
+    pub fn add_references(&mut self, ids: &[DescriptionId]) {
+        for &id in ids {
+            self.get_description(id).reference_count += 1;
+        }
+    }
+
+    pub fn release_references(&mut self, context: &mut Context<'_>, ids: &[DescriptionId]) {
+        for &id in ids {
+            let description = self.get_description(id);
+            description.reference_count -= 1;
+            if description.reference_count == 0 {
+                self.release_description(context, id);
             }
         }
     }
@@ -81,15 +93,21 @@ impl Kernel {
                 }
                 if let Some(SocketAddress::Internet(address)) = socket.local_address
                     && self
-                        .find_listener(&self.get_public_address(address.port()))
+                        .list_listeners(&self.get_public_address(address.port()))
+                        .next()
                         .is_none()
                 {
                     context.close_listener(address.port());
                 }
             }
-            object => {
+            mut object => {
+                let passed_rights = (object.get_channel_mut())
+                    .map(|channel| std::mem::take(&mut channel.passed_rights));
                 self.bound_sockets.retain(|&other| other != id);
                 self.close_channel(context, object);
+                for rights in passed_rights.unwrap_or_default() {
+                    self.release_references(context, &rights.descriptions);
+                }
             }
         }
     }

@@ -176,6 +176,7 @@ impl Kernel {
             offset: 0,
             reference_count: 0,
             watchers: Vec::new(),
+            owner_id: 0,
         };
         self.descriptions.insert(id, description);
         id

@@ -117,7 +117,7 @@ impl Kernel {
                 Backing::Image(file) => ('p', file.path.as_str()),
                 Backing::Shared(_) => ('s', ""),
                 Backing::Anonymous if region.range.end == STACK_AREA.end => ('p', "[stack]"),
-                Backing::Anonymous => ('p', ""),
+                Backing::Anonymous | Backing::Private(_) => ('p', ""),
             };
             let offset = if name.starts_with('/') {
                 region.offset

@@ -97,6 +97,7 @@ impl AddressSpace {
         let (flags, descriptor) = match &region.backing {
             Backing::Anonymous => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1),
             Backing::Image(file) => (libc::MAP_PRIVATE, file.get_file().as_raw_fd()),
+            Backing::Private(object) => (libc::MAP_PRIVATE, object.pages.as_raw_fd()),
             Backing::Shared(object) => (libc::MAP_SHARED, object.pages.as_raw_fd()),
         };
         self.process.activate();

@@ -18,6 +18,8 @@ const STRUCTURED_FEATURES_EBX: u32 = 0x128;
 const EXTENDED_FEATURES_ECX: u32 = 0x21;
 /// syscall, nx, rdtscp, long mode.
 const EXTENDED_FEATURES_EDX: u32 = 0x2810_0800;
+/// `XCR0`: the x87, SSE and AVX registers.
+pub const STATE_COMPONENTS: u32 = 7;
 /// `xsave` stores all components that the real processor has, so this has room for AVX-512.
 const SAVE_AREA_BYTES: u32 = 2696;
 
@@ -27,7 +29,7 @@ pub fn execute_cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
         (0, _) => [MAX_BASIC_LEAF, VENDOR[0], VENDOR[1], VENDOR[2]],
         (1, _) => [SIGNATURE, 0x1_0800, BASIC_FEATURES_ECX, BASIC_FEATURES_EDX],
         (7, 0) => [0, STRUCTURED_FEATURES_EBX, 0, 0],
-        (0xd, 0) => [7, SAVE_AREA_BYTES, SAVE_AREA_BYTES, 0],
+        (0xd, 0) => [STATE_COMPONENTS, SAVE_AREA_BYTES, SAVE_AREA_BYTES, 0],
         (0xd, 2) => [256, 576, 0, 0],
         (0x8000_0000, _) => [MAX_EXTENDED_LEAF, VENDOR[0], VENDOR[1], VENDOR[2]],
         (0x8000_0001, _) => [SIGNATURE, 0, EXTENDED_FEATURES_ECX, EXTENDED_FEATURES_EDX],

@@ -14,6 +14,8 @@ pub enum Backing {
     /// A private copy of a file of the build.
     Image(Rc<ImageFile>),
     Shared(Rc<SharedObject>),
+    /// A file of the disk. A page follows the file until the guest writes to it.
+    Private(Rc<SharedObject>),
 }
 
 #[derive(Clone)]
