@@ -21,4 +21,5 @@ run_mypy tests/conformance/storage-faults
 run_mypy examples/schema/python
 run_mypy tests/conformance/process/python
 run_mypy tests/conformance/process/differential
+run_mypy tests/conformance/process/semantics
 run_mypy scripts/benchmark-problems

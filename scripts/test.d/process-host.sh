@@ -56,8 +56,18 @@ test_postgres() {
   expect_output 1 "^FAIL" "${replay[@]}" --engine-option database:fsync=off
 }
 
+test_debian_servers() {
+  export PATH="$PATH:/usr/sbin"
+  scripts/require-program nginx nginx
+  scripts/require-program redis-server redis-server
+  build_project servers tests/conformance/process/debian-servers
+  local trace=(trace --engine "$directory/servers.build" --scenario "$scenario" --seed 0 --log-only)
+  expect_output 0 "served by a worker" "${trace[@]}"
+  expect_output 0 "log: [+]PONG" "${trace[@]}"
+}
+
 process_ids=()
-for name in template taskchampion postgres; do
+for name in template taskchampion postgres debian_servers; do
   "test_$name" &
   process_ids+=($!)
 done

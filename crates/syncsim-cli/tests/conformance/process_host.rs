@@ -1,11 +1,12 @@
 //! What a guest of the process host observes, and what becomes of one that misbehaves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Oracle, Outcome};
 use syncsim_executor::{BuildTarget, Executor, PlanSource};
+use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 use crate::project::{
@@ -19,6 +20,8 @@ static PROBE: Project = Project::new(
     "tests/conformance/process/differential",
     BuildTarget::Native,
 );
+static SEMANTICS: Project =
+    Project::new("tests/conformance/process/semantics", BuildTarget::Native);
 
 fn start_action(action: &str) -> Executor {
     PROGRAM.start_executor(&[("action", action)]).unwrap()
@@ -61,6 +64,62 @@ fn system_calls_have_the_results_that_they_have_on_linux() {
         let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
         assert_eq!(violation.kind, expected_kind, "{}", violation.message);
     }
+}
+
+#[test]
+fn locks_attributes_links_and_timers_behave_as_on_linux() {
+    let mut executor = SEMANTICS.start_executor(&[]).unwrap();
+    let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
+    assert_eq!(violation.kind, "equal", "{}", violation.message);
+}
+
+#[test]
+fn each_wait_follows_its_own_clock_across_suspensions_and_jumps() {
+    let mut executor = SEMANTICS.start_executor(&[("mode", "clocks")]).unwrap();
+    // For each seed and each wait of 100 s, the seconds on the wall, monotonic and boot clocks.
+    let mut measure_waits = |faults: &str| -> Vec<BTreeMap<String, [i64; 3]>> {
+        let text = format!("client_count = 1\nedit_count = 1\nduration = '60s'\n{faults}");
+        let scenario = Scenario::parse(&text).unwrap();
+        let outcomes = (0..4).map(|seed| execute_seed(&mut executor, &scenario, seed).outcome);
+        let waits = outcomes.map(|outcome| match outcome {
+            Outcome::Fail(violation) => {
+                serde_json::from_str(&violation.kind).expect(&violation.message)
+            }
+            outcome => panic!("{outcome:?}"),
+        });
+        waits.collect()
+    };
+    let suspensions = measure_waits("[devices]\nsuspension_count = 1\nsuspension_duration = '5s'");
+    let jumps = measure_waits("[clocks]\njump_count = 1\njump_size = '20s'");
+    for waits in suspensions.iter().chain(&jumps) {
+        let own_durations = [
+            ("realtime", 0),
+            ("monotonic", 1),
+            ("relative", 1),
+            ("boot", 2),
+        ]
+        .map(|(name, clock_index)| waits[name][clock_index]);
+        assert_eq!(own_durations, [100; 4], "{waits:?}");
+    }
+    assert!(
+        suspensions
+            .iter()
+            .any(|waits| waits["monotonic"] == [105, 100, 105]),
+        "{suspensions:?}"
+    );
+    assert!(
+        jumps.iter().any(|waits| waits["realtime"] == [100, 80, 80]),
+        "{jumps:?}"
+    );
+}
+
+#[test]
+fn code_without_unwind_tables_sees_the_simulated_processor() {
+    // The signature, `XCR0`, and the high half of 100,000 s in nanoseconds.
+    assert_eq!(
+        observe_seed(&mut start_action("processor"), 0),
+        "[800f12, 7, 5af3]"
+    );
 }
 
 #[test]

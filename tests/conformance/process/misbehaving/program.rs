@@ -13,6 +13,7 @@ unsafe extern "C" {
     fn syscall(number: i64, ...) -> i64;
     fn signal(number: i32, handler: extern "C" fn(i32)) -> usize;
     fn alarm(seconds: u32) -> u32;
+    fn read_processor(values: &mut [u32; 3]);
     fn pause() -> i32;
     fn fork() -> i32;
     fn wait(status: &mut i32) -> i32;
@@ -54,6 +55,22 @@ fn describe_machine() -> String {
         is_x86_feature_detected!("avx512f"),
         is_x86_feature_detected!("rdrand"),
     )
+}
+
+// Handwritten assembly has no unwind table.
+std::arch::global_asm!(
+    ".globl read_processor",
+    "read_processor:",
+    "push rbx; mov eax, 1; cpuid; mov [rdi], eax; pop rbx",
+    "xor ecx, ecx; xgetbv; mov [rdi + 4], eax",
+    "rdtsc; mov [rdi + 8], edx",
+    "ret",
+);
+
+fn describe_processor() -> String {
+    let mut values = [0; 3];
+    unsafe { read_processor(&mut values) };
+    format!("{values:x?}")
 }
 
 /// Returns all that differs between two runs on a real machine.
@@ -139,6 +156,7 @@ fn main() {
     let mut observation = String::new();
     match std::env::args().nth(1).unwrap().as_str() {
         "machine" => observation = describe_machine(),
+        "processor" => observation = describe_processor(),
         "leak" => observation = leak_environment(),
         "threads" => observation = record_thread_order(),
         "fork" => observation = fork_and_signal(),
