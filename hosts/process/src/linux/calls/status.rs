@@ -286,8 +286,9 @@ impl Call<'_, '_> {
                 attributes: get_attributes(self.context, metadata),
                 ..status
             },
-            Ok(metadata) => self.describe_disk_file(metadata),
-            Err(_) => status,
+            Ok(metadata) if metadata.is_directory => self.describe_disk_file(metadata),
+            // An open directory has been removed.
+            _ => status,
         }
     }
 
