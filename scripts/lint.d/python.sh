@@ -23,3 +23,4 @@ run_mypy tests/conformance/process/python
 run_mypy tests/conformance/process/differential
 run_mypy tests/conformance/process/semantics
 run_mypy scripts/benchmark-problems
+run_mypy tests/platform/cpython

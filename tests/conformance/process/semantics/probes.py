@@ -217,6 +217,14 @@ def probe_passed_descriptors() -> object:
     return os.read(reader, 10), os.read(reader, 10)
 
 
+def probe_full_pipe() -> object:
+    _, writer = os.pipe()
+    os.set_blocking(writer, False)
+    while select.select([], [writer], [], 0)[1]:
+        os.write(writer, bytes(select.PIPE_BUF))
+    return "no write failed"
+
+
 def probe_shared_port() -> object:
     first = socket.create_server(("127.0.0.1", 0), reuse_port=True)
     listeners = [first, socket.create_server(first.getsockname(), reuse_port=True)]

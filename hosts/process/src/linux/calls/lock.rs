@@ -203,9 +203,12 @@ impl Call<'_, '_> {
             None => self.memory.write_value(address, F_UNLCK as i16)?,
             Some(lock) => {
                 // The holder's ID is -1 for the lock of a description, and for that of another node.
-                let holder_id = self.kernel.processes.keys().copied().find(|&process_id| {
-                    (self.list_record_locks(process_id).iter()).any(|other| *other == lock)
-                });
+                let holder_id = self
+                    .kernel
+                    .processes
+                    .keys()
+                    .copied()
+                    .find(|&process_id| self.list_record_locks(process_id).contains(&lock));
                 let RecordLock { range, mode, .. } = lock;
                 let kind = if mode == LockMode::Shared {
                     F_RDLCK

@@ -262,7 +262,13 @@ impl Call<'_, '_> {
             S::utimensat => self.change_times(int[0], word[1], word[2], 1, int[3]),
             // `sync_file_range` makes nothing durable on Linux either.
             S::fadvise64 | S::readahead | S::sync_file_range => self.check_existence(int[0], 0),
-            S::getxattr
+            S::setxattr
+            | S::lsetxattr
+            | S::fsetxattr
+            | S::removexattr
+            | S::lremovexattr
+            | S::fremovexattr
+            | S::getxattr
             | S::lgetxattr
             | S::fgetxattr
             | S::listxattr

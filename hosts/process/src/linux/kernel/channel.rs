@@ -14,6 +14,13 @@ pub const CHANNEL_CAPACITY_BYTES: usize = 64 << 10;
 /// A write of up to this size to a pipe is not split.
 const ATOMIC_WRITE_BYTES: usize = 4096;
 
+impl Channel {
+    /// Returns true if a write that is not split would not wait.
+    fn has_room(&self) -> bool {
+        self.received.len() + ATOMIC_WRITE_BYTES <= CHANNEL_CAPACITY_BYTES
+    }
+}
+
 impl Kernel {
     pub fn get_channel(&mut self, id: DescriptionId) -> &mut Channel {
         let channel = self.get_description(id).object.get_channel_mut();
@@ -57,7 +64,7 @@ impl Kernel {
             // This also moves the start of the ring to that of its buffer.
             channel.received.clear();
         }
-        let has_room = channel.received.len() + ATOMIC_WRITE_BYTES <= CHANNEL_CAPACITY_BYTES;
+        let has_room = channel.has_room();
         let peer = channel.peer;
         match peer {
             Peer::Remote(_) if was_full => self.fill_channel(context, id),
@@ -133,7 +140,11 @@ impl Kernel {
                 bytes.len()
             }
         };
-        self.get_channel(id).is_full = length < bytes.len();
+        let has_room = match self.get_channel(id).peer {
+            Peer::Local(peer) => self.get_channel(peer).has_room(),
+            _ => length == bytes.len(),
+        };
+        self.get_channel(id).is_full = !has_room;
         if length == 0 {
             fail_with(EAGAIN)
         } else {
