@@ -244,7 +244,7 @@ impl<M: FieldMerge> Execution<M> {
     }
 }
 
-fn list_policies() -> Vec<ConflictPolicy> {
+pub fn list_policies() -> Vec<ConflictPolicy> {
     let mut policies = Vec::new();
     for registers in [RegisterPolicy::Causal, RegisterPolicy::WallClock] {
         for scope in [

@@ -36,7 +36,7 @@ impl LocalEdits for RowModel {
     }
 }
 
-struct Reader<'a, M: Model>(&'a NotebookState<M>);
+struct Reader<'a, M: Model>(&'a NotebookState<M>, &'a mut Vec<ItemId>);
 
 impl<M: Model> StateReader<M> for Reader<'_, M> {
     fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
@@ -44,6 +44,7 @@ impl<M: Model> StateReader<M> for Reader<'_, M> {
     }
 
     fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
+        self.1.push(item);
         Ok(self.0.get(&item).cloned())
     }
 }
@@ -65,6 +66,8 @@ pub struct Harness<M> {
     pub ledger: Ledger,
     /// The wall clock of the next edit.
     pub wall_clock_millis: u64,
+    /// The items that the model read for the latest edit.
+    pub read_ids: Vec<ItemId>,
     restart_counts: BTreeMap<ClientId, u32>,
     wipe_counts: BTreeMap<ClientId, u32>,
 }
@@ -108,6 +111,7 @@ impl<M: LocalEdits> Harness<M> {
             model: M::new(&plan, contract),
             ledger: Ledger::default(),
             wall_clock_millis: 1_000_000,
+            read_ids: Vec::new(),
             restart_counts: BTreeMap::new(),
             wipe_counts: BTreeMap::new(),
         }
@@ -116,7 +120,10 @@ impl<M: LocalEdits> Harness<M> {
     /// Prepares the next edit, as a required one. Edits are numbered from 0.
     pub fn prepare_edit(&mut self, intent: &EditIntent, seen: &NotebookState<M>) -> M::Edit {
         let id = EditId(self.ledger.get_records().len() as u32);
-        let edit = self.model.prepare_edit(id, intent, &mut Reader(seen));
+        self.read_ids.clear();
+        let edit = self
+            .model
+            .prepare_edit(id, intent, &mut Reader(seen, &mut self.read_ids));
         self.ledger.insert_record(EditRecord {
             exemption: None,
             replica_generation: 0,

@@ -2,6 +2,7 @@
 
 mod differences;
 mod edit_kinds;
+mod exhaustive;
 mod generated;
 mod generated_policies;
 mod happens_before;

@@ -4,7 +4,7 @@ use syncsim_core::contract::schema::{
     Collection, Field, FieldPolicy, FieldType, Schema, SchemaProblem,
 };
 use syncsim_core::contract::{ConflictScope, Contract, EditKind, OptionalEditKind};
-use syncsim_core::id::ItemId;
+use syncsim_core::id::{EditId, ItemId};
 use syncsim_core::model::notebook::NotebookModel;
 use syncsim_core::model::schema::{Edit, Item, SchemaModel, Value};
 use syncsim_core::model::{Model, NotebookState};
@@ -164,4 +164,38 @@ fn a_contract_must_agree_with_its_schema_and_its_model() {
         Some(SchemaProblem::MissingCreation { .. })
     ));
     assert!(NotebookModel::check_contract(&create_contract()).is_err());
+}
+
+#[test]
+fn an_update_after_concurrent_recreations_is_required_if_its_author_read_the_winner() {
+    let (mut harness, created) = create_card();
+    let deleted = harness.make_edit(&created, create_edit(0, "delete(card)"));
+    let [first, second] =
+        [0, 1].map(|client| harness.make_edit(&deleted, create_edit(client, "recreate_item")));
+    let labeled = harness.make_edit(&second, create_edit(2, "change_set(card.labels)"));
+    assert_eq!(harness.get_outcome(&second), "pass");
+    for edit in (0..4).map(EditId) {
+        let record = harness.ledger.get_record_mut(edit).unwrap();
+        record.acknowledged_backend_at = Some(record.time);
+    }
+    assert_eq!(
+        [first, second, labeled].map(|state| harness.get_outcome(&state)),
+        ["pass", "durability missing_edit 4", "pass"]
+    );
+}
+
+#[test]
+fn an_update_of_a_corrupt_version_does_not_make_it_valid() {
+    let fields = ["title", "status"].map(|name| Field::new(name, FieldType::Register));
+    let mut collection = Collection::new("card", fields);
+    collection.policy.scope = ConflictScope::PerRow;
+    let contract = Contract::from_schema(Schema::new([collection]).unwrap());
+    let mut harness = Harness::<SchemaModel>::with_contract(&contract, &[]);
+    let mut state = harness.make_edit(&State::new(), create_edit(0, "create(card)"));
+    state
+        .get_mut(&ItemId(0))
+        .unwrap()
+        .set_field("status", Value::Null);
+    let updated = harness.make_edit(&state, create_edit(1, "set(card.title)"));
+    assert_eq!(harness.get_outcome(&updated), "model unknown_value");
 }

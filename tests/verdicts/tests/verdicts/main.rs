@@ -17,6 +17,8 @@ mod environment;
 
 mod isolation;
 
+mod tab_conflicts;
+
 mod values;
 
 mod view;

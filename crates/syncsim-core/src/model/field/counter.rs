@@ -71,7 +71,9 @@ impl CounterHistory {
         counter: u64,
         report: &Report<'_>,
     ) -> Vec<EditId> {
-        let counts = self.count_increments(counter, |_| [0, 0]);
+        let counts = self.count_increments(counter, |pair| {
+            attribute_read(pair, reader, report).unwrap_or([0, 0])
+        });
         self.increments.list_known_edits(reader, &counts, report)
     }
 
@@ -82,7 +84,9 @@ impl CounterHistory {
         counter: u64,
         report: &Report<'_>,
     ) -> Vec<EditId> {
-        let counts = self.count_increments(counter, |_| [1, 1]);
+        let counts = self.count_increments(counter, |pair| {
+            attribute_read(pair, reader, report).unwrap_or([1, 1])
+        });
         self.increments.list_unseen_edits(reader, &counts, report)
     }
 
@@ -168,6 +172,20 @@ impl CounterHistory {
             self.digits
                 .partition_point(|elements| elements.end <= element),
         )
+    }
+}
+
+/// Returns the counts of two equal increments, of which the author of `reader` read one, if it is
+/// certain which.
+fn attribute_read(
+    [first, second]: [EditId; 2],
+    reader: EditId,
+    report: &Report<'_>,
+) -> Option<[u32; 2]> {
+    if report.was_executed_before(reader, second) || report.must_show_own_edit(first, reader) {
+        Some([1, 0])
+    } else {
+        report.must_show_own_edit(second, reader).then_some([0, 1])
     }
 }
 

@@ -23,6 +23,12 @@ struct ElementHistory {
     deletions: Vec<EditId>,
 }
 
+impl ElementHistory {
+    fn may_be_deleted(&self, report: &Report<'_>) -> bool {
+        self.deletions.iter().any(|&edit| !report.is_rejected(edit))
+    }
+}
+
 pub(in crate::model) struct ListHistory {
     element_type: ElementType,
     policy: ConflictPolicy,
@@ -166,17 +172,37 @@ impl ListHistory {
         edits
     }
 
-    /// See [`ElementSet::list_unseen_edits`]. An element that may outlive its deletion proves nothing.
+    /// See [`ElementSet::list_unseen_edits`].
     pub(super) fn list_unseen_edits(
         &self,
         reader: EditId,
         list: &[Element],
         report: &Report<'_>,
     ) -> Vec<EditId> {
-        if self.update_may_win {
-            return Vec::new();
+        let mut edits =
+            (self.presence).list_unseen_edits(reader, &self.count_elements(list), report);
+        let is_uncertain =
+            (self.presence).find_unanchored_elements(&self.count_elements(&[]), report);
+        for (element, index, content) in self.list_histories(list) {
+            let history = &self.elements[index as usize];
+            for &deletion in &history.deletions {
+                if self.may_lose_deletion(history, deletion, report) {
+                    edits.retain(|&edit| edit != deletion);
+                }
+            }
+            if is_uncertain[index as usize] || history.may_be_deleted(report) {
+                continue;
+            }
+            edits.extend(match content {
+                Content::Register(register) => {
+                    WriteOrder::new(register).list_unseen_edits(&element.value, report)
+                }
+                Content::Counter(counter) => {
+                    counter.list_unseen_edits(reader, element.counter, report)
+                }
+            });
         }
-        (self.presence).list_unseen_edits(reader, &self.count_elements(list), report)
+        edits
     }
 
     pub(super) fn check_list(&self, name: &str, list: &[Element], report: &mut Report<'_>) {
@@ -194,21 +220,22 @@ impl ListHistory {
             });
         }
         let counts = self.count_elements(list);
-        let mut judged_counts = counts.clone();
-        for (element, count) in (0..).zip(&mut judged_counts) {
-            if *count == 1 && self.may_outlive_deletion(element, report) {
-                *count = 0;
+        for (_, index, _) in self.list_histories(list) {
+            let history = &self.elements[index as usize];
+            for &deletion in &history.deletions {
+                if self.may_lose_deletion(history, deletion, report) {
+                    report.excused_edits.insert(deletion);
+                }
             }
         }
-        (self.presence).check_occurrences(&judged_counts, report, &describe);
+        self.presence.check_occurrences(&counts, report, &describe);
+        let is_lost = self.presence.find_unanchored_elements(&counts, report);
+        (self.order).check_order(&self.resolve_elements(list), &is_lost, report, &describe);
         for (element, index, content) in self.list_histories(list) {
+            let history = &self.elements[index as usize];
             // A replica may have dropped the updates that it got while the element was deleted.
-            if self.elements[index as usize]
-                .deletions
-                .iter()
-                .any(|&edit| !report.is_rejected(edit))
-            {
-                continue;
+            if history.may_be_deleted(report) {
+                report.excused_edits.extend(&history.updates);
             }
             let name = format!("{name} element {}", element.id);
             match content {
@@ -216,26 +243,20 @@ impl ListHistory {
                 Content::Counter(counter) => counter.check_counter(&name, element.counter, report),
             }
         }
-        let is_lost = self.presence.find_unanchored_elements(&counts, report);
-        (self.order).check_order(&self.resolve_elements(list), &is_lost, report, &describe);
     }
 
-    /// Returns true if `element` was deleted, and each deletion may lose to a concurrent update.
-    fn may_outlive_deletion(&self, element: ElementIndex, report: &Report<'_>) -> bool {
-        let deletions = self.elements[element as usize].deletions.iter();
-        let mut deletions = deletions
-            .filter(|&&edit| report.is_required(edit))
-            .peekable();
-        let has_concurrent_update = |&deletion: &EditId| {
-            self.elements[element as usize]
-                .updates
-                .iter()
-                .any(|&update| {
-                    !report.is_rejected(update)
-                        && (self.policy.uses_wall_clock()
-                            || !report.precedes_in_program_order(update, deletion))
-                })
-        };
-        self.update_may_win && deletions.peek().is_some() && deletions.all(has_concurrent_update)
+    /// Returns true if `deletion` of `element` may lose to a concurrent update.
+    fn may_lose_deletion(
+        &self,
+        element: &ElementHistory,
+        deletion: EditId,
+        report: &Report<'_>,
+    ) -> bool {
+        self.update_may_win
+            && element.updates.iter().any(|&update| {
+                !report.is_rejected(update)
+                    && (self.policy.uses_wall_clock()
+                        || !report.precedes_in_program_order(update, deletion))
+            })
     }
 }

@@ -154,9 +154,15 @@ impl<I: Record> FieldHistory for Fields<I> {
                 text.list_known_edits(reader, item.read_string(field), report)
             }
             FieldState::List(list) => list.list_known_edits(reader, item.read_list(field), report),
-            FieldState::Parent(parent) => parent.create_order().list_known_edits(reader, report),
+            FieldState::Parent(_) => self.list_known_relation_edits(reader, report),
         };
         self.list_states().flat_map(list_edits).collect()
+    }
+
+    fn list_known_relation_edits(&self, reader: EditId, report: &Report<'_>) -> Vec<EditId> {
+        self.find_parent().map_or(Vec::new(), |(_, parent)| {
+            parent.create_order().list_known_edits(reader, report)
+        })
     }
 
     fn list_unseen_edits(&self, reader: EditId, item: &I, report: &Report<'_>) -> BTreeSet<EditId> {

@@ -89,7 +89,7 @@ pub(super) struct Placement {
     /// Whether it wins over all earlier placements of `element`.
     supersedes_all: bool,
     is_anchored: bool,
-    /// Each placement that its author's read showed, and whether that is before this one.
+    /// If it is anchored, each placement that its author's read showed, and whether that is before it.
     seen: Vec<(u32, bool)>,
     /// The placements that have this one as a neighbor.
     dependents: Vec<PlacementIndex>,
@@ -209,7 +209,11 @@ impl Placements {
             known_moves,
             supersedes_all,
             is_anchored,
-            seen: seen.collect(),
+            seen: if is_anchored {
+                seen.collect()
+            } else {
+                Vec::new()
+            },
             dependents: Vec::new(),
         });
         self.positions.push(None);
@@ -263,7 +267,13 @@ impl Placements {
     ) -> Vec<Option<PlacementIndex>> {
         let find_single = |indexes: &[PlacementIndex]| (indexes.len() == 1).then(|| indexes[0]);
         let all_placements = (edit.seen.iter()).map(|&element| self.list_placements(element));
-        if all_placements.clone().any(|indexes| indexes.len() > 1) {
+        let may_be_narrowed = |indexes: &[PlacementIndex]| {
+            indexes.len() > 1
+                && indexes
+                    .iter()
+                    .any(|&index| self.placements[index].is_anchored)
+        };
+        if all_placements.clone().any(may_be_narrowed) {
             let mut candidates: Vec<_> = all_placements
                 .map(|indexes| self.list_read_candidates(indexes, edit.edit, order))
                 .collect();
@@ -272,7 +282,10 @@ impl Placements {
             }
         }
         (edit.seen.iter())
-            .map(|&element| find_single(self.list_placements(element)))
+            .map(|&element| match self.list_placements(element) {
+                &[index] => Some(index),
+                indexes => find_single(&self.list_read_candidates(indexes, edit.edit, order)),
+            })
             .collect()
     }
 

@@ -152,6 +152,7 @@ impl<F: FieldHistory> ItemHistory<F> {
             (Some(order), _) => order
                 .list_known_edits(deletion.edit, report)
                 .into_iter()
+                .chain(self.fields.list_known_relation_edits(deletion.edit, report))
                 .collect(),
             (None, Some(item)) => self.fields.list_known_edits(deletion.edit, item, report),
             (None, None) => BTreeSet::new(),

@@ -264,14 +264,14 @@ impl ElementSet {
         let is_visible = |&element: &ElementIndex| occurrence_counts[element as usize] > 0;
         let mut is_removed = vec![false; self.get_element_count()];
         let mut edits = Vec::new();
-        // A removal that loses by the wall clock leaves its element visible.
-        let may_lose_by_clock = self.uses_wall_clock;
         for Removal { edit, elements } in &self.removals {
             let is_target = |element: &ElementIndex| {
-                is_visible(element) && !statuses[self.get_insertion_index(*element)].may_be_lost
+                is_visible(element)
+                    && !self.may_lose_by_clock(*edit, *element, report)
+                    && !statuses[self.get_insertion_index(*element)].may_be_lost
             };
             let has_targets = !elements.is_empty() && elements.iter().all(is_target);
-            if has_targets && report.is_required(*edit) && !may_lose_by_clock {
+            if has_targets && report.is_required(*edit) {
                 edits.push(*edit);
             }
             for &element in elements {
@@ -293,6 +293,16 @@ impl ElementSet {
             }
         }
         edits
+    }
+
+    /// Returns true if a wall clock may order `removal` before the insertion of `element`.
+    fn may_lose_by_clock(
+        &self,
+        removal: EditId,
+        element: ElementIndex,
+        report: &Report<'_>,
+    ) -> bool {
+        self.uses_wall_clock && !report.has_later_wall_clock(removal, self.get_origin(element).0)
     }
 
     fn get_insertion_index(&self, element: ElementIndex) -> usize {
@@ -344,9 +354,9 @@ impl ElementSet {
                 continue;
             };
             let insertion = self.get_origin(element).0;
-            let loses_by_clock =
-                self.uses_wall_clock && !report.has_later_wall_clock(edit, insertion);
-            if !loses_by_clock && !removal.elements.iter().any(may_be_lost) {
+            if !self.may_lose_by_clock(edit, element, report)
+                && !removal.elements.iter().any(may_be_lost)
+            {
                 report.add(FailureKind::ResurrectedValue, &[edit, insertion], || {
                     format!("it has {}, which {edit} deleted", describe(element))
                 });

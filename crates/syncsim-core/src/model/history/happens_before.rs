@@ -10,6 +10,7 @@
 //!
 //! The relation is derived at the end, when the ledger says which edits are required.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Report;
@@ -109,8 +110,8 @@ impl Knowledge {
 /// The accesses so far of all starts of one of a client's processes.
 #[derive(Default)]
 struct ClientHistory {
-    /// Its writes, with their indexes.
-    writes: Vec<(EditId, usize)>,
+    /// Its writes, each with its index and whether it is decisive.
+    writes: Vec<(EditId, usize, bool)>,
     /// Each edit that changed what its process knows, with the result.
     changes: Vec<(EditId, Knowledge)>,
     /// Its decisive writes that its current process has, but need not show yet.
@@ -147,7 +148,12 @@ impl HappensBefore {
             let mut has_changed = current.is_none();
             let mut knowledge = match current {
                 Some(change) => change.1.clone(),
-                None => recover_knowledge(client, edit, &writes, report, &is_decisive),
+                None => {
+                    let (knowledge, decisive_writes) =
+                        recover_knowledge(client, edit, &writes, report);
+                    client.pending_writes = decisive_writes;
+                    knowledge
+                }
             };
             let is_due = |write: &mut (EditId, usize)| report.is_due_before(write.0, edit);
             while let Some((_, index)) = client.pending_writes.pop_front_if(is_due) {
@@ -174,7 +180,7 @@ impl HappensBefore {
                     knowledge.known.insert(index);
                     let known = knowledge.known.clone();
                     writes.push(Knowledge { known, replaced });
-                    client.writes.push((edit, index));
+                    client.writes.push((edit, index, is_decisive(index)));
                     has_changed = true;
                 }
             }
@@ -193,38 +199,48 @@ impl HappensBefore {
 
     /// Returns the writes that the process of `edit` knew from its accesses up to that edit, which
     /// may be an edit of another unit.
-    pub fn find_known_writes(&self, edit: EditId, report: &Report<'_>) -> Option<&WriteSet> {
-        let changes = &self.clients.get(&report.find_process(edit)?)?.changes;
+    pub fn find_known_writes(
+        &self,
+        edit: EditId,
+        report: &Report<'_>,
+    ) -> Option<Cow<'_, WriteSet>> {
+        let client = self.clients.get(&report.find_process(edit)?)?;
+        let changes = &client.changes;
         let count = changes.partition_point(|change| !report.was_executed_before(edit, change.0));
         let (last_edit, knowledge) = changes[..count].last()?;
-        report
-            .has_same_process(*last_edit, edit)
-            .then_some(&knowledge.known)
+        Some(if report.has_same_process(*last_edit, edit) {
+            Cow::Borrowed(&knowledge.known)
+        } else {
+            Cow::Owned(
+                recover_knowledge(client, edit, &self.writes, report)
+                    .0
+                    .known,
+            )
+        })
     }
 }
 
 /// Returns what the process of `edit` knows from the writes of earlier processes of its `client`,
-/// and makes those writes pending.
+/// and the decisive ones of those writes.
 fn recover_knowledge(
-    client: &mut ClientHistory,
+    client: &ClientHistory,
     edit: EditId,
     writes: &[Knowledge],
     report: &Report<'_>,
-    is_decisive: impl Fn(usize) -> bool,
-) -> Knowledge {
+) -> (Knowledge, VecDeque<(EditId, usize)>) {
     let mut knowledge = writes[0].clone();
-    client.pending_writes.clear();
-    for &(earlier_edit, index) in &client.writes {
+    let mut decisive_writes = VecDeque::new();
+    for &(earlier_edit, index, is_decisive) in &client.writes {
         if report.precedes_in_program_order(earlier_edit, edit) {
             knowledge.known.insert(index);
             // A write that the engine skipped left nothing of what its author knew on the disk.
-            if is_decisive(index) {
+            if is_decisive {
                 knowledge.known.insert_all(&writes[index].known);
-                client.pending_writes.push_back((earlier_edit, index));
+                decisive_writes.push_back((earlier_edit, index));
             }
         }
     }
-    knowledge
+    (knowledge, decisive_writes)
 }
 
 /// Returns what `reader` knows whichever write it read. `equal_writes` are all writes of the value,

@@ -30,6 +30,9 @@ pub trait FieldHistory: Sized {
         report: &Report<'_>,
     ) -> BTreeSet<EditId>;
 
+    /// Returns those of [`Self::list_known_edits`] that involve other items. No version shows them.
+    fn list_known_relation_edits(&self, reader: EditId, report: &Report<'_>) -> Vec<EditId>;
+
     /// Returns required updates that the author of `reader`, who read `item`, had certainly not
     /// seen, and that would have changed it. Those that involve other items are not among them.
     fn list_unseen_edits(
@@ -99,6 +102,8 @@ pub struct ItemHistory<F: FieldHistory> {
     pub(super) versions: Option<Box<Versions>>,
     /// Whether it exists, from its first deletion on, if the contract may create it again.
     pub(super) existence: Option<Box<Register<bool>>>,
+    /// The edits whose authors read it before that.
+    pub(super) early_readers: Vec<EditId>,
     pub(super) is_recreated: bool,
 }
 
@@ -121,6 +126,7 @@ impl<F: FieldHistory> ItemHistory<F> {
                 .then(|| Box::new(Versions::new(creation, fields.hash_fields(item), policy))),
             fields,
             existence: None,
+            early_readers: Vec::new(),
             is_recreated: false,
         }
     }

@@ -7,7 +7,7 @@ use crate::contract::{ConflictPolicy, ConflictScope, DeletionPolicy};
 use crate::id::EditId;
 
 /// The index of the first creation among the writes of an item's existence.
-const FIRST_CREATION_INDEX: usize = 1;
+pub(super) const FIRST_CREATION_INDEX: usize = 1;
 
 /// Returns false if a clock or a backend may order a creation before the deletion that its author saw.
 pub(super) fn is_causal(policy: ConflictPolicy) -> bool {
@@ -53,6 +53,8 @@ impl<'a> Lifetime<'a> {
     /// Returns true if each creation and deletion comes before `edit`: it is or precedes a required
     /// creation that the author knew or, if `has_read_winner`, it had been acknowledged or rejected.
     fn follows_all_writes(&self, edit: EditId, has_read_winner: bool, report: &Report<'_>) -> bool {
+        // The excuses follow from this order, so they must not change it.
+        let report = &report.create_empty_copy();
         let register = self.order.get_register();
         let writes = register.get_writes();
         let is_known = self.order.select_known_writes(edit, report);
@@ -64,7 +66,7 @@ impl<'a> Lifetime<'a> {
             (index..writes.len()).rev().any(|other| {
                 let creation = writes[other].edit;
                 writes[other].value
-                    && report.is_required_by_ledger(creation)
+                    && report.is_required(creation)
                     && is_known(other)
                     && (other == index
                         || (self.order.precedes(index, other, report)

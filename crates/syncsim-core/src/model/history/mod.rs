@@ -114,7 +114,7 @@ impl<F: FieldHistory> History<F> {
         let recreates_items = self.recreates_items;
         let item = self.get_item_mut(id);
         if recreates_items && item.deletions.is_empty() {
-            item.track_existence(edit);
+            item.track_existence();
         }
         item.record_deletion(edit, seen);
         if item.deletions.len() == 1 {

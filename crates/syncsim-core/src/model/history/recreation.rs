@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::lifetime::{is_causal, is_deletion_final};
+use super::lifetime::{FIRST_CREATION_INDEX, is_causal, is_deletion_final};
 use super::{
     FailureKind, FieldHistory, ItemHistory, Lifetime, ReadSemantics, Register, Report, Resolution,
 };
@@ -15,7 +15,7 @@ use crate::id::EditId;
 
 impl<F: FieldHistory> ItemHistory<F> {
     /// Starts the register of the item's existence, before its first deletion is recorded.
-    pub(super) fn track_existence(&mut self, deletion: EditId) {
+    pub(super) fn track_existence(&mut self) {
         let get_semantics: fn(&bool) -> ReadSemantics = match self.collection.policy.deletion {
             DeletionPolicy::DeleteWins => |&exists| match exists {
                 true => ReadSemantics::Exact,
@@ -30,8 +30,10 @@ impl<F: FieldHistory> ItemHistory<F> {
         let mut existence =
             Register::with_read_semantics(self.creation, false, policy, get_semantics);
         existence.record_write(self.creation, &false, true);
-        for reader in self.updates.iter().map(|update| update.0).chain([deletion]) {
-            existence.record_read(reader, &true);
+        for reader in std::mem::take(&mut self.early_readers) {
+            existence
+                .log
+                .record_identified_read(reader, FIRST_CREATION_INDEX);
         }
         self.existence = Some(Box::new(existence));
     }
@@ -55,13 +57,13 @@ impl<F: FieldHistory> ItemHistory<F> {
         let Some(existence) = &mut self.existence else {
             return;
         };
-        existence.record_read(edit, &true);
         let creation_index = (self.fields.list_registers(item)).find_map(|(register, text)| {
             let writer = register.find_only_writer(text)?;
             (existence.writes.iter()).rposition(|write| write.edit == writer)
         });
-        if let Some(index) = creation_index {
-            existence.log.record_identified_read(edit, index);
+        match creation_index.or((!self.is_recreated).then_some(FIRST_CREATION_INDEX)) {
+            Some(index) => existence.log.record_identified_read(edit, index),
+            None => existence.record_read(edit, &true),
         }
     }
 
@@ -94,7 +96,7 @@ impl<F: FieldHistory> ItemHistory<F> {
         let has_all_creations = (existence.get_writes().iter())
             .all(|write| !write.value || report.is_required(write.edit));
         match order.resolve_value(&exists, report) {
-            Resolution::Stale { writer, .. } if !exists && is_causal(policy) => {
+            _ if !exists && is_causal(policy) => {
                 // A creation may lose to any deletion that its author did not know.
                 let mut deletions = existence.list_write_indexes(&false).to_vec();
                 deletions.retain(|&index| {
@@ -102,6 +104,7 @@ impl<F: FieldHistory> ItemHistory<F> {
                 });
                 if let Some(creation) = order.list_unseen_writes(&deletions, report).last() {
                     let edit = creation.edit;
+                    let writer = existence.get_writes()[deletions[deletions.len() - 1]].edit;
                     report.add(FailureKind::MissingEdit, &[edit, writer], || {
                         format!("it is absent, but {edit} created it after every deletion")
                     });

@@ -58,7 +58,7 @@ pub struct Report<'a> {
     pub durability_violation: Option<Box<Violation>>,
     pub model_violation: Option<Box<Violation>>,
     pub checked_edit_count: u64,
-    /// The edits that count as optional, because a later creation of their item may have undone them.
+    /// The edits that count as optional, because a creation, a deletion or an update may have undone them.
     pub excused_edits: BTreeSet<EditId>,
     /// If set, every other edit counts as optional.
     binding_edits: Option<[EditId; 2]>,
@@ -85,13 +85,18 @@ impl<'a> Report<'a> {
         }
     }
 
+    /// Returns an empty report on the same notebook, which excuses no edit.
+    pub fn create_empty_copy(&self) -> Self {
+        Self::new(self.ledger, self.notebook, self.item_noun)
+    }
+
     /// Returns an empty report on the same item, in which all edits but `binding_edits` are optional.
     pub fn relax_requirements(&self, binding_edits: [EditId; 2]) -> Self {
         Self {
             item: self.item,
             excused_edits: &self.excused_edits & &binding_edits.into(),
             binding_edits: Some(binding_edits),
-            ..Self::new(self.ledger, self.notebook, self.item_noun)
+            ..self.create_empty_copy()
         }
     }
 
@@ -112,12 +117,7 @@ impl<'a> Report<'a> {
     }
 
     pub fn is_required(&self, edit: EditId) -> bool {
-        self.is_required_by_ledger(edit) && !self.excused_edits.contains(&edit)
-    }
-
-    /// Like [`Self::is_required`], but also true if a creation of its item may have undone `edit`.
-    pub fn is_required_by_ledger(&self, edit: EditId) -> bool {
-        self.get_requirement(edit) == Requirement::Required
+        self.get_requirement(edit) == Requirement::Required && !self.excused_edits.contains(&edit)
     }
 
     /// Returns true if `edit` was rejected before `later` was made, or is required and had been
@@ -129,7 +129,7 @@ impl<'a> Report<'a> {
             .zip(self.ledger.get_record(later));
         records.is_some_and(|(record, later)| {
             let acknowledged_at =
-                (record.acknowledged_backend_at).filter(|_| self.is_required_by_ledger(edit));
+                (record.acknowledged_backend_at).filter(|_| self.is_required(edit));
             (record.rejected_at.or(acknowledged_at)).is_some_and(|time| time < later.time)
         })
     }
@@ -193,6 +193,13 @@ impl<'a> Report<'a> {
     /// order.
     pub fn is_due_before(&self, edit: EditId, reader: EditId) -> bool {
         self.ledger.is_due_before(edit, reader)
+    }
+
+    /// Returns true if the read before `reader` had to reflect `edit`, a required edit of its process.
+    pub fn must_show_own_edit(&self, edit: EditId, reader: EditId) -> bool {
+        self.is_required(edit)
+            && self.precedes_in_program_order(edit, reader)
+            && self.is_due_before(edit, reader)
     }
 
     /// Returns true if the outbox that `later` was appended to may still have held `earlier`. After a

@@ -49,7 +49,12 @@ impl<F: FieldHistory> History<F> {
     ) -> EngineResult<Option<F::Item>> {
         let item = reader.read_item(id)?;
         match (self.items.get_mut(id), &item) {
-            (Some(history), Some(item)) => history.record_read(edit, item),
+            (Some(history), Some(item)) => {
+                if self.recreates_items && history.existence.is_none() {
+                    history.early_readers.push(edit);
+                }
+                history.record_read(edit, item);
+            }
             (Some(history), None) if !self.has_partial_cache => {
                 if let Some(existence) = &mut history.existence {
                     existence.record_read(edit, &false);

@@ -73,7 +73,7 @@ impl<'a, V: Clone + Ord> WriteOrder<'a, V> {
     pub fn select_known_writes(&self, edit: EditId, report: &Report<'_>) -> impl Fn(usize) -> bool {
         let known = self.get_relation(report).find_known_writes(edit, report);
         move |index| {
-            known.is_some_and(|known| known.contains(index))
+            known.as_ref().is_some_and(|known| known.contains(index))
                 || report.precedes_in_program_order(self.register.writes[index].edit, edit)
         }
     }
@@ -281,7 +281,7 @@ impl Register<String> {
         let order = WriteOrder::new(self);
         let resolution = match order.resolve_value(actual, report) {
             Resolution::Valid => Resolution::Valid,
-            _ if is_unset => order.resolve_value(&creation.value, report),
+            _ if is_unset => order.resolve_writes([0].into_iter(), report, |_| false),
             resolution => resolution,
         };
         order.report_resolution(resolution, report, field, actual, |text| quote_text(text));
