@@ -416,12 +416,17 @@ fn generated_revocations_reveal_a_backend_that_ignores_them() {
     let engine = create_reference(Defect::IgnoresRevocations);
     let has_leak = |seed| {
         let mut plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed)).unwrap();
-        // This backend also accepts writes before a late notification, which an earlier oracle reports.
-        for step in &mut plan.steps {
-            if let Action::Revoke(revocation) = &mut step.action {
-                revocation.is_notification_late = false;
+        // This backend also accepts unauthorized writes, which are reported before a leak.
+        let mut revocation_ends = std::collections::BTreeMap::new();
+        plan.steps.retain(|step| {
+            let membership = step.action.as_kind().find_membership();
+            if let Action::Revoke(Revoke { duration, .. }) = step.action {
+                let end = duration.map_or(plan.barrier, |duration| step.at + duration);
+                let latest_end = revocation_ends.entry(membership).or_insert(end);
+                *latest_end = end.max(*latest_end);
             }
-        }
+            step.action.get_edit().is_none() || revocation_ends.get(&membership) < Some(&step.at)
+        });
         matches!(execute(&engine, &plan).outcome, Outcome::Fail(violation) if violation.kind == "leaked_value")
     };
     assert!((0..20).filter(|&seed| has_leak(seed)).count() >= 10);

@@ -321,6 +321,7 @@ mod tests {
             oracle.record_edit(
                 EditId(id),
                 format!(r#"{{"title":"title-{id}"}}"#).as_bytes(),
+                true,
             );
         }
         let delivery = Delivery {
