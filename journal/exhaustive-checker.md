@@ -15,10 +15,8 @@ Failing seeds among 1,500 `quick` seeds, for the variants of `syncsim-relay/test
 | Updates are lost after two concurrent creations | 0 | 8 |
 | A move is lost after a move of another replica | 6 | 22 |
 | A move next to another replica's move is misplaced | 0 | 18 |
-| A reference to a re-created parent is lost | 0 | 15 |
-| A move is shown late (`view` oracle only) | 0 | 106 |
-| Every move is lost | 302 | 369 |
-| Indexes ignore concurrent edits | 168 | 187 |
+| A reference to a re-created parent is lost | 0 | 16 |
+| A move is shown late (`view` oracle only) | 0 | 97 |
 | Two correct variants, 4,000 seeds each | 0 | 0 |
 
 **Re-created items.** The old rule needed one creation that follows all other creations and deletions, so two concurrent ones excused
@@ -63,3 +61,17 @@ production checker accepted a forbidden state.
 
 The specification changed once, to become stricter: it lacked the first rule for an item whose title had been overwritten. The two now
 agree on 1,000,000 histories, in about 2 minutes on 4 cores. CI compares 48,000.
+
+## Cost
+
+Three alternating runs of each version, with 50,000 edits, in the dev profile on a loaded machine:
+
+| Workload | Recording, before | After | Final check, before | After |
+| --- | --- | --- | --- | --- |
+| Notebook model (`examples/model_cost.rs`) | 174 to 194 ms | 191 to 194 ms | 27 to 33 ms | 31 to 34 ms |
+| Only insertions, moves and deletions, in 1,000 lists | 412 to 555 ms | 282 to 399 ms | 47 to 63 ms | 132 to 166 ms |
+| The same in 100 lists | 1.4 to 2.2 s | 1.2 to 1.8 s | 40 to 52 ms | 149 to 195 ms |
+
+The final check of lists is still linear, at 2 to 4 µs for each edit from 5,000 to 50,000 edits, but about three to four times slower: it
+now explains every read. It skips the propagation for a read in which no moved element has an anchored placement. It still allocates one
+vector for each element of the other reads. The cost of the cells of moves in the `view` oracle was not measured.
