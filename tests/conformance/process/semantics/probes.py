@@ -1,4 +1,4 @@
-"""Behavior of Linux that engines rely on. Each probe runs in a new process and an empty directory."""
+"""Behavior of Linux that engines rely on. Each probe gets a new process and an empty directory."""
 
 import ctypes
 import errno

@@ -69,6 +69,9 @@ impl Call<'_, '_> {
 
     pub fn bind_socket(&mut self, number: i32, address: u64, length: u32) -> CallResult {
         let id = self.find_socket(number)?;
+        if self.kernel.get_socket(id).family == AF_UNIX && length == 2 {
+            return Err(CallError::Unsupported("to an automatic name".into()));
+        }
         let address = self.read_socket_address(id, address, length)?;
         require(self.kernel.get_socket(id).local_address.is_none(), EINVAL)?;
         self.bind_address(id, address)

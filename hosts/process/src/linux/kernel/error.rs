@@ -59,7 +59,11 @@ impl From<MemoryFault> for CallError {
 
 impl From<StorageError> for CallError {
     fn from(error: StorageError) -> Self {
-        Self::Errno(error.get_linux_errno())
+        match error {
+            // The limit is the simulator's, so the engine is not to blame.
+            StorageError::FileTooLarge => Self::Unsupported(format!("for this length: {error}")),
+            _ => Self::Errno(error.get_linux_errno()),
+        }
     }
 }
 
