@@ -27,6 +27,8 @@ The last is a heuristic: a short stripped function between two tables stays unpa
 
 - The differential test differed in 2 of 400 sequences after directories got attributes: `fstat` of a removed directory described
   the file that had taken its path.
+- Allowing every exclusive lock on a directory broke the core's own comparison with Linux, where `fcntl` gives `EBADF`. Only the
+  ranges that `fcntl` cannot name now allow it.
 - CPython's `test_communicate_pipe_buf` timed out. A pipe that a write had filled exactly still polled as writable. Neither the
   probes nor the differential test had found that.
 - The suite also showed that the disk's limit of 1 GiB a file was reported as `EFBIG`, and an automatic Unix socket name as

@@ -38,12 +38,16 @@ pub enum OpenMode {
     CreateOrTruncate,
 }
 
+/// No record lock of Linux reaches this offset, so the ranges from it on can stand for `flock`. There,
+/// the handle of a directory may hold an exclusive lock.
+pub const FIRST_FLOCK_OFFSET: u64 = 1 << 63;
+
 /// The kind of an advisory lock on a range of bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockMode {
     /// Conflicts with exclusive locks. It needs a readable handle.
     Shared,
-    /// Conflicts with every lock. It needs a writable handle, or that of a directory.
+    /// Conflicts with every lock. It needs a writable handle.
     Exclusive,
 }
 

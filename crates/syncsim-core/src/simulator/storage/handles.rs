@@ -6,7 +6,8 @@ use std::ops::Range;
 use super::directory::ROOT;
 use super::{Disk, FileId};
 use crate::engine::file_system::{
-    Access, FileAttributes, FileHandle, LockMode, Metadata, StorageError, StorageResult,
+    Access, FIRST_FLOCK_OFFSET, FileAttributes, FileHandle, LockMode, Metadata, StorageError,
+    StorageResult,
 };
 use crate::index::ProcessIndex;
 
@@ -127,9 +128,11 @@ impl Disk {
         if range.is_empty() {
             return Err(StorageError::InvalidArgument);
         }
+        let is_directory_flock =
+            range.start >= FIRST_FLOCK_OFFSET && self.is_directory(open_file.file);
         match (mode, open_file.access) {
             (Some(LockMode::Shared), Access::Write) | (Some(LockMode::Exclusive), Access::Read)
-                if !self.is_directory(open_file.file) =>
+                if !is_directory_flock =>
             {
                 return Err(StorageError::BadHandle);
             }

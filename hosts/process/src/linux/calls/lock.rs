@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use libc::{EAGAIN, EBADF, EINVAL, F_RDLCK, F_UNLCK, F_WRLCK};
-use syncsim_core::engine::file_system::{Access, FileHandle, LockMode, OpenMode, StorageError};
+use syncsim_core::engine::file_system::{
+    Access, FIRST_FLOCK_OFFSET, FileHandle, LockMode, OpenMode, StorageError,
+};
 
 use super::call::Call;
 use crate::linux::kernel::description::{DiskFile, Object};
@@ -12,7 +14,7 @@ use crate::linux::kernel::lock_wait::{LockWait, RecordLock};
 use crate::linux::kernel::thread::WaitKey;
 
 /// Record locks end here.
-const MAX_OFFSET: u64 = 1 << 63;
+const MAX_OFFSET: u64 = FIRST_FLOCK_OFFSET;
 /// `flock` is independent of record locks, so it has a range beyond theirs.
 const FLOCK_RANGE: Range<u64> = MAX_OFFSET..MAX_OFFSET + 1;
 
@@ -87,8 +89,8 @@ impl Call<'_, '_> {
             Object::DiskFile(opened) => (Some(opened.handle), FLOCK_RANGE),
             // A directory or a file of the build is locked as one byte of the disk's root directory.
             _ if object.is_seekable() => {
-                let inode = self.describe_description(id)?.inode;
-                (None, inode..inode + 1)
+                let offset = FIRST_FLOCK_OFFSET + self.describe_description(id)?.inode;
+                (None, offset..offset + 1)
             }
             _ => return Ok(0),
         };
