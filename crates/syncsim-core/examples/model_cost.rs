@@ -62,7 +62,7 @@ fn create_record(step: &Step, intent: &EditIntent) -> EditRecord {
         waiting_wall_clock_micros: None,
         rejected_at: None,
         requirement: Requirement::Required,
-        exemption: None,
+        excuse: None,
         replica_generation: 0,
     }
 }

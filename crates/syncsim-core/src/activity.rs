@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use crate::contract::AcknowledgementLevel;
@@ -65,6 +66,23 @@ struct DeviceLog {
     /// The starts of all its processes. The start `start_count` has the index `start_count - 1`.
     starts: Vec<ProcessStart>,
     stalls: StallLog,
+    /// The same without the freezes of processes. It is `None` until the first of them.
+    device_stalls: Option<StallLog>,
+    freeze_times: Vec<VirtualTime>,
+    storage_failure_times: Vec<VirtualTime>,
+    disk_replacement_count: u32,
+    /// The time of the latest start, message or change of access of any of its processes.
+    last_input_at: VirtualTime,
+}
+
+impl DeviceLog {
+    #[inline]
+    fn update_stalls(&mut self, update_log: impl Fn(&mut StallLog)) {
+        update_log(&mut self.stalls);
+        if let Some(stalls) = &mut self.device_stalls {
+            update_log(stalls);
+        }
+    }
 }
 
 /// What had not happened to an edit when it was acknowledged.
@@ -126,6 +144,7 @@ impl ActivityLog {
     pub fn record_start(&mut self, process: ProcessIndex, now: VirtualTime) {
         self.message_counts[process].received = 0;
         let device = &mut self.devices[self.table.get_device(process)];
+        device.last_input_at = now;
         device.starts.push(ProcessStart {
             process,
             started_at: now,
@@ -139,6 +158,7 @@ impl ActivityLog {
 
     /// Ends the latest start of `process` and begins another, which has the memory of the first.
     pub fn record_logical_start(&mut self, process: ProcessIndex, now: VirtualTime) {
+        self.record_input(process, now);
         self.message_counts[process].received = self.edit_count;
         let starts = &mut self.devices[self.table.get_device(process)].starts;
         let start = starts.iter_mut().rfind(|start| start.process == process);
@@ -190,6 +210,7 @@ impl ActivityLog {
 
     /// Records a wipe, or the restore of a backup.
     pub fn record_disk_replacement(&mut self, process: ProcessIndex, is_empty: bool) {
+        self.devices[self.table.get_device(process)].disk_replacement_count += 1;
         self.record_lost_writes(process);
         let counts = &mut self.devices[self.table.get_device(process)].writes;
         counts.stored = if is_empty { 0 } else { counts.written };
@@ -209,8 +230,7 @@ impl ActivityLog {
     /// Records the beginning or the end of the union of a device's suspensions.
     pub fn record_suspension_change(&mut self, process: ProcessIndex, now: VirtualTime) {
         self.devices[self.table.get_device(process)]
-            .stalls
-            .toggle_suspension(now);
+            .update_stalls(|stalls| stalls.toggle_suspension(now));
     }
 
     #[inline]
@@ -242,7 +262,7 @@ impl ActivityLog {
     }
 
     /// Records that the device of `process` may make no progress until `end`: because the simulator
-    /// repeats a read, a process is frozen, or a storage call has failed.
+    /// repeats a read, or a storage call has failed.
     pub fn record_timer_delay(
         &mut self,
         process: ProcessIndex,
@@ -250,15 +270,32 @@ impl ActivityLog {
         end: VirtualTime,
     ) {
         self.devices[self.table.get_device(process)]
-            .stalls
-            .record_stall(now, end);
+            .update_stalls(|stalls| stalls.record_stall(now, end));
+    }
+
+    /// Records that `process` is frozen, and that the others of its device may wait for it until `end`.
+    pub fn record_freeze(&mut self, process: ProcessIndex, now: VirtualTime, end: VirtualTime) {
+        let device = &mut self.devices[self.table.get_device(process)];
+        (device.device_stalls).get_or_insert_with(|| device.stalls.clone());
+        device.stalls.record_stall(now, end);
+        device.freeze_times.push(now);
+    }
+
+    pub fn record_storage_failure(&mut self, process: ProcessIndex, now: VirtualTime) {
+        (self.devices[self.table.get_device(process)].storage_failure_times).push(now);
+    }
+
+    /// Records that `process` handles a message or a change of access.
+    #[inline]
+    pub fn record_input(&mut self, process: ProcessIndex, now: VirtualTime) {
+        self.devices[self.table.get_device(process)].last_input_at = now;
     }
 
     #[inline]
     pub fn record_sync(&mut self, process: ProcessIndex, now: VirtualTime, end: VirtualTime) {
         let device = &mut self.devices[self.table.get_device(process)];
         device.writes.synced = device.writes.stored;
-        device.stalls.record_stall(now, end);
+        device.update_stalls(|stalls| stalls.record_stall(now, end));
         self.longest_sync = self.longest_sync.max(end - now);
     }
 
@@ -360,11 +397,44 @@ impl ActivityLog {
         end: VirtualTime,
         timeout: VirtualDuration,
     ) -> bool {
-        let required = timeout
-            .0
-            .saturating_add(TIMEOUT_SYNC_COUNT * self.longest_sync.0);
-        let stalls = &self.get_device(client).stalls;
-        stalls.has_run_for(start, end, VirtualDuration(required))
+        (self.get_device(client).stalls).has_run_for(start, end, self.extend_timeout(timeout))
+    }
+
+    /// Like `has_run_for` from the acknowledgement of an edit that was made at `edit_time`. A process
+    /// that was already frozen then did not prevent the acknowledgement, so it delays nothing.
+    pub fn has_run_since_acknowledgement(
+        &self,
+        client: ClientId,
+        edit_time: VirtualTime,
+        period: Range<VirtualTime>,
+        timeout: VirtualDuration,
+    ) -> bool {
+        let device = self.get_device(client);
+        let is_later_freeze = |time| (edit_time..period.end).contains(time);
+        let stalls = (device.device_stalls.as_ref())
+            .filter(|_| !device.freeze_times.iter().any(is_later_freeze))
+            .unwrap_or(&device.stalls);
+        stalls.has_run_for(period.start, period.end, self.extend_timeout(timeout))
+    }
+
+    fn extend_timeout(&self, timeout: VirtualDuration) -> VirtualDuration {
+        VirtualDuration((timeout.0).saturating_add(TIMEOUT_SYNC_COUNT * self.longest_sync.0))
+    }
+
+    /// Returns the time of the latest failed storage call of `client` up to `end`.
+    pub fn find_storage_failure(&self, client: ClientId, end: VirtualTime) -> Option<VirtualTime> {
+        let times = &self.get_device(client).storage_failure_times;
+        times[..times.partition_point(|&time| time <= end)]
+            .last()
+            .copied()
+    }
+
+    pub fn count_disk_replacements(&self, client: ClientId) -> u32 {
+        self.get_device(client).disk_replacement_count
+    }
+
+    pub fn get_last_input_time(&self, client: ClientId) -> VirtualTime {
+        self.get_device(client).last_input_at
     }
 
     fn get_device(&self, client: ClientId) -> &DeviceLog {

@@ -2,6 +2,7 @@
 //! be present in the final state.
 
 use crate::contract::AcknowledgementLevel;
+use crate::excuse::{Excuse, ExcuseReason};
 use crate::id::{ClientId, EditId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::time::VirtualTime;
@@ -15,18 +16,6 @@ pub enum Requirement {
     Optional,
     /// It must be absent.
     Rejected,
-}
-
-/// Why the acknowledgements of an edit do not decide its requirement. It needs no further one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub enum Exemption {
-    /// Its author lost access before the backend acknowledged it. It is optional.
-    Revoked,
-    /// Its author had lost access when it made it, and never regained that. It must be absent.
-    Unauthorized,
-    /// The contract's `restore_policy` lets a restore of the backend destroy it. It is optional.
-    BackendRestored,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,33 +44,29 @@ pub struct EditRecord {
     pub rejected_at: Option<VirtualTime>,
     /// Final once settlement has begun to evaluate oracles.
     pub requirement: Requirement,
-    /// Final when `requirement` is.
-    pub exemption: Option<Exemption>,
+    /// The fault for which the edit is not required, if any. Final when `requirement` is.
+    pub excuse: Option<Excuse>,
     /// It differs between two edits of one client and notebook if the client may have discarded its
     /// replica between them, after a revocation or a restore of the backend. Final when `requirement` is.
     pub replica_generation: u32,
 }
 
 impl EditRecord {
-    /// Sets `requirement`, given the latest start of `process` and the final count of disk replacements.
-    pub(crate) fn classify(&mut self, start_count: u32, disk_replacement_count: u32) {
-        self.requirement = if self.rejected_at.is_some() {
-            Requirement::Rejected
-        } else if self.acknowledged_backend_at.is_some()
-            || self.is_kept_by_author(start_count, disk_replacement_count)
-        {
-            Requirement::Required
-        } else {
-            Requirement::Optional
+    /// Makes a required edit optional, if there is an `excuse`. Of several, the edit keeps the last
+    /// reason and the earliest start.
+    pub(crate) fn add_excuse(&mut self, excuse: Option<Excuse>) {
+        let Some(excuse) = excuse else {
+            return;
         };
+        let start = (self.excuse).map_or(excuse.start, |other| other.start.min(excuse.start));
+        self.excuse = Some(Excuse { start, ..excuse });
+        if self.requirement == Requirement::Required {
+            self.requirement = Requirement::Optional;
+        }
     }
 
-    /// Returns true if the edit is on its author's disk or in its memory. The arguments are those of
-    /// `classify`.
-    pub(crate) fn is_kept_by_author(&self, start_count: u32, disk_replacement_count: u32) -> bool {
-        let is_on_disk = self.acknowledged_local_at.is_some()
-            && self.disk_replacement_count == disk_replacement_count;
-        is_on_disk || self.start_count == start_count
+    pub(crate) fn has_excuse(&self, reason: ExcuseReason) -> bool {
+        self.excuse.is_some_and(|excuse| excuse.reason == reason)
     }
 
     /// Returns true if the engine's timestamp of this edit must be later than that of `other`, in
@@ -132,13 +117,20 @@ impl EditRecord {
                 text += &format!("; {event} at {time}");
             }
         }
-        text + match self.exemption {
-            None => "",
-            Some(Exemption::Revoked) => "; optional, because its author lost access",
-            Some(Exemption::Unauthorized) => {
+        let reason = self.excuse.map(|excuse| excuse.reason);
+        text + match (self.requirement, reason) {
+            (Requirement::Optional, Some(ExcuseReason::Revocation)) => {
+                "; optional, because its author lost access"
+            }
+            (Requirement::Optional, Some(ExcuseReason::BackendRestore)) => {
+                "; optional, because the backend was restored"
+            }
+            (Requirement::Rejected, Some(ExcuseReason::Revocation))
+                if self.rejected_at.is_none() =>
+            {
                 "; counts as rejected, because its author had lost access"
             }
-            Some(Exemption::BackendRestored) => "; optional, because the backend was restored",
+            _ => "",
         }
     }
 }

@@ -10,6 +10,7 @@ pub mod distribution;
 #[warn(missing_docs)]
 pub mod engine;
 #[warn(missing_docs)]
+pub mod excuse;
 pub mod id;
 pub mod index;
 pub mod ledger;

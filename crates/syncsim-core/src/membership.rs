@@ -4,7 +4,11 @@
 
 use std::collections::BTreeMap;
 
+use crate::excuse::{Excuse, ExcuseReason};
 use crate::id::{ClientId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::ledger::EditRecord;
+use crate::time::VirtualTime;
 
 /// The history of one membership that some step changes.
 #[derive(Clone, Copy, Default)]
@@ -14,7 +18,7 @@ pub(crate) struct Membership {
     /// The number of edits made before the latest revocation.
     pub revoked_edit_count: u32,
     /// The same for the latest time at which any process of the client learned of a revocation. It
-    /// may have discarded these edits.
+    /// may have discarded these edits from its cache.
     pub discarded_edit_count: u32,
 }
 
@@ -24,14 +28,33 @@ impl Membership {
     }
 }
 
+struct Revocation {
+    time: VirtualTime,
+    /// Whether the client's device has been told.
+    is_delivered: bool,
+    /// For each process that knows of it, the number of edits made before that process learned it.
+    edit_counts: BTreeMap<ProcessIndex, u32>,
+}
+
 #[derive(Default)]
-pub(crate) struct Memberships(BTreeMap<(ClientId, NotebookId), Membership>);
+pub(crate) struct Memberships {
+    entries: BTreeMap<(ClientId, NotebookId), Membership>,
+    /// Each list is ascending by time.
+    revocations: BTreeMap<(ClientId, NotebookId), Vec<Revocation>>,
+}
 
 impl Memberships {
     /// `notebook` must be one that the plan lists for `client`.
     #[inline]
     pub fn get_membership(&self, client: ClientId, notebook: NotebookId) -> Membership {
-        self.0.get(&(client, notebook)).copied().unwrap_or_default()
+        self.entries
+            .get(&(client, notebook))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    pub fn has_revocation(&self) -> bool {
+        !self.revocations.is_empty()
     }
 
     /// Returns true if `client` was a member until now, when `edit_count` edits have been made.
@@ -41,7 +64,7 @@ impl Memberships {
         notebook: NotebookId,
         edit_count: u32,
     ) -> bool {
-        let membership = self.0.entry((client, notebook)).or_default();
+        let membership = self.entries.entry((client, notebook)).or_default();
         let was_member = !membership.is_excluded();
         membership.exclusion_count += 1;
         if was_member {
@@ -53,15 +76,75 @@ impl Memberships {
 
     /// Returns true if `client` is now a member.
     pub fn end_exclusion(&mut self, client: ClientId, notebook: NotebookId) -> bool {
-        let membership = self.0.entry((client, notebook)).or_default();
+        let membership = self.entries.entry((client, notebook)).or_default();
         assert!(membership.is_excluded(), "an exclusion ends after it began");
         membership.exclusion_count -= 1;
         !membership.is_excluded()
     }
 
-    /// Records that `client` may now discard its replica of `notebook`.
-    pub fn record_discard(&mut self, client: ClientId, notebook: NotebookId, edit_count: u32) {
-        let membership = self.0.entry((client, notebook)).or_default();
+    /// Records that the backend has revoked the access of `client` at `time`.
+    pub fn record_revocation(&mut self, client: ClientId, notebook: NotebookId, time: VirtualTime) {
+        let revocations = self.revocations.entry((client, notebook)).or_default();
+        revocations.push(Revocation {
+            time,
+            is_delivered: false,
+            edit_counts: BTreeMap::new(),
+        });
+    }
+
+    /// Records that `process`, or for `None` the device of `client`, has learned of its next revocation.
+    pub fn record_notification(
+        &mut self,
+        client: ClientId,
+        notebook: NotebookId,
+        process: Option<ProcessIndex>,
+        edit_count: u32,
+    ) {
+        let membership = self.entries.entry((client, notebook)).or_default();
         membership.discarded_edit_count = edit_count;
+        let mut revocations = self
+            .revocations
+            .get_mut(&(client, notebook))
+            .into_iter()
+            .flatten();
+        let next = revocations.find(|revocation| match process {
+            Some(process) => !revocation.edit_counts.contains_key(&process),
+            None => !revocation.is_delivered,
+        });
+        if let Some(revocation) = next {
+            revocation.is_delivered = true;
+            (revocation.edit_counts).extend(process.map(|process| (process, edit_count)));
+        }
+    }
+
+    /// Records that `process` starts with the revocations that the device of `client` has learned of.
+    pub fn record_start(
+        &mut self,
+        client: ClientId,
+        notebook: NotebookId,
+        process: ProcessIndex,
+        edit_count: u32,
+    ) {
+        let revocations = self
+            .revocations
+            .get_mut(&(client, notebook))
+            .into_iter()
+            .flatten();
+        for revocation in revocations.filter(|revocation| revocation.is_delivered) {
+            revocation.edit_counts.entry(process).or_insert(edit_count);
+        }
+    }
+
+    /// Returns the first revocation that the process of `record`, with the ledger index `index`, did
+    /// not know when it made that edit. What another process learns later excuses nothing.
+    pub fn find_excuse(&self, index: u32, record: &EditRecord) -> Option<Excuse> {
+        let revocations = self.revocations.get(&(record.client, record.notebook))?;
+        let revocation = revocations.iter().find(|revocation| {
+            (revocation.edit_counts.get(&record.process)).is_none_or(|&count| index < count)
+        })?;
+        Some(Excuse {
+            reason: ExcuseReason::Revocation,
+            start: revocation.time,
+        })
     }
 }

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::contract::{Check, Contract};
+use crate::excuse::ExcuseReason;
 use crate::id::{ClientId, EditId, ItemId, NotebookId, TraceHash};
 pub use crate::oracle::expectation::StateComparison;
 use crate::unknown_name::{UnknownName, implement_open_enum};
@@ -256,6 +257,15 @@ pub struct Coverage {
     /// The acknowledged edits that were optional because of a restore of the backend or a revocation.
     #[serde(default)]
     pub excused_edit_count: u64,
+    /// The edits that the final state was allowed to lack, by [`ExcuseReason`].
+    #[serde(default)]
+    pub excused_edit_counts: BTreeMap<String, u64>,
+    /// The reads of an item that lacked an expected edit and were accepted, by [`ExcuseReason`].
+    #[serde(default)]
+    pub excused_read_counts: BTreeMap<String, u64>,
+    /// The reads of an item before settlement that needed no excuse.
+    #[serde(default)]
+    pub judged_read_count: u64,
 }
 
 impl Coverage {
@@ -267,6 +277,8 @@ impl Coverage {
             &mut self.timer_counts,
             &mut self.check_counts,
             &mut self.edit_counts,
+            &mut self.excused_edit_counts,
+            &mut self.excused_read_counts,
         ]
         .into_iter()
     }
@@ -278,10 +290,19 @@ impl Coverage {
         }
     }
 
+    /// Returns `counts` with the name of each reason as its key.
+    pub(crate) fn name_reasons(counts: BTreeMap<ExcuseReason, u64>) -> BTreeMap<String, u64> {
+        (counts.into_iter())
+            .map(|(reason, count)| (reason.to_string(), count))
+            .collect()
+    }
+
     /// Adds the counters of `other`, saturating.
     pub fn merge(&mut self, other: &Self) {
         merge_counts(&mut self.check_counts, &other.check_counts);
         merge_counts(&mut self.edit_counts, &other.edit_counts);
+        merge_counts(&mut self.excused_edit_counts, &other.excused_edit_counts);
+        merge_counts(&mut self.excused_read_counts, &other.excused_read_counts);
         merge_counts(&mut self.fault_counts, &other.fault_counts);
         merge_counts(&mut self.sometimes_counts, &other.sometimes_counts);
         merge_counts(&mut self.timer_counts, &other.timer_counts);
@@ -289,6 +310,7 @@ impl Coverage {
             (&mut self.required_edit_count, other.required_edit_count),
             (&mut self.checked_edit_count, other.checked_edit_count),
             (&mut self.excused_edit_count, other.excused_edit_count),
+            (&mut self.judged_read_count, other.judged_read_count),
             (&mut self.clock_call_count, other.clock_call_count),
             (&mut self.entropy_call_count, other.entropy_call_count),
         ] {

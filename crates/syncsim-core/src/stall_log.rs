@@ -6,6 +6,7 @@
 
 use crate::time::{VirtualDuration, VirtualTime};
 
+#[derive(Clone)]
 struct Period {
     start: u64,
     end: u64,
@@ -21,7 +22,7 @@ impl Period {
 }
 
 /// The times of its calls must not decrease.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct StallLog {
     /// Ascending and disjoint.
     periods: Vec<Period>,

@@ -6,6 +6,7 @@
 
 pub mod comparison;
 pub mod diagram;
+pub mod excused;
 pub mod explanation;
 pub mod group;
 pub mod html;

@@ -11,9 +11,10 @@ use syncsim_generator::list_disabled_features;
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
 
+use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
 use crate::problem::{KnownFailures, Problem};
-use crate::text::{describe_excused_edits, format_count, format_quantity, join_items};
+use crate::text::{format_count, format_quantity, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
 pub const SUMMARY_VERSION: u32 = 1;
@@ -72,6 +73,9 @@ pub struct Summary {
     pub failure_groups: Vec<FailureGroup>,
     pub harness_error_groups: Vec<HarnessErrorGroup>,
     pub coverage: Coverage,
+    /// The part of `coverage` that the oracles did not judge.
+    #[serde(default)]
+    pub excused: ExcusedCounts,
     /// `None` if the build has none, or this machine could not measure it.
     #[serde(default)]
     pub line_coverage: Option<LineCoverage>,
@@ -221,7 +225,7 @@ impl Summary {
         if !self.complete {
             text += &format!(", {} pending", format_count(self.pending_count));
         }
-        text += &describe_excused_edits(self.coverage.excused_edit_count);
+        text += &describe_excuses(&self.coverage);
         if self.get_outcome() == CampaignOutcome::KnownFailures {
             text += "; only known failures";
         }

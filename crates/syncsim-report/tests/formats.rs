@@ -165,6 +165,20 @@ fn excused_edits_are_counted_in_every_format() {
 }
 
 #[test]
+fn every_format_says_what_was_not_judged() {
+    let mut summary = create_summary("notebook", 0);
+    summary.coverage.required_edit_count = 90;
+    summary.coverage.excused_edit_counts = [("crash".into(), 7), ("revocation".into(), 3)].into();
+    summary.coverage.judged_read_count = 48;
+    summary.coverage.excused_read_counts = [("invalid_move".into(), 2)].into();
+    let html = render_html(&summary, &Default::default());
+    assert!(html.contains("invalid_move"));
+    for text in [html, render_junit(&summary)] {
+        assert!(text.contains("not judged: 10 of 100 edits and 2 of 50 reads"));
+    }
+}
+
+#[test]
 fn incomplete_and_convergence_only_campaigns_are_labeled() {
     let mut summary = create_summary("engine", 0);
     let render_all = |summary: &Summary| {

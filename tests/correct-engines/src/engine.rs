@@ -149,7 +149,10 @@ impl<M: RecordModel> Engine for CorrectEngine<M> {
                 LogOptions::default(),
                 deletion,
             )),
-            Protocol::Delta => Box::new(DeltaBackend::start(config)),
+            Protocol::Delta => Box::new(DeltaBackend::start(
+                config,
+                self.design.contract.restore_policy,
+            )),
             Protocol::Gossip(role) => {
                 Box::new(GossipNode::start_backend(context, config, role, deletion))
             }

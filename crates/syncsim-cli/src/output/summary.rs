@@ -49,6 +49,7 @@ pub fn create_summary(input: &CampaignInput, status: &CampaignStatus) -> Summary
         failure_groups: Vec::new(),
         harness_error_groups: Vec::new(),
         coverage: status.coverage.clone(),
+        excused: (&status.coverage).into(),
         line_coverage: None,
     }
 }

@@ -4,6 +4,7 @@
 use super::view::Evidence;
 use crate::activity::{MissingEvent, SuspectAcknowledgement};
 use crate::contract::{AcknowledgementLevel, Check, FaultKind};
+use crate::excuse::ExcuseReason;
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::view::{Cell, CellKind, Value};
 use crate::result::{Coverage, Oracle, Violation, Witness};
@@ -19,7 +20,7 @@ pub(crate) fn check_edits(evidence: Evidence<'_>) -> Result<(), Box<Violation>> 
             .activity
             .get_start(record.client, record.start_count);
         process.stopped_at.is_none()
-            && record.exemption.is_none()
+            && !record.has_excuse(ExcuseReason::Revocation)
             && find_answer_time(record, level).is_none()
     };
     let Some(record) = evidence.ledger.get_records().iter().find(is_unanswered) else {
@@ -95,18 +96,19 @@ pub(crate) fn check_local_delays(
         .count();
     coverage.count_check(contract, Check::LateAcknowledgement, local_count as u64);
     let delay = contract.persistence_delay;
-    let is_late = |record: &&EditRecord| {
+    let is_late = |&(index, record): &(u32, &EditRecord)| {
         let stopped_at = activity
             .get_start(record.client, record.start_count)
             .stopped_at;
         let answer_time = find_answer_time(record, AcknowledgementLevel::Local);
         let end = answer_time.unwrap_or(now).min(stopped_at.unwrap_or(now));
-        activity.has_run_for(record.client, record.time, end, delay)
-            && !record.is_queued
-            && record.exemption.is_none()
+        // A revocation may cancel the write, even if the edit is uploaded after a new grant.
+        let revocation = evidence.memberships.find_excuse(index, record);
+        let end = revocation.map_or(end, |excuse| end.min(excuse.start));
+        activity.has_run_for(record.client, record.time, end, delay) && !record.is_queued
     };
-    match records.iter().find(is_late) {
-        Some(record) if contract.is_check_enabled(Check::LateAcknowledgement) => {
+    match (0..).zip(records).find(is_late) {
+        Some((_, record)) if contract.is_check_enabled(Check::LateAcknowledgement) => {
             let message = format!(
                 "{} was not acknowledged `local` within the contract's `persistence_delay` of {delay}, although {} kept running; that level must be reached while offline too",
                 record.id,

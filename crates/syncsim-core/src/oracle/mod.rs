@@ -2,11 +2,11 @@
 //! [`Model`](crate::model::Model).
 
 pub(crate) mod acknowledgement;
+pub(crate) mod classification;
 pub(crate) mod convergence;
 mod difference;
 pub(crate) mod digest;
 pub(crate) mod engine_error;
-pub(crate) mod exemption;
 pub(crate) mod expectation;
 pub(crate) mod isolation;
 pub(crate) mod recovery;

@@ -36,6 +36,9 @@ impl World {
             false => memberships.begin_exclusion(client, notebook, self.activity.get_edit_count()),
         };
         if has_changed {
+            if !change.is_member {
+                memberships.record_revocation(client, notebook, self.now);
+            }
             self.notify_processes(NodeId::Backend, change, cause);
             let changes = self.access.undelivered_changes.entry(client).or_default();
             let unnotified_clients = &mut self.access.unnotified_clients;
@@ -65,7 +68,7 @@ impl World {
             if !change.is_member {
                 access.notification_times.insert(exclusion, self.now);
                 let edit_count = self.activity.get_edit_count();
-                (access.memberships).record_discard(client, change.notebook, edit_count);
+                (access.memberships).record_notification(client, change.notebook, None, edit_count);
             }
             self.notify_processes(client.into(), change, cause.derive(index));
         }
@@ -159,7 +162,8 @@ impl<E: Engine> Simulation<'_, E> {
     pub(super) fn load_accessible_notebooks(&mut self, process: ProcessIndex) -> Vec<NotebookId> {
         let client = self.world.get_client_id(process);
         let notebooks = self.list_notebooks(client);
-        self.world.access.record_start(process, client, &notebooks);
+        let edit_count = self.world.activity.get_edit_count();
+        (self.world.access).record_start(process, client, &notebooks, edit_count);
         self.list_accessible_notebooks(process)
     }
 
@@ -186,8 +190,14 @@ impl<E: Engine> Simulation<'_, E> {
             );
             if !is_member {
                 let edit_count = world.activity.get_edit_count();
-                (access.memberships).record_discard(client, notebook, edit_count);
+                (access.memberships).record_notification(
+                    client,
+                    notebook,
+                    Some(process),
+                    edit_count,
+                );
             }
+            world.activity.record_input(process, world.now);
         }
         if !is_member && world.get_node_id(process) != NodeId::Backend {
             (world.access.notification_times).insert((client, notebook), world.now);

@@ -47,8 +47,10 @@ impl AccessState {
         process: ProcessIndex,
         client: ClientId,
         notebooks: &[NotebookId],
+        edit_count: u32,
     ) {
         for &notebook in notebooks {
+            (self.memberships).record_start(client, notebook, process, edit_count);
             let is_excluded = self.device_exclusions.contains(&(client, notebook));
             update_set(
                 &mut self.process_exclusions,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::storage::Disk;
 use crate::id::StepId;
-use crate::oracle::exemption::BackendRestore;
+use crate::oracle::classification::BackendRestore;
 use crate::time::VirtualTime;
 
 pub(super) struct Backup {

@@ -9,7 +9,7 @@ use super::world::World;
 use crate::contract::FaultKind;
 use crate::id::{NodeId, StepId};
 use crate::index::ProcessIndex;
-use crate::oracle::exemption::BackendRestore;
+use crate::oracle::classification::BackendRestore;
 use crate::plan::UnsyncedWrites;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
@@ -61,6 +61,7 @@ impl World {
             });
         }
         self.backend_backups.restores.push(BackendRestore {
+            time: self.now,
             backup_time,
             edit_count: self.activity.get_edit_count(),
         });

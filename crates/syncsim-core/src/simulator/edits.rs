@@ -19,7 +19,7 @@ use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Requirement};
 use crate::model::view::{Reader, ViewLog};
 use crate::model::{Model, NotebookState, StateReader};
-use crate::oracle::exemption;
+use crate::oracle::classification::{self, FaultHistory};
 use crate::plan::{Action, EditIntent, Step};
 use crate::trace::{Handler, TraceEvent};
 
@@ -240,7 +240,7 @@ impl World {
             waiting_wall_clock_micros: None,
             rejected_at: None,
             requirement: Requirement::Optional,
-            exemption: None,
+            excuse: None,
             replica_generation: membership.discarded_edit_count,
         });
         self.activity.record_edit(!device.is_online());
@@ -274,35 +274,28 @@ impl World {
         }
     }
 
+    fn get_fault_history(&self) -> FaultHistory<'_> {
+        FaultHistory {
+            contract: &self.contract,
+            activity: &self.activity,
+            memberships: &self.access.memberships,
+            restores: &self.backend_backups.restores,
+        }
+    }
+
+    /// Returns true if the engine may both reject `edit` and acknowledge it `backend`.
+    pub(super) fn may_revise_answer(&self, edit: EditId) -> bool {
+        self.ledger.find_index(edit).is_some_and(|index| {
+            let record = &self.ledger.get_records()[index];
+            (self.get_fault_history()).may_revise_answer(index as u32, record)
+        })
+    }
+
     /// Decides for each edit whether it must be in the final state.
     pub(super) fn classify_edits(&mut self) {
-        for record in self.ledger.get_records_mut() {
-            let author = &self.processes[record.process];
-            let device = &self.devices[author.get_device()];
-            record.classify(
-                author.get_live_start_count(),
-                device.get_disk_replacement_count(),
-            );
-        }
-        let memberships = &self.access.memberships;
-        let is_kept = |index, record: &EditRecord| {
-            let author = &self.processes[record.process];
-            let device = &self.devices[author.get_device()];
-            let membership = memberships.get_membership(record.client, record.notebook);
-            index >= membership.discarded_edit_count
-                && record.is_kept_by_author(
-                    author.get_live_start_count(),
-                    device.get_disk_replacement_count(),
-                )
-        };
-        let records = self.ledger.get_records_mut();
-        for &restore in &self.backend_backups.restores {
-            exemption::apply_restore(records, restore, self.contract.restore_policy, is_kept);
-        }
-        exemption::apply_revocations(records, memberships);
-        let is_required = |record: &&EditRecord| record.requirement == Requirement::Required;
-        let coverage = &mut self.counters.coverage;
-        coverage.required_edit_count += records.iter().filter(is_required).count() as u64;
-        coverage.excused_edit_count += exemption::count_excused_edits(records);
+        let mut ledger = std::mem::take(&mut self.ledger);
+        (self.get_fault_history()).classify_edits(ledger.get_records_mut());
+        classification::count_edits(ledger.get_records(), &mut self.counters.coverage);
+        self.ledger = ledger;
     }
 }

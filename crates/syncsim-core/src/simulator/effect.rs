@@ -299,7 +299,10 @@ impl World {
             None => &mut record.rejected_at,
         }
         .get_or_insert(self.now);
-        if record.rejected_at.is_some() && record.acknowledged_backend_at.is_some() {
+        if record.rejected_at.is_some()
+            && record.acknowledged_backend_at.is_some()
+            && !self.may_revise_answer(edit)
+        {
             let message = format!("{edit} was both rejected and acknowledged `backend`");
             self.report_engine_error(process, "rejected_acknowledged_edit", &message);
         } else if level.is_none() && !self.contract.rejects_edits {

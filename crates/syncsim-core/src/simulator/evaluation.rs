@@ -5,7 +5,7 @@ use super::simulation::{Abort, Simulation};
 use crate::contract::FaultKind;
 use crate::engine::Engine;
 use crate::id::ClientId;
-use crate::ledger::{Exemption, Requirement};
+use crate::ledger::Requirement;
 use crate::model::Model;
 use crate::oracle::digest::Observation;
 use crate::oracle::view::{self, Evidence};
@@ -93,6 +93,7 @@ impl<E: Engine> Simulation<'_, E> {
             ledger: &self.world.ledger,
             activity: &self.world.activity,
             view_log: &self.view_log,
+            memberships: &self.world.access.memberships,
             restores: &self.world.backend_backups.restores,
         }
     }
@@ -140,9 +141,12 @@ impl<E: Engine> Simulation<'_, E> {
         let executed_count = self.executed_edit_count;
         let planned_count = self.planned_edit_count;
         let records = self.world.ledger.get_records();
-        // An edit that a revocation forbids is absent from every correct engine.
-        let list_permitted_edits =
-            || (records.iter()).filter(|record| record.exemption != Some(Exemption::Unauthorized));
+        // A correct engine may reject any number of edits that a fault has affected.
+        let list_permitted_edits = || {
+            (records.iter()).filter(|record| {
+                record.requirement != Requirement::Rejected || record.excuse.is_none()
+            })
+        };
         let count_edits = |requirement| {
             list_permitted_edits()
                 .filter(|record| record.requirement == requirement)

@@ -235,15 +235,6 @@ impl Process {
         self.downtime_count -= 1;
     }
 
-    /// Returns the logical start whose memory the process has, or 0 if it is closed.
-    pub(super) fn get_live_start_count(&self) -> u32 {
-        if self.is_closed {
-            0
-        } else {
-            self.logical_start_count
-        }
-    }
-
     /// Returns an input that only the current start handles.
     pub(super) fn create_device_input(&self, input: DeviceInput) -> Input {
         let start_count = self.start_count;

@@ -84,6 +84,7 @@ impl World {
             time: self.now,
             edit_count: self.activity.get_edit_count(),
             discarded_edit_count: membership.discarded_edit_count,
+            last_input_at: self.activity.get_last_input_time(client),
             restore_count: self.backend_backups.restores.len() as u32,
             reachable_edit_count: self.activity.count_reachable_edits(process),
         }
@@ -99,6 +100,7 @@ impl World {
         cause: Cause,
     ) {
         self.activity.record_delivery(sender, receiver);
+        self.activity.record_input(receiver, self.now);
         if sender_node != NodeId::Backend && self.get_node_id(receiver) != NodeId::Backend {
             self.activity.record_peer_message();
         }

@@ -197,6 +197,6 @@ impl World {
         let retry_time = self.now + self.contract.persistence_delay;
         self.activity
             .record_timer_delay(process, self.now, retry_time);
-        self.activity.record_lost_writes(process);
+        self.activity.record_storage_failure(process, self.now);
     }
 }

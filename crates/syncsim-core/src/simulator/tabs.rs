@@ -63,9 +63,12 @@ impl World {
             return false;
         }
         self.processes[process].begin_freeze();
-        // The other processes may wait for its locks or its answers, so their timeouts stop too.
-        self.activity
-            .record_timer_delay(process, self.now, self.now + duration);
+        // The other processes can only wait for its locks, but must stop waiting for its answers.
+        let delay = match self.get_device(process).disk.has_process_lock(process) {
+            true => duration,
+            false => duration.min(self.contract.persistence_delay),
+        };
+        (self.activity).record_freeze(process, self.now, self.now + delay);
         self.record_trace(process, || TraceEvent::Frozen);
         true
     }

@@ -125,7 +125,7 @@ impl<M: LocalEdits> Harness<M> {
             .model
             .prepare_edit(id, intent, &mut Reader(seen, &mut self.read_ids));
         self.ledger.insert_record(EditRecord {
-            exemption: None,
+            excuse: None,
             replica_generation: 0,
             process: Default::default(),
             id,

@@ -8,6 +8,7 @@ use syncsim_runner::ContainmentLevel;
 
 use super::prose::{escape_text, format_line_ranges, format_prose};
 use super::{PlanDetail, VerdictClass, VerdictIndex};
+use crate::excused::describe_excuses;
 use crate::line_coverage::{FileCoverage, LineCoverage};
 use crate::problem::SavedPlanStatus;
 use crate::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, Summary};
@@ -213,16 +214,18 @@ impl ReportPage<'_> {
             format_quantity(coverage.required_edit_count, "edit"),
             format_count(coverage.checked_edit_count),
             fraction * 100.0,
-            text::describe_excused_edits(coverage.excused_edit_count),
+            describe_excuses(coverage),
         )
     }
 
-    fn list_coverage_tables(&self) -> [(&'static str, &BTreeMap<String, u64>); 5] {
+    fn list_coverage_tables(&self) -> [(&'static str, &BTreeMap<String, u64>); 7] {
         let coverage = &self.summary.coverage;
         [
             ("Faults fired", &coverage.fault_counts),
             ("Edits made", &coverage.edit_counts),
             ("Checks evaluated", &coverage.check_counts),
+            ("Edits excused", &coverage.excused_edit_counts),
+            ("Reads excused", &coverage.excused_read_counts),
             ("“Sometimes” assertions held", &coverage.sometimes_counts),
             ("Timers fired", &coverage.timer_counts),
         ]

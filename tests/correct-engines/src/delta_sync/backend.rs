@@ -2,8 +2,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use syncsim::{
-    AccessChange, BackendConfig, ClientId, Context, EngineResult, Event, ItemId, Node, NodeId,
-    NotebookId, SyncScope,
+    AccessChange, BackendConfig, ClientId, Context, EditId, EngineResult, Event, ItemId, Node,
+    NodeId, NotebookId, RestorePolicy, SyncScope,
 };
 
 use super::{Cursor, Request, Response};
@@ -14,9 +14,12 @@ const RECORD_TABLE: u8 = b'r';
 /// Maps the index of each commit to its tag and its items.
 const COMMIT_TABLE: u8 = b'c';
 const HEAD_TABLE: u8 = b'h';
+/// Maps each edit to whether it was stored or refused.
+const EDIT_TABLE: u8 = b'e';
 
 pub struct DeltaBackend {
     memberships: BTreeSet<(ClientId, NotebookId)>,
+    restore_policy: RestorePolicy,
 }
 
 fn load_value<T: Default + serde::de::DeserializeOwned>(context: &Context<'_>, key: &[u8]) -> T {
@@ -31,13 +34,38 @@ fn load_record(context: &Context<'_>, notebook: NotebookId, item: ItemId) -> Rec
     load_value(context, &build_key(RECORD_TABLE, notebook, item.0))
 }
 
-/// Merges `records`, and returns the new head.
-fn commit_records(context: &mut Context<'_>, notebook: NotebookId, records: &Records) -> Cursor {
+/// Returns `None` for an edit that the backend has neither stored nor refused.
+fn load_decision(context: &Context<'_>, notebook: NotebookId, edit: EditId) -> Option<bool> {
+    load_value(context, &build_key(EDIT_TABLE, notebook, edit.0))
+}
+
+/// Returns the entries that decide the undecided edits of `request`.
+fn encode_decisions(
+    context: &Context<'_>,
+    request: &Request,
+    is_stored: bool,
+) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+    let notebook = request.notebook;
+    let encode_entry = |edit: &EditId| {
+        (
+            build_key(EDIT_TABLE, notebook, edit.0),
+            Some(encode_value(&Some(is_stored))),
+        )
+    };
+    (request.edits.iter())
+        .filter(|&&edit| load_decision(context, notebook, edit).is_none())
+        .map(encode_entry)
+        .collect()
+}
+
+/// Merges the records of `request`, and returns the new head.
+fn commit_records(context: &mut Context<'_>, request: &Request) -> Cursor {
+    let notebook = request.notebook;
     let head_key = build_key(HEAD_TABLE, notebook, 0);
     let head: Cursor = load_value(context, &head_key);
     let mut items = Vec::new();
-    let mut entries = Vec::new();
-    for (&item, record) in records {
+    let mut entries = encode_decisions(context, request, true);
+    for (&item, record) in &request.records {
         let mut stored = load_record(context, notebook, item);
         if stored.merge_record(record) {
             items.push(item);
@@ -45,7 +73,7 @@ fn commit_records(context: &mut Context<'_>, notebook: NotebookId, records: &Rec
             entries.push((key, Some(encode_value(&stored))));
         }
     }
-    if items.is_empty() {
+    if entries.is_empty() {
         return head;
     }
     let head = Cursor {
@@ -60,12 +88,24 @@ fn commit_records(context: &mut Context<'_>, notebook: NotebookId, records: &Rec
     head
 }
 
-fn exchange_records(context: &mut Context<'_>, request: &Request) -> Option<(Cursor, Records)> {
+fn exchange_records(
+    context: &mut Context<'_>,
+    request: &Request,
+    policy: RestorePolicy,
+) -> Option<(Cursor, Records)> {
     let notebook = request.notebook;
-    if load_commit(context, notebook, request.cursor.index).0 != request.cursor.tag {
+    // A client that was restored from its own backup may send an edit that it has rejected.
+    let is_refused = |&edit: &EditId| load_decision(context, notebook, edit) == Some(false);
+    if load_commit(context, notebook, request.cursor.index).0 != request.cursor.tag
+        || request.edits.iter().any(is_refused)
+    {
+        if policy == RestorePolicy::Reset {
+            write_entries(context, &encode_decisions(context, request, false));
+            context.sync_blocking(SyncScope::All);
+        }
         return None;
     }
-    let head = commit_records(context, notebook, &request.records);
+    let head = commit_records(context, request);
     let items: BTreeSet<_> = (request.cursor.index + 1..=head.index)
         .flat_map(|index| load_commit(context, notebook, index).1)
         .collect();
@@ -74,11 +114,12 @@ fn exchange_records(context: &mut Context<'_>, request: &Request) -> Option<(Cur
 }
 
 impl DeltaBackend {
-    pub fn start(config: &BackendConfig) -> Self {
+    pub fn start(config: &BackendConfig, restore_policy: RestorePolicy) -> Self {
         let memberships = (config.members.iter())
             .flat_map(|(&notebook, clients)| clients.iter().map(move |&id| (id, notebook)));
         Self {
             memberships: memberships.collect(),
+            restore_policy,
         }
     }
 }
@@ -96,7 +137,10 @@ impl Node for DeltaBackend {
             let response = Response {
                 notebook: request.notebook,
                 id: request.id,
-                delta: exchange_records(context, &request),
+                delta: exchange_records(context, &request, self.restore_policy),
+                stored_edits: (request.edits.iter().copied())
+                    .filter(|&edit| load_decision(context, request.notebook, edit) == Some(true))
+                    .collect(),
             };
             send_message(context, connection, &response);
         }

@@ -79,6 +79,7 @@ impl Replica {
             notebook: self.notebook,
             id: context.generate_random_u64(),
             cursor: self.progress.cursor,
+            edits: pending_edits.iter().map(|&(edit, _)| edit).collect(),
             records: match self.progress.must_push_all {
                 true => self.records.clone(),
                 false => pending_edits.iter().map(get_entry).collect(),
@@ -141,7 +142,18 @@ impl DeltaClient {
         let is_restored = response.delta.is_none();
         match (response.delta, self.restore_policy) {
             (Some(delta), _) => replica.apply_delta(context, delta, edit_count),
-            (None, RestorePolicy::Reset) => replica.discard_data(context),
+            // The backend must first decide the edits that followed the request.
+            (None, RestorePolicy::Reset) if edit_count < replica.progress.pending_edits.len() => {}
+            (None, RestorePolicy::Reset) => {
+                let pending_edits = std::mem::take(&mut replica.progress.pending_edits);
+                replica.discard_data(context);
+                for (edit, _) in pending_edits {
+                    match response.stored_edits.contains(&edit) {
+                        true => context.acknowledge_edit(edit, AcknowledgementLevel::Backend),
+                        false => context.reject_edit(edit),
+                    }
+                }
+            }
             (None, RestorePolicy::Reupload) => {
                 replica.progress.cursor = Cursor::default();
                 replica.progress.must_push_all = true;

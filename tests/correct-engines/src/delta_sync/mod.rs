@@ -6,7 +6,7 @@ mod backend;
 mod client;
 
 use serde::{Deserialize, Serialize};
-use syncsim::NotebookId;
+use syncsim::{EditId, NotebookId};
 
 use crate::record::Records;
 
@@ -26,6 +26,8 @@ struct Request {
     id: u64,
     cursor: Cursor,
     records: Records,
+    /// The pending edits that `records` contain.
+    edits: Vec<EditId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,4 +36,6 @@ struct Response {
     id: u64,
     /// `None` if the backend does not know the request's cursor, and has ignored its records.
     delta: Option<(Cursor, Records)>,
+    /// The edits of the request that the backend has.
+    stored_edits: Vec<EditId>,
 }

@@ -14,12 +14,12 @@ use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
 use syncsim_reference::ReferenceEngine;
 
-const OWNER: ClientId = ClientId(0);
-const GUEST: ClientId = ClientId(1);
+pub const OWNER: ClientId = ClientId(0);
+pub const GUEST: ClientId = ClientId(1);
 const NOTEBOOK: NotebookId = NotebookId(0);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Defect {
+pub enum Defect {
     None,
     /// The backend keeps serving a revoked client.
     IgnoresRevocations,
@@ -113,18 +113,18 @@ fn create_reference(defect: Defect) -> impl Engine {
     DefectiveEngine(ReferenceEngine::default(), defect)
 }
 
-fn create_design(name: &str, defect: Defect) -> impl Engine {
+pub fn create_design(name: &str, defect: Defect) -> impl Engine {
     let options = EngineOptions::from([("design".into(), name.into())]);
     let engine = CorrectEngine::<NotebookModel>::configure(&options).unwrap();
     DefectiveEngine(engine, defect)
 }
 
-fn to_duration(seconds: u64) -> VirtualDuration {
+pub fn to_duration(seconds: u64) -> VirtualDuration {
     VirtualDuration::from_secs(seconds)
 }
 
 /// Times are in seconds, and each step's ID is its index plus 1.
-fn create_plan(steps: impl IntoIterator<Item = (u64, Action)>) -> Plan {
+pub fn create_plan(steps: impl IntoIterator<Item = (u64, Action)>) -> Plan {
     let create_step = |((at, action), id)| Step {
         id: StepId(id),
         at: to_duration(at).into(),
@@ -162,11 +162,11 @@ fn create_edit(client: ClientId, kind: EditKind, target: Option<ItemId>) -> Acti
     })
 }
 
-fn create_note(client: ClientId) -> Action {
+pub fn create_note(client: ClientId) -> Action {
     create_edit(client, EditKind::CreateNote, None)
 }
 
-fn create_outage(seconds: u64) -> Action {
+pub fn create_outage(seconds: u64) -> Action {
     Action::Offline(Offline {
         client: GUEST,
         duration: to_duration(seconds),
@@ -174,7 +174,7 @@ fn create_outage(seconds: u64) -> Action {
     })
 }
 
-fn create_revocation(seconds: Option<u64>) -> Action {
+pub fn create_revocation(seconds: Option<u64>) -> Action {
     Action::Revoke(Revoke {
         client: GUEST,
         notebook: NOTEBOOK,
@@ -183,20 +183,20 @@ fn create_revocation(seconds: Option<u64>) -> Action {
     })
 }
 
-fn create_restore(backup_seconds: Option<u64>) -> Action {
+pub fn create_restore(backup_seconds: Option<u64>) -> Action {
     Action::RestoreBackend(RestoreBackend {
         backup_age: backup_seconds.map(to_duration),
         downtime: to_duration(1),
     })
 }
 
-fn execute(engine: &impl Engine, plan: &Plan) -> ExecutionResult {
+pub fn execute(engine: &impl Engine, plan: &Plan) -> ExecutionResult {
     execute_plan(engine, plan, Box::new(NullObserver))
 }
 
 /// Expects a pass, with these numbers of required and of excused edits.
 #[track_caller]
-fn assert_passes(engine: &impl Engine, plan: &Plan, expected_counts: (u64, u64)) {
+pub fn assert_passes(engine: &impl Engine, plan: &Plan, expected_counts: (u64, u64)) {
     let result = execute(engine, plan);
     assert_eq!(result.outcome, Outcome::Pass);
     let coverage = result.coverage;
@@ -205,7 +205,7 @@ fn assert_passes(engine: &impl Engine, plan: &Plan, expected_counts: (u64, u64))
 }
 
 #[track_caller]
-fn assert_fails(engine: &impl Engine, plan: &Plan, expected: &str) {
+pub fn assert_fails(engine: &impl Engine, plan: &Plan, expected: &str) {
     let Outcome::Fail(violation) = execute(engine, plan).outcome else {
         panic!("expected the failure `{expected}`");
     };
@@ -446,7 +446,8 @@ fn restore_excuses_what_its_policy_allows() {
     let reuploading_engine = create_design("state_reupload", Defect::None);
     assert_passes(&reuploading_engine, &plan, (4, 0));
     assert_passes(&create_reference(Defect::None), &plan, (4, 0));
-    assert_passes(&create_design("client_reset", Defect::None), &plan, (2, 2));
+    // The reset loses the first edit, and rejects the second.
+    assert_passes(&create_design("client_reset", Defect::None), &plan, (2, 1));
     let engine = create_design("client_reset", Defect::ClaimsReupload);
     assert_fails(&engine, &plan, "durability: missing_edit");
 

@@ -17,7 +17,10 @@ mod environment;
 
 mod isolation;
 
+mod excuses;
 mod tab_conflicts;
+
+mod hidden_edits;
 
 mod values;
 

@@ -201,6 +201,7 @@ mod tests {
             reachable_edit_count: 2,
             discarded_edit_count: 0,
             restore_count: 0,
+            last_input_at: VirtualTime(0),
         };
         cells
             .read_text(&table, "body", &reader, body, &mut [Value::ABSENT])

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use crate::excuse::ExcuseReason;
 use crate::id::{ClientId, EditId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
-use crate::ledger::{Exemption, Ledger, Requirement};
+use crate::ledger::{Ledger, Requirement};
 use crate::result::{Oracle, Violation, Witness};
 
 /// The failure kinds of the built-in models. They do not name the field, so that the shrinker may
@@ -141,7 +142,7 @@ impl<'a> Report<'a> {
     /// Returns true if `edit` may have been lost after other clients had seen it.
     pub fn may_be_retracted(&self, edit: EditId) -> bool {
         (self.ledger.get_record(edit))
-            .is_some_and(|record| record.exemption == Some(Exemption::BackendRestored))
+            .is_some_and(|record| record.has_excuse(ExcuseReason::BackendRestore))
     }
 
     /// Returns true if the engine's timestamp of `edit` must be later than that of `other`.

@@ -91,6 +91,13 @@ pub(crate) struct Write {
     predecessors: [Option<u32>; 2],
 }
 
+impl Write {
+    /// Returns true if its author read the write at `index` of the same cell.
+    pub fn has_seen_write(&self, index: usize) -> bool {
+        self.predecessors[0] == Some(index as u32)
+    }
+}
+
 pub(crate) struct Cell {
     pub kind: CellKind,
     /// The index of its field in the item's collection. It means nothing for the item's presence.

@@ -22,4 +22,6 @@ pub(crate) struct Reader {
     pub discarded_edit_count: u32,
     /// The number of restores of the backend before the read.
     pub restore_count: u32,
+    /// The time of the latest start, message or change of access on the reader's device.
+    pub last_input_at: VirtualTime,
 }

@@ -315,7 +315,7 @@ mod tests {
                 acknowledged_backend_at: None,
                 rejected_at: None,
                 requirement: Requirement::Required,
-                exemption: None,
+                excuse: None,
                 replica_generation: 0,
             });
             oracle.record_edit(

@@ -1,9 +1,11 @@
 //! The writes that a read must reflect: the reader's own, and those that it has shown before.
 
+use std::ops::Range;
+
 use super::{Evidence, ReadContext};
 use crate::contract::AcknowledgementLevel;
 use crate::id::ItemId;
-use crate::model::view::{Cell, CellKind, Reader, Value, Write};
+use crate::model::view::{Cell, CellKind, PRESENCE_CELL, Reader, Value, Write};
 use crate::time::VirtualTime;
 
 /// A write that a read has shown.
@@ -11,6 +13,8 @@ use crate::time::VirtualTime;
 pub(super) struct ShownWrite {
     /// Its index in its cell.
     pub write_index: usize,
+    /// The time of the earliest edit that a replica needs in order to show it.
+    pub edit_time: VirtualTime,
     /// The first read that showed it, and the process that made that read.
     pub time: VirtualTime,
     pub start_count: u32,
@@ -84,8 +88,11 @@ impl ReadContext<'_> {
 
     /// Returns true if an earlier process had to write `shown`, and no write has been lost since.
     fn is_persisted(&self, shown: ShownWrite) -> bool {
-        self.evidence
-            .is_state_persisted(&self.reader, shown.start_count, shown.time)
+        self.evidence.is_state_persisted(
+            &self.reader,
+            shown.start_count,
+            shown.edit_time..shown.time,
+        )
     }
 
     /// Returns true if the reader must have the first write of the cell `index` of `id`, or a later one.
@@ -116,6 +123,21 @@ impl ReadContext<'_> {
             return None;
         }
         let write_index = cell.find_unique_write(value, self.reader.edit_count)?;
+        let record = self.get_record(&cell.writes[write_index]);
+        // What an own edit has replaced must return with that edit's rejection.
+        if record.rejected_at.is_some()
+            && record.client == self.reader.client
+            && was_shown_by_process
+        {
+            return None;
+        }
+        let edit_time = match cell.dependencies.is_empty() {
+            true => record.time,
+            false => {
+                self.get_record(&self.item.cells[PRESENCE_CELL].writes[0])
+                    .time
+            }
+        };
         match previous.filter(|shown| shown.write_index == write_index) {
             Some(_) if was_shown_by_process => None,
             Some(shown) if self.is_persisted(shown) => Some(ShownWrite {
@@ -124,6 +146,7 @@ impl ReadContext<'_> {
             }),
             _ => Some(ShownWrite {
                 write_index,
+                edit_time,
                 time: self.reader.time,
                 start_count,
                 last_start_count: start_count,
@@ -133,25 +156,31 @@ impl ReadContext<'_> {
 }
 
 impl Evidence<'_> {
-    /// Returns true if the earlier process `start_count` had to write its state of `time`, and no
-    /// write has been lost since. One that ran beside the reader does not count.
+    /// Returns true if the earlier process `start_count` had to write what it obtained within `period`,
+    /// and no write has been lost since. One that ran beside the reader does not count.
+    ///
+    /// A failed storage call excuses only what the process may have had by then.
     pub(super) fn is_state_persisted(
         &self,
         reader: &Reader,
         start_count: u32,
-        time: VirtualTime,
+        period: Range<VirtualTime>,
     ) -> bool {
         let activity = self.activity;
         let processes = activity.list_starts(reader.client);
         let started_at = processes[reader.start_count as usize - 1].started_at;
         let processes = &processes[start_count as usize - 1..reader.start_count as usize - 1];
         let delay = self.contract.persistence_delay;
+        let failed_at = activity.find_storage_failure(reader.client, started_at);
+        let may_have_failed = (failed_at.zip(processes.first()))
+            .is_some_and(|(time, process)| time >= period.start.max(process.started_at));
         !self.is_memory_only(reader)
+            && !may_have_failed
             && processes.iter().all(|process| !process.has_lost_writes)
             && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
                 |stopped_at| {
                     stopped_at <= started_at
-                        && activity.has_run_for(reader.client, time, stopped_at, delay)
+                        && activity.has_run_for(reader.client, period.end, stopped_at, delay)
                 },
             )
     }

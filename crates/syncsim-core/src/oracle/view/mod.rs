@@ -1,9 +1,10 @@
 //! The `view` oracle: what a client shows before settlement.
 //!
 //! Reads are recorded during the execution and judged after it, because a later rejection or wipe
-//! excuses what it destroys. `expectation` derives what a read must reflect, and `excuse` decides
-//! whether it may differ.
+//! excuses what it destroys. `expectation` derives what a read must reflect, `conflict` which other
+//! edits it may show instead, and `excuse` why it may show neither.
 
+mod conflict;
 mod excuse;
 mod expectation;
 mod own_edits;
@@ -14,13 +15,16 @@ use std::collections::BTreeMap;
 
 use self::expectation::{Expectation, ShownWrite};
 pub(crate) use self::report::report_surviving_state;
+use self::resync::ReplicaExcuse;
 use crate::activity::ActivityLog;
 use crate::contract::{Check, Contract};
+use crate::excuse::ExcuseReason;
 use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger};
+use crate::membership::Memberships;
 use crate::model::view::{Cell, CellKind, ItemCells, PRESENCE_CELL, Reader, Value, ViewLog, Write};
-use crate::oracle::exemption::BackendRestore;
+use crate::oracle::classification::BackendRestore;
 use crate::result::{Coverage, Violation};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -53,6 +57,7 @@ pub(crate) struct Evidence<'a> {
     pub ledger: &'a Ledger,
     pub activity: &'a ActivityLog,
     pub view_log: &'a ViewLog,
+    pub memberships: &'a Memberships,
     pub restores: &'a [BackendRestore],
 }
 
@@ -70,8 +75,7 @@ struct ReadContext<'a> {
     is_loaded: bool,
     /// Whether the engine promises to show unacknowledged edits, or an earlier read showed one.
     is_optimistic: bool,
-    /// The time from which the process may no longer discard its replica for the latest restore.
-    resynced_at: Option<VirtualTime>,
+    replica_excuse: Option<ReplicaExcuse>,
 }
 
 /// How often each check had something to compare, in the order of [`Check::ALL`].
@@ -82,14 +86,37 @@ pub(crate) fn check_reads(
     coverage: &mut Coverage,
 ) -> Result<(), Box<Violation>> {
     let mut counts = CheckCounts::default();
-    let result = check_log(evidence, &mut counts);
+    let mut excused_counts = BTreeMap::new();
+    let result = check_log(evidence, &mut counts, &mut excused_counts);
+    if result.is_ok() {
+        let excused_count: u64 = excused_counts.values().sum();
+        coverage.judged_read_count = evidence.view_log.reads.len() as u64 - excused_count;
+        coverage.excused_read_counts = Coverage::name_reasons(excused_counts);
+    }
     for check in CHECKS {
         coverage.count_check(evidence.contract, check, counts[check as usize]);
     }
     result
 }
 
-fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box<Violation>> {
+/// Forgets what a process has shown of the `items` that `excuse` covers.
+fn forget_items(
+    shown_items: &mut [ShownItem],
+    items: &[(ItemId, &ItemCells)],
+    excuse: ReplicaExcuse,
+) {
+    for (shown_item, (_, item)) in shown_items.iter_mut().zip(items) {
+        if item.edits[0].index < excuse.edit_count {
+            *shown_item = ShownItem::default();
+        }
+    }
+}
+
+fn check_log(
+    evidence: Evidence<'_>,
+    counts: &mut CheckCounts,
+    excused_counts: &mut BTreeMap<ExcuseReason, u64>,
+) -> Result<(), Box<Violation>> {
     let log = evidence.view_log;
     if let Some((reader, id, value)) = &log.invalid_read
         && evidence.contract.is_check_enabled(Check::InvalidRead)
@@ -108,12 +135,17 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
         let shown_items = shown_writes
             .entry((reader.process, reader.notebook))
             .or_default();
-        let mut resync = (reader.restore_count > 0).then(|| {
-            resyncs
+        let mut resync = evidence.find_replica_excuse(&reader).map(|excuse| {
+            let resync = resyncs
                 .entry((reader.process, reader.notebook))
-                .or_default()
+                .or_default();
+            if resync.begin_read(evidence, &reader) {
+                forget_items(shown_items, items, excuse);
+            }
+            let end = resync.find_end();
+            (ReplicaExcuse { end, ..excuse }, resync)
         });
-        let resynced_at = (resync.as_mut()).and_then(|resync| resync.begin_read(evidence, &reader));
+        let replica_excuse = resync.as_ref().map(|entry| entry.0);
         let mut received_index = None;
         for read in reads {
             let item_index = read.item_index as usize;
@@ -133,18 +165,24 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
                 shown_cells: shown_item.map_or(&[], |item| &item.cells),
                 is_loaded,
                 is_optimistic,
-                resynced_at,
+                replica_excuse,
             };
             let values = log.get_values(read);
             if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
+                if context.is_expected(id, PRESENCE_CELL) && !item.has_conflict(reader.edit_count) {
+                    *excused_counts
+                        .entry(ExcuseReason::PartialCache)
+                        .or_default() += 1;
+                }
                 continue;
             }
             // A value of the latest write stays valid, unless a rejection must hide it.
             let mut stays_valid = evidence.activity.author_rejections.is_empty();
+            let mut excuse = None;
             for (index, &value) in values.iter().enumerate() {
                 if value != Value::UNDETERMINED && !context.is_trivially_valid(index, value, counts)
                 {
-                    context.check_cell(index, value, counts)?;
+                    excuse = excuse.or(context.check_cell(index, value, counts)?);
                     let latest_write = context.list_writes(&context.item.cells[index]).last();
                     stays_valid &= latest_write.is_some_and(|write| write.value == value);
                     is_optimistic = is_optimistic || context.is_shown_optimistically(index, value);
@@ -154,6 +192,9 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
                             .map(|shown| (index, shown)),
                     );
                 }
+            }
+            if let Some(reason) = excuse {
+                *excused_counts.entry(reason).or_default() += 1;
             }
             stays_valid &= values[PRESENCE_CELL] == Value::PRESENT;
             if stays_valid || !updates.is_empty() {
@@ -170,13 +211,10 @@ fn check_log(evidence: Evidence<'_>, counts: &mut CheckCounts) -> Result<(), Box
                 }
             }
         }
-        if resync.is_some_and(|resync| resync.finish_read(evidence, &reader, received_index)) {
-            let restored_count = evidence.count_restored_edits(&reader);
-            for (shown_item, (_, item)) in shown_items.iter_mut().zip(items) {
-                if item.edits[0].index < restored_count {
-                    *shown_item = ShownItem::default();
-                }
-            }
+        if let Some((excuse, resync)) = &mut resync
+            && resync.finish_read(evidence, &reader, *excuse, received_index)
+        {
+            forget_items(shown_items, items, *excuse);
         }
     }
     Ok(())
@@ -202,36 +240,73 @@ impl<'a> ReadContext<'a> {
         is_repeated
     }
 
+    /// Returns the excuse that `value` needs, if any.
     fn check_cell(
         &self,
         index: usize,
         value: Value,
         counts: &mut CheckCounts,
-    ) -> Result<(), Box<Violation>> {
+    ) -> Result<Option<ExcuseReason>, Box<Violation>> {
         let cell = &self.item.cells[index];
-        // The absence of text does not show that its deletion has arrived.
-        if value != Value::ABSENT && cell.kind != CellKind::TextDeletion {
-            self.check_source(cell, value, counts)?;
-        }
-        if index != PRESENCE_CELL && self.is_excused_by_conflict(cell, value) {
-            return Ok(());
+        match cell.kind {
+            _ if value == Value::ABSENT => {}
+            // The absence of text does not show that its deletion has arrived.
+            CellKind::TextDeletion => self.check_deleted_text(index)?,
+            _ => self.check_source(cell, value, counts)?,
         }
         let expectations = [
             self.find_own_write(cell),
             self.find_shown_write(self.shown_cells, index),
         ];
+        let mut excuse = None;
         for expectation in expectations.into_iter().flatten() {
             let check = match expectation {
                 Expectation::Own(_) => Check::OwnEditMissing,
                 Expectation::Shown(_) => Check::ReadRegressed,
             };
             counts[check as usize] += 1;
-            if cell.writes[expectation.get_write_index()].value != value
-                && self.evidence.contract.is_check_enabled(check)
-                && !self.is_excused(index, expectation, value)
+            let write_index = expectation.get_write_index();
+            let write = &cell.writes[write_index];
+            if write.value == value
+                || !self.evidence.contract.is_check_enabled(check)
+                || self.may_be_replaced(cell, write_index, value)
+                || (index == PRESENCE_CELL
+                    && value == Value::PRESENT
+                    && self.may_survive_deletion(write))
             {
+                continue;
+            }
+            excuse = self.find_excuse(index, expectation, value);
+            if excuse.is_none() {
                 return Err(self.report_unmet_expectation(check, cell, expectation, value));
             }
+        }
+        Ok(excuse)
+    }
+
+    /// Checks that the reader, which lacks the text of the deletion in the cell `index`, has not
+    /// rejected that deletion, or has another reason to lack the text.
+    fn check_deleted_text(&self, index: usize) -> Result<(), Box<Violation>> {
+        let cell = &self.item.cells[index];
+        let deletion = &cell.writes[0];
+        let may_be_deleted = |insertion: &usize| {
+            self.item.cells.iter().any(|other| {
+                other.kind == CellKind::TextDeletion
+                    && other.dependencies.contains(insertion)
+                    && (self.list_writes(other).iter()).any(|write| !self.has_rejected(write))
+            })
+        };
+        // The process has read the text that it deleted.
+        let may_be_absent = |insertion: &usize| {
+            may_be_deleted(insertion)
+                || (self.find_excuse(*insertion, Expectation::Own(0), Value::ABSENT)).is_some()
+        };
+        if self.has_made(deletion)
+            && self.has_rejected(deletion)
+            && (self.evidence.contract).is_check_enabled(Check::InvalidRead)
+            && !cell.dependencies.iter().all(may_be_absent)
+        {
+            return Err(self.report_rejected_write(cell, deletion));
         }
         Ok(())
     }
@@ -289,16 +364,17 @@ impl<'a> ReadContext<'a> {
             return false;
         };
         let record = self.get_record(write);
-        record.rejected_at.is_some_and(|time| {
-            if start_count == self.reader.start_count {
-                self.has_run_since(time, DISPLAY_TIMEOUT)
-            } else {
-                start_count < self.reader.start_count
-                    && record.process == self.reader.process
-                    && self.is_loaded
-                    && (self.evidence).is_state_persisted(&self.reader, start_count, time)
-            }
-        })
+        record.acknowledged_backend_at.is_none()
+            && record.rejected_at.is_some_and(|time| {
+                if start_count == self.reader.start_count {
+                    self.has_run_since(time, DISPLAY_TIMEOUT)
+                } else {
+                    start_count < self.reader.start_count
+                        && record.process == self.reader.process
+                        && self.is_loaded
+                        && (self.evidence).is_state_persisted(&self.reader, start_count, time..time)
+                }
+            })
     }
 
     /// Returns true if the reading process made `write`.

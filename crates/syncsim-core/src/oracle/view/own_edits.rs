@@ -42,7 +42,12 @@ impl Evidence<'_> {
         record
             .get_acknowledgement_time(level)
             .is_some_and(|acknowledged_at| {
-                (self.activity).has_run_for(record.client, acknowledged_at, time, REFRESH_TIMEOUT)
+                self.activity.has_run_since_acknowledgement(
+                    record.client,
+                    record.time,
+                    acknowledged_at..time,
+                    REFRESH_TIMEOUT,
+                )
             })
     }
 

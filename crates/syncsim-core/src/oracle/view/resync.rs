@@ -1,16 +1,28 @@
-//! When a process has finished recovering from a restore of the backend.
+//! The excuse of a replica after a restore of the backend or a revocation, and when it ends.
 //!
-//! Until then it may discard its replica, also repeatedly. One exchange with the new backend proves
-//! little: an engine may notice the restore only at its next pull or checksum. So the proof is two
-//! exchanges that are `max_convergence_time` apart.
+//! Until then the process may discard its replica, also repeatedly. One exchange with the backend proves
+//! little: an engine may notice a restore only at its next pull or checksum. So the excuse ends with two
+//! exchanges that are `max_convergence_time` apart. It also pauses while nothing reaches the process,
+//! because only an input can make it discard the replica.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Evidence, ReadContext};
+use super::{DISPLAY_TIMEOUT, Evidence};
+use crate::excuse::ExcuseReason;
 use crate::id::NotebookId;
 use crate::index::ProcessIndex;
-use crate::model::view::{Origin, Reader};
-use crate::time::VirtualTime;
+use crate::model::view::Reader;
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// A process may lack items, because it has discarded its replica and is downloading it again.
+#[derive(Clone, Copy)]
+pub(super) struct ReplicaExcuse {
+    pub reason: ExcuseReason,
+    /// It covers the items that the first `edit_count` edits created.
+    pub edit_count: u32,
+    /// It does not cover what the process shows or edits from this time on.
+    pub end: Option<VirtualTime>,
+}
 
 /// The time of a read that followed an exchange with the new backend.
 #[derive(Clone, Copy)]
@@ -22,24 +34,25 @@ struct Exchange {
 /// What is known about one process's replica of one notebook.
 #[derive(Default)]
 pub(super) struct Resync {
-    /// The restore count and the disk replacement count for which the exchanges hold.
-    epoch: (u32, u32),
+    /// The counts of restores, discarded edits and disk replacements for which the exchanges hold.
+    epoch: [u32; 3],
+    /// The first read of the current period without inputs.
+    isolated_at: Option<VirtualTime>,
     first_exchange: Option<Exchange>,
     completion: Option<Exchange>,
     /// The time and the ledger index of each `backend` acknowledgement that no read has followed.
     acknowledgements: VecDeque<(VirtualTime, u32)>,
 }
 
-/// Returns the initial state of each replica that has a `backend` acknowledgement after a restore.
+/// Returns the initial state of each replica that has a `backend` acknowledgement, if any needs one.
 pub(super) fn create_resyncs(
     evidence: Evidence<'_>,
 ) -> BTreeMap<(ProcessIndex, NotebookId), Resync> {
     let mut resyncs = BTreeMap::<_, Resync>::new();
-    let Some(restore) = evidence.restores.first() else {
+    if evidence.restores.is_empty() && !evidence.memberships.has_revocation() {
         return resyncs;
-    };
-    let records = (0..).zip(evidence.ledger.get_records());
-    for (index, record) in records.skip(restore.edit_count as usize) {
+    }
+    for (index, record) in (0..).zip(evidence.ledger.get_records()) {
         if let Some(time) = record.acknowledged_backend_at {
             let resync = resyncs.entry((record.process, record.notebook));
             (resync.or_default().acknowledgements).push_back((time, index));
@@ -52,22 +65,38 @@ pub(super) fn create_resyncs(
 }
 
 impl Resync {
-    /// Forgets what does not hold for `reader`. Returns the time of the completion, if it does.
-    pub(super) fn begin_read(
-        &mut self,
-        evidence: Evidence<'_>,
-        reader: &Reader,
-    ) -> Option<VirtualTime> {
-        let epoch = (reader.restore_count, reader.disk_replacement_count);
+    /// Forgets what does not hold for `reader`. Returns true if the excuse pauses from this read on.
+    pub(super) fn begin_read(&mut self, evidence: Evidence<'_>, reader: &Reader) -> bool {
+        let epoch = [
+            reader.restore_count,
+            reader.discarded_edit_count,
+            reader.disk_replacement_count,
+        ];
         let is_lost = |exchange: &mut Exchange| {
             epoch != self.epoch
                 || (exchange.start_count != reader.start_count
-                    && !evidence.is_state_persisted(reader, exchange.start_count, exchange.time))
+                    && !evidence.is_state_persisted(
+                        reader,
+                        exchange.start_count,
+                        VirtualTime(0)..exchange.time,
+                    ))
         };
         self.first_exchange.take_if(is_lost);
         self.completion.take_if(is_lost);
+        (self.isolated_at).take_if(|time| epoch != self.epoch || *time <= reader.last_input_at);
         self.epoch = epoch;
-        self.completion.map(|exchange| exchange.time)
+        let begins_pause = self.find_end().is_none()
+            && evidence.is_isolated(reader, reader.time, evidence.contract.persistence_delay);
+        if begins_pause {
+            self.isolated_at = Some(reader.time);
+        }
+        begins_pause
+    }
+
+    /// Returns the value of [`ReplicaExcuse::end`] for the current read.
+    pub(super) fn find_end(&self) -> Option<VirtualTime> {
+        let completed_at = (self.completion).map(|exchange| exchange.time + VirtualDuration(1));
+        completed_at.or(self.isolated_at)
     }
 
     /// Records the exchanges before `reader`, whose latest edit from another client has
@@ -76,6 +105,7 @@ impl Resync {
         &mut self,
         evidence: Evidence<'_>,
         reader: &Reader,
+        excuse: ReplicaExcuse,
         received_index: Option<u32>,
     ) -> bool {
         let records = evidence.ledger.get_records();
@@ -91,8 +121,7 @@ impl Resync {
                 latest_index = latest_index.max(Some(index));
             }
         }
-        let restored_count = evidence.count_restored_edits(reader);
-        let Some(index) = latest_index.filter(|&index| index >= restored_count) else {
+        let Some(index) = latest_index.filter(|&index| index >= excuse.edit_count) else {
             return false;
         };
         let exchange = Exchange {
@@ -113,22 +142,39 @@ impl Resync {
 }
 
 impl Evidence<'_> {
-    /// Returns the number of edits made before the latest restore that precedes `reader`.
-    pub(super) fn count_restored_edits(&self, reader: &Reader) -> u32 {
-        let latest = self.restores[..reader.restore_count as usize].last();
-        latest.map_or(0, |restore| restore.edit_count)
-    }
-}
-
-impl ReadContext<'_> {
-    /// Returns true if the reader may have discarded the edit after a restore, or a restore may have
-    /// lost it. A lost edit can return at any time, and in any order.
-    pub(super) fn may_be_lost_by_restore(&self, origin: Origin) -> bool {
-        let record = &self.evidence.ledger.get_records()[origin.index as usize];
-        let restores = &self.evidence.restores[..self.reader.restore_count as usize];
-        restores.iter().any(|restore| {
-            origin.index < restore.edit_count
-                && (self.resynced_at.is_none() || !restore.has_backed_up(record))
+    /// Returns the excuse for the latest restore or revocation before `reader`, without its end.
+    pub(super) fn find_replica_excuse(&self, reader: &Reader) -> Option<ReplicaExcuse> {
+        let restore = self.restores[..reader.restore_count as usize].last();
+        let (edit_count, reason) = Ord::max(
+            (
+                restore.map_or(0, |restore| restore.edit_count),
+                ExcuseReason::BackendRestore,
+            ),
+            (reader.discarded_edit_count, ExcuseReason::Revocation),
+        );
+        (edit_count > 0).then_some(ReplicaExcuse {
+            reason,
+            edit_count,
+            end: None,
         })
+    }
+
+    /// Returns true if nothing has reached the process of `reader` from `delay` before `time` until
+    /// its read. Another process of its device could reach it through the disk.
+    pub(super) fn is_isolated(
+        &self,
+        reader: &Reader,
+        time: VirtualTime,
+        delay: VirtualDuration,
+    ) -> bool {
+        let processes = (self.activity.get_table()).list_device_processes(reader.process);
+        processes.len() == 1
+            && (self.activity).has_run_for(
+                reader.client,
+                reader.last_input_at,
+                time,
+                delay.max(DISPLAY_TIMEOUT),
+            )
+            && self.is_loaded(reader.client, reader.start_count, time)
     }
 }

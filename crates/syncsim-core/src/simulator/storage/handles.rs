@@ -75,6 +75,11 @@ impl Disk {
         }
     }
 
+    pub(in crate::simulator) fn has_process_lock(&self, owner: ProcessIndex) -> bool {
+        let mut open_files = self.handles.open_files.values();
+        open_files.any(|open_file| open_file.owner == owner && open_file.has_lock())
+    }
+
     /// Closes the handles of a process that has ended, which releases its locks.
     pub(in crate::simulator) fn close_process_handles(&mut self, owner: ProcessIndex) {
         self.close_matching_handles(|open_file| open_file.owner == owner);

@@ -1,7 +1,7 @@
 //! Defects that only the right crashes, pairs of faults, absences or settlement reveal.
 
 mod outbox;
-mod outbox_engine;
+pub mod outbox_engine;
 mod set_engine;
 
 use syncsim::{Engine, Seed};

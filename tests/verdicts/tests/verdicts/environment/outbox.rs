@@ -1,5 +1,7 @@
 //! The `quick` preset reveals each defect of the outbox engine.
 
+use std::collections::BTreeMap;
+
 use syncsim::{Engine, FaultKind, Seed};
 use syncsim_core::result::Outcome;
 use syncsim_core::simulator::execute_plan;
@@ -27,7 +29,13 @@ fn assert_quick_seeds_reveal(defect: OutboxDefect, optional_faults: &'static [Fa
     let failing_seeds = (0..QUICK.seed_count)
         .filter(|&seed| matches!(execute_seed(Some(defect), seed), Outcome::Fail(_)));
     if std::env::var_os("PRINT_FAILURE_RATES").is_some() {
-        println!("{defect:?}: {} failures", failing_seeds.clone().count());
+        let mut counts = BTreeMap::<String, u64>::new();
+        for seed in failing_seeds.clone() {
+            if let Outcome::Fail(violation) = execute_seed(Some(defect), seed) {
+                *counts.entry(violation.kind).or_default() += 1;
+            }
+        }
+        println!("{defect:?}: failures {counts:?}");
     }
     let seeds: Vec<_> = failing_seeds.take(MIN_FAILURE_COUNT).collect();
     assert_eq!(seeds.len(), MIN_FAILURE_COUNT, "failing seeds: {seeds:?}");
@@ -58,4 +66,15 @@ fn reupload_that_is_only_in_memory_fails() {
 fn retried_write_that_other_tabs_do_not_learn_of_fails() {
     let faults = &[FaultKind::Tab, FaultKind::StorageError];
     assert_quick_seeds_reveal(OutboxDefect::RetryWithoutNotification, faults);
+}
+
+#[test]
+fn reset_that_discards_edits_without_a_rejection_fails() {
+    assert_quick_seeds_reveal(OutboxDefect::SilentReset, &[FaultKind::BackendRestore]);
+}
+
+#[test]
+fn tab_that_purges_the_outbox_for_a_stale_revocation_fails() {
+    let faults = &[FaultKind::Tab, FaultKind::Grant, FaultKind::Revoke];
+    assert_quick_seeds_reveal(OutboxDefect::StaleRevocationPurges, faults);
 }

@@ -2,7 +2,7 @@
 //!
 //! Its defects are in code that runs after an optional fault, or depend on the order of edit IDs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,14 @@ pub enum OutboxDefect {
     ReuploadNotStored,
     /// The other tabs are not told of an edit that only a retry has stored.
     RetryWithoutNotification,
+    /// Each tab purges the outbox of all tabs when it handles a revocation, however old that is.
+    StaleRevocationPurges,
+    /// After one failed write, a process stores no operation that it receives from another client.
+    CacheDisabledByError,
+    /// Under the policy `reset`, a restore discards the outbox without a rejection.
+    SilentReset,
+    /// The failed write of an edit is not repeated.
+    WriteNotRetried,
 }
 
 #[derive(Clone, Copy)]
@@ -94,8 +102,13 @@ impl Node for OutboxBackend {
                 self.send_update(context, connection, self.operations.values());
             }
             Event::ConnectionClosed { connection, .. } => _ = self.connections.remove(&connection),
-            Event::Message { payload, .. } => {
-                let operations: Vec<Operation> = serde_json::from_slice(payload)?;
+            Event::Message {
+                payload,
+                peer: NodeId::Client(client),
+                ..
+            } => {
+                let mut operations: Vec<Operation> = serde_json::from_slice(payload)?;
+                operations.retain(|operation| self.members[&operation.notebook].contains(&client));
                 for operation in &operations {
                     let key = create_key(OPERATION_PREFIX, operation.id);
                     context.put_value(&key, &encode_json(operation));
@@ -110,6 +123,20 @@ impl Node for OutboxBackend {
         }
         Ok(())
     }
+
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        let members = self.members.entry(change.notebook).or_default();
+        members.retain(|&member| member != change.client);
+        members.extend(change.is_member.then_some(change.client));
+        for &connection in self.connections.keys() {
+            self.send_update(context, connection, self.operations.values());
+        }
+        Ok(())
+    }
 }
 
 pub struct OutboxClient {
@@ -118,6 +145,8 @@ pub struct OutboxClient {
     operations: BTreeMap<EditId, Operation>,
     outbox: BTreeMap<EditId, Operation>,
     waits_for_network: bool,
+    /// The edits whose write has failed, and that no revocation has followed.
+    failed_edits: BTreeSet<EditId>,
     /// It is set once the backend has sent its first update.
     connection: Option<ConnectionId>,
 }
@@ -126,6 +155,15 @@ impl OutboxClient {
     fn load_outbox(&mut self, context: &Context<'_>) {
         self.outbox.extend(load_operations(context, OUTBOX_PREFIX));
         self.operations.extend(self.outbox.clone());
+    }
+
+    fn purge_outbox(&mut self, context: &mut Context<'_>, is_purged: impl Fn(NotebookId) -> bool) {
+        self.load_outbox(context);
+        for (id, _) in (self.outbox).extract_if(.., |_, operation| is_purged(operation.notebook)) {
+            self.operations.remove(&id);
+            self.failed_edits.remove(&id);
+            context.delete_value(&create_key(OUTBOX_PREFIX, id));
+        }
     }
 
     fn send_outbox(&self, context: &mut Context<'_>) {
@@ -141,6 +179,7 @@ impl OutboxClient {
         let key = create_key(OUTBOX_PREFIX, id);
         let value = encode_json(&self.operations[&id]);
         if context.try_write_batch(&[(&key, Some(&value))]).is_err() {
+            self.failed_edits.insert(id);
             context.set_timer("store", id.0.into(), RETRY_DELAY);
             return;
         }
@@ -153,6 +192,9 @@ impl OutboxClient {
 
     /// Puts every operation into the outbox again, because a restored backend may lack it.
     fn begin_epoch(&mut self, context: &mut Context<'_>, epoch: Vec<u8>) {
+        if self.defect == Some(OutboxDefect::SilentReset) {
+            self.purge_outbox(context, |_| true);
+        }
         self.outbox.clone_from(&self.operations);
         self.epoch = epoch;
         let entries: Vec<_> = (self.outbox.values())
@@ -193,6 +235,11 @@ impl OutboxClient {
         for operation in update.1 {
             if self.outbox.remove(&operation.id).is_some() {
                 context.acknowledge_edit(operation.id, AcknowledgementLevel::Backend);
+            } else if self.defect == Some(OutboxDefect::CacheDisabledByError)
+                && !self.failed_edits.is_empty()
+            {
+                self.operations.insert(operation.id, operation);
+                continue;
             }
             context.write_batch(&[
                 (
@@ -227,7 +274,12 @@ impl Node for OutboxClient {
                 ..
             } => {
                 let notifies_tabs = self.defect != Some(OutboxDefect::RetryWithoutNotification);
-                self.store_edit(context, EditId(token as u32), notifies_tabs);
+                let id = EditId(token as u32);
+                if self.failed_edits.contains(&id)
+                    && self.defect != Some(OutboxDefect::WriteNotRetried)
+                {
+                    self.store_edit(context, id, notifies_tabs);
+                }
             }
             Event::Timer { .. } if !context.is_online() => self.waits_for_network = true,
             Event::Timer { .. } => _ = context.connect(NodeId::Backend),
@@ -244,11 +296,33 @@ impl Node for OutboxClient {
         Ok(())
     }
 
+    fn handle_access_change(
+        &mut self,
+        context: &mut Context<'_>,
+        change: AccessChange,
+    ) -> EngineResult<()> {
+        if change.is_member {
+            self.send_outbox(context);
+            return Ok(());
+        }
+        (self.failed_edits).retain(|id| self.operations[id].notebook != change.notebook);
+        if self.defect == Some(OutboxDefect::StaleRevocationPurges) {
+            self.purge_outbox(context, |notebook| notebook == change.notebook);
+            context.notify_device_processes(&encode_json(&change.notebook));
+        }
+        Ok(())
+    }
+
     fn handle_device_event(
         &mut self,
         context: &mut Context<'_>,
-        _: DeviceEvent<'_>,
+        event: DeviceEvent<'_>,
     ) -> EngineResult<()> {
+        if let DeviceEvent::Notification { payload, .. } = event
+            && let Ok(purged) = serde_json::from_slice::<NotebookId>(payload)
+        {
+            self.purge_outbox(context, |notebook| notebook == purged);
+        }
         self.load_outbox(context);
         self.send_outbox(context);
         Ok(())
@@ -325,6 +399,9 @@ impl Engine for OutboxEngine {
             ..Contract::default()
         };
         contract.survived_faults.extend(self.optional_faults);
+        if self.defect == Some(OutboxDefect::SilentReset) {
+            contract.restore_policy = RestorePolicy::Reset;
+        }
         contract
     }
 
@@ -340,6 +417,7 @@ impl Engine for OutboxEngine {
             operations: load_operations(context, OPERATION_PREFIX),
             outbox: BTreeMap::new(),
             waits_for_network: false,
+            failed_edits: BTreeSet::new(),
             connection: None,
         };
         client.load_outbox(context);

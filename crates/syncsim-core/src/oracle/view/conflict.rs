@@ -1,0 +1,204 @@
+//! The other edits that may take the place of the write that a read must reflect.
+//!
+//! Any edit that was made before the read counts, even if it is concurrent, optional or undelivered: a
+//! replica may apply the removal that an overwrite implies before its new value. An edit stops
+//! counting once the reader has rejected it.
+
+use std::collections::BTreeSet;
+
+use super::expectation::Expectation;
+use super::{DISPLAY_TIMEOUT, ReadContext};
+use crate::contract::{ConflictScope, DeletionPolicy, RegisterPolicy};
+use crate::excuse::ExcuseReason;
+use crate::id::ItemId;
+use crate::model::view::{Cell, CellKind, Origin, PRESENCE_CELL, Value, Write};
+
+impl ReadContext<'_> {
+    /// Returns the conflict of the whole item that lets its field `cell` have `value` in spite of
+    /// `expectation`.
+    pub(super) fn find_item_conflict(
+        &self,
+        cell: &Cell,
+        expectation: Expectation,
+        value: Value,
+    ) -> Option<ExcuseReason> {
+        let write = &cell.writes[expectation.get_write_index()];
+        if !self.item.has_conflict(self.reader.edit_count) || self.follows_all_conflicts(write) {
+            return None;
+        }
+        let policy = self.item.collection.policy;
+        if policy.scope != ConflictScope::PerField {
+            return Some(ExcuseReason::VersionConflict);
+        }
+        let mut later_writes = self.list_later_presence_writes();
+        let may_return = policy.deletion != DeletionPolicy::DeleteWins
+            || (later_writes.clone()).any(|write| write.value == Value::PRESENT);
+        // An engine may apply a deletion field by field.
+        let is_removal = value == Value::ABSENT && cell.kind != CellKind::TextDeletion;
+        let may_have_arrived = later_writes.any(|write| {
+            write.origin.client == self.reader.client
+                || write.origin.index < self.reader.reachable_edit_count
+        });
+        ((may_return || is_removal) && may_have_arrived).then_some(ExcuseReason::Deletion)
+    }
+
+    /// Returns the deletions and re-creations of the item that the reader has not rejected.
+    fn list_later_presence_writes(&self) -> impl DoubleEndedIterator<Item = &Write> + Clone {
+        let writes = self.list_writes(&self.item.cells[PRESENCE_CELL]).iter();
+        writes.skip(1).filter(|write| !self.has_rejected(write))
+    }
+
+    /// Returns true if the reading process made `write` on a version of the item that no deletion or
+    /// other version can have replaced since.
+    fn follows_all_conflicts(&self, write: &Write) -> bool {
+        let policy = self.item.collection.policy;
+        if !self.has_made(write) || policy.uses_wall_clock() {
+            return false;
+        }
+        let is_own = |origin: &Origin| origin.client == self.reader.client;
+        let own_writes = (self.list_later_presence_writes()).filter(|other| is_own(&other.origin));
+        let is_settled = |other: &Write| {
+            other.origin.index <= write.origin.index && self.find_loss(other.origin).is_none()
+        };
+        if !own_writes.clone().all(is_settled)
+            || (own_writes.clone().next_back()).is_some_and(|last| last.value == Value::ABSENT)
+        {
+            return false;
+        }
+        let is_isolated =
+            (self.evidence).is_isolated(&self.reader, self.get_record(write).time, DISPLAY_TIMEOUT);
+        if policy.scope != ConflictScope::PerField {
+            let last_edit = self.list_edits().filter(is_own).last();
+            return is_isolated && last_edit.is_some_and(|last| last.index == write.origin.index);
+        }
+        is_isolated || (self.list_later_presence_writes()).all(|other| self.has_made(other))
+    }
+
+    /// Returns true if another write that may win over the one at `write_index` explains `value`.
+    pub(super) fn may_be_replaced(&self, cell: &Cell, write_index: usize, value: Value) -> bool {
+        let writes = self.list_writes(cell);
+        let is_flag = cell.kind.is_flag();
+        // A removal need not cover an addition that its author did not see.
+        if is_flag
+            && value == Value::PRESENT
+            && cell
+                .find_unique_write(value, self.reader.edit_count)
+                .is_none()
+        {
+            return true;
+        }
+        if value == Value::ABSENT && !is_flag {
+            return self.may_any_write_win(cell, write_index, 0..writes.len());
+        }
+        let candidates = cell.list_value_writes(value, self.reader.edit_count);
+        self.may_any_write_win(cell, write_index, candidates)
+    }
+
+    /// Returns true if a write at one of the ascending `indexes` may win over the one at `write_index`.
+    fn may_any_write_win(
+        &self,
+        cell: &Cell,
+        write_index: usize,
+        indexes: impl DoubleEndedIterator<Item = usize> + Clone,
+    ) -> bool {
+        let mut indexes = indexes
+            .filter(|&index| index != write_index && !self.has_rejected(&cell.writes[index]));
+        if (indexes.clone().next_back()).is_some_and(|index| index > write_index) {
+            return true;
+        }
+        let Some(first_index) = indexes.clone().next() else {
+            return false;
+        };
+        let uses_wall_clock = self.item.get_policy(cell).uses_wall_clock();
+        let expected_record = self.get_record(&cell.writes[write_index]);
+        let is_ancestor = cell.list_ancestors(first_index, write_index);
+        indexes.any(|index| {
+            !is_ancestor[index - first_index]
+                || self.may_be_reordered(cell, index, write_index)
+                || (uses_wall_clock
+                    && !expected_record.has_later_wall_clock(self.get_record(&cell.writes[index])))
+        })
+    }
+
+    /// Returns true if a fault lets the write at `index` win over its descendant at `write_index`: it was
+    /// uploaded again, or a later author had discarded it.
+    fn may_be_reordered(&self, cell: &Cell, index: usize, write_index: usize) -> bool {
+        let origin = cell.writes[index].origin;
+        let may_be_forgotten =
+            |later: &Write| self.get_record(later).replica_generation > origin.index;
+        index > 0
+            && (self.may_be_uploaded_again(origin)
+                || (!cell.writes[write_index].has_seen_write(index)
+                    && cell.writes[index + 1..=write_index]
+                        .iter()
+                        .any(may_be_forgotten)))
+    }
+
+    /// Returns true if the policy lets an update keep the item in spite of `deletion`.
+    pub(super) fn may_survive_deletion(&self, deletion: &Write) -> bool {
+        let policy = self.item.collection.policy;
+        let is_final = policy.deletion == DeletionPolicy::DeleteWins
+            && policy.scope != ConflictScope::ServerWins;
+        let may_win = |update: Origin| {
+            let is_earlier_in_process = update.client == deletion.origin.client
+                && update.start_count == deletion.origin.start_count
+                && update.index <= deletion.origin.index;
+            !is_earlier_in_process
+                || policy.registers == RegisterPolicy::WallClock
+                || self.find_loss(update).is_some()
+                || self.may_be_uploaded_again(update)
+                || self.get_record(deletion).replica_generation > update.index
+        };
+        !is_final && self.list_edits().skip(1).any(may_win)
+    }
+
+    /// Returns true if the backend may have dropped `write` together with an earlier move of the item
+    /// that it could not apply.
+    pub(super) fn may_follow_dropped_move(&self, write: &Write) -> bool {
+        if self.item.collection.policy.scope != ConflictScope::ServerWins {
+            return false;
+        }
+        let cell = (self.item.cells.iter()).find(|cell| cell.kind == CellKind::Parent);
+        let mut moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
+        moves.any(|earlier| {
+            earlier.origin.index < write.origin.index
+                && earlier.origin.client == write.origin.client
+                && self.may_ignore_move(earlier)
+        })
+    }
+
+    /// Returns true if the parent of `write` may be absent, or may descend from the item.
+    pub(super) fn may_ignore_move(&self, write: &Write) -> bool {
+        let Some(parent) = write.value.to_parent() else {
+            return false;
+        };
+        let cells = &self.evidence.view_log.items[&parent];
+        // A partial cache may have dropped the parent.
+        self.evidence.contract.partial_cache
+            || self.list_writes(&cells.cells[PRESENCE_CELL]).len() > 1
+            || self.find_loss(cells.edits[0]).is_some()
+            || !self.is_expected(parent, PRESENCE_CELL)
+            || self.may_descend_from_item(parent)
+    }
+
+    /// Returns true if some combination of moves puts `descendant` below the item.
+    fn may_descend_from_item(&self, descendant: ItemId) -> bool {
+        let mut visited = BTreeSet::new();
+        let mut pending = vec![descendant];
+        while let Some(id) = pending.pop() {
+            if visited.insert(id) {
+                let cells = &self.evidence.view_log.items[&id].cells;
+                let cell = cells.iter().find(|cell| cell.kind == CellKind::Parent);
+                let moves = cell.into_iter().flat_map(|cell| self.list_writes(cell));
+                pending.extend(moves.filter_map(|write| write.value.to_parent()));
+            }
+        }
+        visited.contains(&self.id)
+    }
+
+    /// Returns the edits of the item that were made before the read.
+    pub(super) fn list_edits(&self) -> impl Iterator<Item = Origin> {
+        let edits = self.item.edits.iter().copied();
+        edits.take_while(|origin| origin.index < self.reader.edit_count)
+    }
+}
