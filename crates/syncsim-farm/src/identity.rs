@@ -18,7 +18,11 @@ const DOMAIN_SUFFIX: &str = ".syncsim.invalid";
 pub enum Identity {
     Store(StoreId),
     Worker,
-    Client { team: TeamName },
+    Client {
+        team: TeamName,
+    },
+    /// Holds the authority's key. Its certificate exists only in the memory of one command.
+    Operator,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +48,7 @@ impl Identity {
         match self {
             Self::Store(id) => format!("node-{id}.store{DOMAIN_SUFFIX}"),
             Self::Worker => format!("worker{DOMAIN_SUFFIX}"),
+            Self::Operator => format!("operator{DOMAIN_SUFFIX}"),
             Self::Client { team } => format!("{team}.client{DOMAIN_SUFFIX}"),
         }
     }
@@ -51,6 +56,7 @@ impl Identity {
     pub fn from_dns_name(dns_name: &str) -> Option<Self> {
         let labels = dns_name.strip_suffix(DOMAIN_SUFFIX)?;
         match labels.split_once('.') {
+            None if labels == "operator" => Some(Self::Operator),
             None => (labels == "worker").then_some(Self::Worker),
             Some((node, "store")) => node.strip_prefix("node-")?.parse().ok().map(Self::Store),
             Some((team, "client")) => team.parse().ok().map(|team| Self::Client { team }),
@@ -64,6 +70,7 @@ impl fmt::Display for Identity {
         match self {
             Self::Store(id) => write!(formatter, "store node {id}"),
             Self::Worker => formatter.write_str("a worker"),
+            Self::Operator => formatter.write_str("the operator"),
             Self::Client { team } => write!(formatter, "a client of team {team}"),
         }
     }
@@ -134,6 +141,8 @@ mod tests {
         for identity in [
             Identity::Store(3),
             Identity::Worker,
+            Identity::Operator,
+            client("operator"),
             client("worker"),
             client("node-1"),
         ] {

@@ -8,13 +8,14 @@ use syncsim_runner::AttemptFailureCause;
 use syncsim_runner::failure::FailureGroupKey;
 
 use crate::document::Document;
-use crate::encoding::{core_value, since_version_2};
+use crate::encoding::{core_value, since_version_2, since_version_3};
 use crate::id::{CampaignId, ExecutionId, MachineId};
 
 /// Records of one campaign from one worker. A resend is identical to the original.
 ///
-/// The store ignores records of a campaign that is unknown, deleted or canceled, and of seeds
-/// outside the campaign. It adds `coverage` and `cpu_micros` to the campaign's totals only
+/// The store ignores records of a campaign that is unknown, deleted or canceled, of seeds outside
+/// the campaign, and of a machine whose results it has discarded.
+/// It adds `coverage` and `cpu_micros` to the campaign's totals only
 /// if at least one record is new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordBatch {
@@ -28,6 +29,9 @@ pub struct RecordBatch {
     pub coverage: Coverage,
     /// The CPU time of the executions in `results`.
     pub cpu_micros: u64,
+    /// The name whose hash is `machine`.
+    #[serde(default, with = "since_version_3")]
+    pub machine_name: Option<String>,
 }
 
 impl RecordBatch {
@@ -40,6 +44,7 @@ impl RecordBatch {
             shrinks: Vec::new(),
             coverage: Coverage::default(),
             cpu_micros: 0,
+            machine_name: None,
         }
     }
 

@@ -14,7 +14,7 @@
 //! | Otherwise | pending |
 //!
 //! Attempts are counted only while the seed is pending, so a verdict changes only to
-//! `nondeterminism`.
+//! `nondeterminism`, unless the operator discards some of its evidence.
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::result::{self, HarnessErrorReason, Oracle, Outcome, OutcomeKind};

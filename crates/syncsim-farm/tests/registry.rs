@@ -65,6 +65,7 @@ impl TestFarm {
             fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
         }
         match identity {
+            Identity::Operator => unreachable!("the operator has no configuration file"),
             Identity::Store(_) => StoreConfig::load(&target.join("store.toml")).unwrap().farm,
             Identity::Worker => {
                 WorkerConfig::load(&target.join("worker.toml"))

@@ -136,6 +136,7 @@ impl Leader {
         let options = WorkerOptions {
             confinement_problem: None,
             machine: MachineId(1),
+            machine_name: None,
             job_count: 2,
             peer_address: None,
             random_seed: 1,

@@ -5,6 +5,7 @@
 
 mod client;
 mod cluster;
+mod discard;
 mod disk;
 mod engine;
 mod failover;
@@ -60,6 +61,8 @@ pub enum Defect {
     SkipReadQuorum,
     /// Neither boot IDs nor connections tell a replaced machine from its replacement.
     SkipGenerationCheck,
+    /// The operator does not discard the results of a faulty machine.
+    SkipDiscard,
 }
 
 #[cfg(feature = "defects")]
@@ -70,7 +73,7 @@ impl Defect {
             Self::SkipDuplicateCheck => Some(syncsim_store::Defect::SkipDuplicateCheck),
             Self::SkipSecondRound => Some(syncsim_store::Defect::SkipSecondRound),
             Self::SkipReadQuorum => Some(syncsim_store::Defect::SkipReadQuorum),
-            Self::SkipFsync | Self::SkipGenerationCheck => None,
+            Self::SkipFsync | Self::SkipGenerationCheck | Self::SkipDiscard => None,
         }
     }
 }
@@ -127,12 +130,21 @@ fn run_in_world<T>(
 
 /// Runs one seed's workload and faults.
 pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
+    run_and_report(seed, defect, false)
+}
+
+/// Like [`run_seed`], with a machine whose wrong results the operator discards.
+pub fn run_seed_with_faulty_machine(seed: u64, defect: Option<Defect>) -> RunReport {
+    run_and_report(seed, defect, true)
+}
+
+fn run_and_report(seed: u64, defect: Option<Defect>, has_faulty_machine: bool) -> RunReport {
     install_panic_hook();
     FIRST_PANIC.take();
     let mut report = run_in_world(seed, choose_store_count(seed), defect, async |world| {
         tokio::select! {
             biased;
-            result = run_farm(world) => {
+            result = run_farm(world, has_faulty_machine) => {
                 if let Err(error) = result {
                     world.history.report_violation(error.to_string());
                 }
@@ -208,12 +220,20 @@ async fn wait_for_violation(world: &World) {
     }
 }
 
-async fn run_farm(world: &World) -> Result<(), Box<dyn std::error::Error>> {
+async fn run_farm(
+    world: &World,
+    has_faulty_machine: bool,
+) -> Result<(), Box<dyn std::error::Error>> {
     let mut farm = FaultInjector::start_farm(world);
     let mut teams = ["first", "second"].map(|name| Team::new(world, name));
     let duration = world.random.draw_millis(5000..=25_000);
     let end = Instant::now() + duration;
-    let workloads = try_join_all(teams.iter_mut().map(|team| team.run_workload(end)));
+    let workloads = async {
+        if has_faulty_machine {
+            return discard::run_with_faulty_machine(world, &mut teams, end - duration / 3).await;
+        }
+        (try_join_all(teams.iter_mut().map(|team| team.run_workload(end))).await).map(drop)
+    };
     let workloads = timeout(duration + COMPLETION_TIMEOUT, workloads);
     let (result, ()) = tokio::join!(workloads, farm.inject_faults(duration));
     result.map_err(|_| farm.describe_timeout("the farm does not answer"))??;

@@ -79,16 +79,31 @@ impl WorkerPool {
     }
 }
 
+pub fn format_machine_name(host: Host) -> String {
+    format!("machine-{host}")
+}
+
 pub fn start_worker(world: &World, host: Host, profile: WorkerProfile) -> Process {
+    spawn_worker(world, host, profile, false)
+}
+
+/// Starts a worker that gives a wrong outcome for half of its tasks.
+pub fn start_faulty_worker(world: &World, host: Host) -> Process {
+    spawn_worker(world, host, POOL_PROFILE, true)
+}
+
+fn spawn_worker(world: &World, host: Host, profile: WorkerProfile, is_faulty: bool) -> Process {
     let process = Process::new(host);
     let backend = SimulatedBackend {
         client: world.create_client(process.clone(), Identity::Worker),
         random: world.random.clone(),
         profile: profile.clone(),
+        is_faulty,
     };
     let options = WorkerOptions {
         confinement_problem: None,
         machine: MachineId(host),
+        machine_name: Some(format_machine_name(host)),
         job_count: world.random.draw_in(profile.job_counts) as u32,
         peer_address: None,
         random_seed: world.random.draw_u64(),
@@ -108,9 +123,29 @@ struct SimulatedBackend {
     client: FarmClient,
     random: Random,
     profile: WorkerProfile,
+    is_faulty: bool,
 }
 
 impl SimulatedBackend {
+    fn draw_wrong_outcome(&self, job: &Job) -> TaskOutcome {
+        let message = "wrong".to_owned();
+        match job.task {
+            _ if self.random.draw_bool(25) => {
+                TaskOutcome::Attempt(Attempt::Failed(FailedAttempt {
+                    hang: None,
+                    cause: AttemptFailureCause::MemoryLimit,
+                    message,
+                    cpu_micros: 1,
+                }))
+            }
+            Task::Execute { .. } => {
+                let other_seed = Seed(self.random.draw_u64());
+                TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, other_seed))
+            }
+            _ => TaskOutcome::Shrink(ShrinkResult::Nondeterminism { message }),
+        }
+    }
+
     fn execute_seed(&self, scenario: &Document, seed: Seed) -> Attempt {
         let behavior = Behavior::for_seed(scenario, seed);
         let Some(outcome) = behavior.get_outcome() else {
@@ -178,6 +213,9 @@ impl Backend for SimulatedBackend {
                 };
                 sleep(self.random.draw_millis(millis.clone())).await;
                 let outcome = match job.task {
+                    _ if self.is_faulty && self.random.draw_bool(50) => {
+                        self.draw_wrong_outcome(&job)
+                    }
                     Task::Execute { .. } => {
                         TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
                     }

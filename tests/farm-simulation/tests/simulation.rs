@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use syncsim_farm_simulation::{
     Defect, FleetCampaign, LeaderFault, Race, measure_failover, measure_verdict_time, run_race,
-    run_seed, run_seeds,
+    run_seed, run_seed_with_faulty_machine, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -38,6 +38,21 @@ fn no_seed_has_a_violation() {
     ] {
         assert!(events.contains(event), "no seed had the event {event}");
     }
+}
+
+#[test]
+fn discard_leaves_no_effect_of_a_faulty_machine() {
+    let reports = Vec::from_iter((0..60).map(|seed| run_seed_with_faulty_machine(seed, None)));
+    let violations = (0..)
+        .zip(&reports)
+        .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
+    assert_eq!(Vec::from_iter(violations), []);
+    let counts = reports
+        .iter()
+        .filter_map(|report| report.event_counts.get("discarded_result"));
+    assert!(counts.filter(|&&count| count > 0).count() > reports.len() / 2);
+    let run_without_discard = |seed| run_seed_with_faulty_machine(seed, Some(Defect::SkipDiscard));
+    assert!((0..10).any(|seed| run_without_discard(seed).violation.is_some()));
 }
 
 #[test]

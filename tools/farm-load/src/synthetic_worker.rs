@@ -117,6 +117,7 @@ pub async fn run_workers(arguments: Arguments) -> Result<()> {
         let options = WorkerOptions {
             confinement_problem: None,
             machine: MachineId(fastrand::u64(..)),
+            machine_name: None,
             job_count: 1,
             peer_address: None,
             random_seed: fastrand::u64(..),

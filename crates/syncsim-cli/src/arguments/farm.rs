@@ -19,6 +19,7 @@ Examples:
   syncsim farm renew farm
   syncsim farm revoke farm --team notes
   syncsim farm replace-node farm --node 2 --address d.example:7400
+  syncsim farm discard-results farm --machine runner-17
   syncsim farm down farm";
 
 #[derive(Subcommand)]
@@ -53,6 +54,18 @@ pub enum FarmCommand {
         /// Print the status as JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Discard a faulty machine's results in all campaigns, and run their seeds on other machines
+    DiscardResults {
+        /// A directory made by `farm init`, with its `authority/`
+        #[arg(required_unless_present = "farm")]
+        directory: Option<PathBuf>,
+        /// The same as the positional argument
+        #[arg(long, value_name = "DIRECTORY", env = "SYNCSIM_FARM")]
+        farm: Option<PathBuf>,
+        /// A name from machines.jsonl, or a host name for all its boots
+        #[arg(long, value_name = "NAME")]
+        machine: String,
     },
     /// Stop the nodes that `farm up` started; their data stays
     Down {

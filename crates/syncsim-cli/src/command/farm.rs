@@ -13,6 +13,7 @@ use syncsim_farm::config::{
 };
 
 use super::farm_authority::run_authority_command;
+use super::farm_discard::discard_results;
 use super::farm_processes::{POLL_INTERVAL, stop_processes, wait_until};
 use super::farm_status::{find_status_config, is_revoked, print_farm_status};
 use crate::arguments::{FarmCommand, FarmInitArguments, FarmUpArguments};
@@ -46,6 +47,11 @@ pub async fn run_farm_command(command: FarmCommand) -> CliResult<ExitStatus> {
         } => {
             return print_farm_status(&path.or(farm).unwrap_or_default(), wait, json).await;
         }
+        FarmCommand::DiscardResults {
+            directory,
+            farm,
+            machine,
+        } => discard_results(&directory.or(farm).unwrap_or_default(), &machine).await?,
         FarmCommand::Down { directory } => stop_farm(&directory).await?,
     }
     Ok(ExitStatus::Success)

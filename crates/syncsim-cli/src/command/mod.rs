@@ -6,6 +6,7 @@ mod check;
 mod compare;
 mod farm;
 mod farm_authority;
+mod farm_discard;
 mod farm_processes;
 mod farm_status;
 mod init;

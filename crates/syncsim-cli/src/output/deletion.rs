@@ -31,7 +31,10 @@ pub fn delete_results(
             path.display()
         )));
     }
-    for name in RESULT_FILE_NAMES {
+    for name in RESULT_FILE_NAMES
+        .into_iter()
+        .chain([MACHINES_FILE_NAME, REVISIONS_FILE_NAME])
+    {
         remove_path(&directory.join(name))?;
     }
     if saved.file_digests.contains_key(LINE_COVERAGE_FILE_NAME) {

@@ -22,6 +22,7 @@ use super::groups::GroupAnalyzer;
 use super::hangs::write_hang_file;
 use super::harness_error::{HarnessErrorGrouper, HarnessErrorLine};
 use super::paths::*;
+use super::provenance::write_provenance;
 use super::results::{FailureCollector, ResultWriter};
 use super::summary::create_summary;
 use super::verdicts::{VerdictTally, write_verdicts};
@@ -60,6 +61,7 @@ pub async fn export_campaign(
             AtomicFile::create(&directory.path.join(HARNESS_ERRORS_FILE_NAME))?;
         let write_line = |line: &[u8]| spool.write_all(line).map_err(spool_error());
         let verdicts = write_verdicts(client, campaign, input.spec.seeds, write_line).await?;
+        let mut files = write_provenance(client, &status, directory).await?;
         let tally = write_failures(
             client,
             campaign,
@@ -89,9 +91,10 @@ pub async fn export_campaign(
             line_coverage: coverage_sampler.and_then(CoverageSampler::finish),
             ..create_summary(input, &status)
         };
+        files.push(harness_errors_file);
         spool.rewind().map_err(spool_error())?;
         let verdicts = BufReader::new(spool.get_ref());
-        return writer.write_results(summary, tally.failures, verdicts, vec![harness_errors_file]);
+        return writer.write_results(summary, tally.failures, verdicts, files);
     }
     Err(CliError::Incomplete(format!(
         "verdicts of campaign {campaign} were revised during each of {MAX_EXPORT_ROUND_COUNT} exports; export it again"

@@ -6,7 +6,7 @@ use serde::Serialize;
 use syncsim_core::id::Seed;
 use syncsim_core::result::{HarnessErrorReason, Outcome};
 use syncsim_core::trace::Checkpoints;
-use syncsim_farm::message::{FailureEntry, ShrinkState};
+use syncsim_farm::message::{EvidenceMachines, FailureEntry, ShrinkState};
 use syncsim_farm::record::{AttemptRecord, ResultRecord, ShrinkResult, find_hang_attempt};
 use syncsim_report::summary::{HarnessErrorGroup, MAX_LISTED_SEED_COUNT};
 use syncsim_report::trace_text::describe_result;
@@ -35,6 +35,7 @@ pub struct HarnessErrorLine<'a> {
     step_count: Option<usize>,
     results: &'a [ResultRecord],
     attempts: &'a [AttemptRecord],
+    machines: &'a EvidenceMachines,
     version: u32,
     #[serde(skip)]
     cause: HarnessErrorCause,
@@ -59,6 +60,7 @@ impl<'a> HarnessErrorLine<'a> {
             step_count,
             results,
             attempts,
+            machines: &entry.machines,
             version: HARNESS_ERROR_LINE_VERSION,
             cause,
         }

@@ -13,6 +13,7 @@ mod paths;
 mod plan_details;
 mod problems;
 mod protection;
+mod provenance;
 mod record;
 mod results;
 mod saved_verdict;

@@ -12,6 +12,11 @@ pub const VERDICTS_FILE_NAME: &str = "verdicts.jsonl";
 
 pub const HARNESS_ERRORS_FILE_NAME: &str = "harness_errors.jsonl";
 
+/// The output directories of earlier releases lack this file and the next.
+pub const MACHINES_FILE_NAME: &str = "machines.jsonl";
+
+pub const REVISIONS_FILE_NAME: &str = "revisions.jsonl";
+
 pub const SCENARIO_FILE_NAME: &str = "scenario.toml";
 
 pub const HTML_REPORT_FILE_NAME: &str = "report.html";

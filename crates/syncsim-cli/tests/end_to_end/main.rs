@@ -8,6 +8,7 @@ mod compare;
 mod composition;
 #[cfg(target_os = "linux")]
 mod containers;
+mod discard;
 mod farm;
 mod fault_tolerance;
 mod hangs;

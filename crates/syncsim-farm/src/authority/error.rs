@@ -32,6 +32,7 @@ fn get_issuing_command(identity: &Identity) -> &'static str {
     match identity {
         Identity::Store(_) => "`syncsim farm replace-node`",
         Identity::Client { .. } => "`syncsim farm add-team`",
+        Identity::Operator => "`syncsim farm rotate-authority`",
         Identity::Worker => "`syncsim farm renew --workers --new-key`",
     }
 }

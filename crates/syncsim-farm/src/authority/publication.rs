@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::issuer::generate_key;
 use super::{Authority, DEFAULT_VALIDITY};
-use crate::client::TransportError;
+use crate::client::{FarmClient, TransportError};
 use crate::config::ConfigError;
 use crate::http::{Connection, ExchangeError, HttpTransport, TlsContext};
 use crate::id::StoreId;
@@ -82,15 +82,31 @@ impl Authority {
         Ok((1..).zip(deliveries).collect())
     }
 
-    /// Saves the registry, and connects with a key that exists only in memory. It has a worker's
-    /// role, which every release knows, and a generation that no revocation reaches.
+    /// Returns a client for the requests that only the operator may send.
+    pub fn create_operator_client(&mut self) -> Result<FarmClient, ConfigError> {
+        let transport = self.connect_as(&Identity::Operator)?;
+        let store_count = self.farm.store_addresses.len() as u64;
+        Ok(FarmClient::new(
+            transport,
+            self.farm.cluster_id,
+            store_count,
+        ))
+    }
+
+    /// Connects with a worker's role, which every release knows.
     fn connect(&mut self) -> Result<Arc<HttpTransport>, ConfigError> {
+        self.connect_as(&Identity::Worker)
+    }
+
+    /// Saves the registry, and connects with a key that exists only in memory. It has a generation
+    /// that no revocation reaches.
+    fn connect_as(&mut self, identity: &Identity) -> Result<Arc<HttpTransport>, ConfigError> {
         self.save()?;
         let key = generate_key()?;
         let issuance = self.create_issuance(u64::MAX);
         let certificate =
             self.issuer
-                .issue_certificate(&Identity::Worker, &key, issuance, DEFAULT_VALIDITY)?;
+                .issue_certificate(identity, &key, issuance, DEFAULT_VALIDITY)?;
         let tls = TlsContext::from_memory(
             self.saved_registry.clone().expect("the registry is saved"),
             certificate,

@@ -4,6 +4,7 @@
 
 mod build;
 mod campaign;
+mod provenance;
 mod watermark;
 
 use std::sync::Arc;

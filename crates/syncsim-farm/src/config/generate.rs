@@ -65,6 +65,7 @@ impl FarmDirectory {
         self.root.join(match identity {
             Identity::Store(id) => format!("store-{id}"),
             Identity::Worker => "worker".to_owned(),
+            Identity::Operator => "authority".to_owned(),
             Identity::Client { team } => format!("clients/{team}"),
         })
     }

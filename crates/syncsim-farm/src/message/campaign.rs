@@ -9,7 +9,9 @@ use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription, Execution
 
 use super::FarmError;
 use crate::document::Document;
-use crate::encoding::{ProtocolVersion, core_value, encode_canonically, since_version_2};
+use crate::encoding::{
+    ProtocolVersion, core_value, encode_canonically, since_version_2, since_version_3,
+};
 use crate::id::{CampaignId, Digest, SeedRange};
 use crate::identity::TeamName;
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_NAME_BYTES, MAX_SEED_COUNT};
@@ -194,6 +196,9 @@ pub struct CampaignStatus {
     pub coverage: Coverage,
     /// What the current leader's scheduler knows. It is not durable.
     pub scheduling: Option<SchedulingStatus>,
+    /// Whether the farm has any machine or revision of the campaign to list.
+    #[serde(default, with = "since_version_3")]
+    pub has_provenance: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -83,6 +83,10 @@ impl ExchangeRequest {
         } else if (worker.confinement_problem.as_ref()).is_some_and(|it| it.len() > MAX_NAME_BYTES)
         {
             format!("confinement_problem is longer than {MAX_NAME_BYTES} bytes")
+        } else if (self.batches.iter().flat_map(|batch| &batch.machine_name))
+            .any(|name| name.len() > MAX_NAME_BYTES)
+        {
+            format!("machine_name is longer than {MAX_NAME_BYTES} bytes")
         } else {
             return Ok(());
         };

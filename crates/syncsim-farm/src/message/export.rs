@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::{Seed, TraceHash};
 
+use super::EvidenceMachines;
+use crate::encoding::since_version_3;
 use crate::record::{AttemptRecord, ResultRecord, ShrinkResult};
 use crate::verdict::Verdict;
 
@@ -43,6 +45,8 @@ pub struct FailureEntry {
     /// The failed attempts to execute or shrink the seed.
     pub attempts: Vec<AttemptRecord>,
     pub shrink: ShrinkState,
+    #[serde(default, with = "since_version_3")]
+    pub machines: EvidenceMachines,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

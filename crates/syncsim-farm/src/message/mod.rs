@@ -8,6 +8,7 @@ mod campaign;
 mod exchange;
 mod export;
 mod farm;
+mod provenance;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use self::campaign::*;
 pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;
+pub use self::provenance::*;
 use crate::encoding::ProtocolVersion;
 use crate::id::{CampaignId, ClusterId, LogId, StoreId};
 use crate::identity::Identity;
@@ -84,6 +86,16 @@ pub enum Request {
     GetFarmStatus,
     /// Any store node answers from its own state, also while it recovers. Answer: `Node`.
     GetNodeStatus,
+    /// Lists the machines of the results from `first` on. Answer: `Machines`.
+    ListMachines { campaign: CampaignId, first: Seed },
+    /// Lists the revised seeds from `first` on. Answer: `Revisions`.
+    ListRevisions { campaign: CampaignId, first: Seed },
+    /// Starts to discard the results of each machine that has this name, host name or ID, or
+    /// continues if `idempotency_key` is that of its latest discard. Answer: `Discards`.
+    DiscardResults {
+        idempotency_key: String,
+        machine: String,
+    },
 }
 
 impl Request {
@@ -91,6 +103,9 @@ impl Request {
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::SubmitCampaign { spec, .. } => spec.protocol_version,
+            Self::ListMachines { .. }
+            | Self::ListRevisions { .. }
+            | Self::DiscardResults { .. } => ProtocolVersion(3),
             _ => ProtocolVersion::FIRST,
         }
     }
@@ -110,6 +125,7 @@ impl Request {
     pub fn is_permitted(&self, identity: &Identity) -> bool {
         match self {
             Self::Exchange(_) => matches!(identity, Identity::Worker),
+            Self::DiscardResults { .. } => matches!(identity, Identity::Operator),
             Self::GetBuild { .. } | Self::GetBuildChunk { .. } | Self::GetNodeStatus => true,
             Self::PutBuildChunk { .. }
             | Self::CommitBuild(_)
@@ -120,6 +136,8 @@ impl Request {
             | Self::DeleteCampaign { .. }
             | Self::ListVerdicts { .. }
             | Self::ListFailures { .. }
+            | Self::ListMachines { .. }
+            | Self::ListRevisions { .. }
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }
     }
@@ -138,6 +156,9 @@ pub enum Response {
     Failures(FailurePage),
     Farm(Box<FarmStatus>),
     Node(NodeStatus),
+    Machines(Page<MachineEntry>),
+    Revisions(Page<RevisionEntry>),
+    Discards(Vec<DiscardProgress>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

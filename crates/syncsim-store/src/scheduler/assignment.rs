@@ -193,7 +193,9 @@ impl Scheduler {
     /// Returns whether `worker` may run `campaign` at all.
     fn is_eligible(&self, worker: &Worker, campaign: &Campaign) -> bool {
         let spec = &campaign.definition.spec;
-        worker.has_version_of(campaign) && self.find_confinement_problem(worker, spec).is_none()
+        worker.has_version_of(campaign)
+            && !campaign.discarded_machines.contains(&worker.state.machine)
+            && self.find_confinement_problem(worker, spec).is_none()
     }
 
     fn count_leases(&self, team: &Team) -> u64 {
@@ -218,6 +220,7 @@ impl Scheduler {
             worker: worker.state.id,
             machine,
             holders,
+            discarded_machines: &campaign.discarded_machines.clone(),
             now,
         };
         let Some((task, run)) = campaign.take_run(&requester, selection) else {

@@ -74,8 +74,8 @@ impl BuildHolders {
         self.machines.contains_key(&machine)
     }
 
-    pub fn has_other_machine(&self, machine: MachineId) -> bool {
-        self.machines.keys().any(|&other| other != machine)
+    pub fn list_machines(&self) -> impl Iterator<Item = MachineId> {
+        self.machines.keys().copied()
     }
 
     pub fn set_state(&mut self, worker: &WorkerState, state: BuildState, now: Instant) {

@@ -1,6 +1,6 @@
 //! The work of one campaign: which tasks are left, and which of them the next lease gets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub(super) struct Campaign {
     pub lease_count: u64,
     pub thorough_lease_count: u64,
     pub machines: MachineTable,
+    /// These get no lease, because the store would ignore their records.
+    pub discarded_machines: BTreeSet<MachineId>,
     /// The indexes of the seeds that have had neither a lease nor a record.
     untouched: UntouchedSeeds,
     executions: TaskTable,
@@ -64,6 +66,7 @@ impl Campaign {
             lease_count: 0,
             thorough_lease_count: 0,
             machines: MachineTable::default(),
+            discarded_machines: BTreeSet::new(),
             executions: TaskTable::default(),
             shrinks: TaskTable::default(),
             failure_counts: BTreeMap::new(),
@@ -171,6 +174,14 @@ impl Campaign {
     pub fn set_progress(&mut self, seed: Seed, progress: SeedProgress, now: Instant) {
         let indexes = self.get_indexes(SeedRange::from_seed(seed));
         self.resume_seeds(indexes.clone());
+        if !self.executions.has_task_in(indexes.clone()) {
+            // A discard has taken the seed's verdict. Its coverage is counted already.
+            let state = TaskState {
+                has_first_execution: true,
+                ..TaskState::new(progress.missing_result_count)
+            };
+            self.executions.insert_tasks(indexes.clone(), state);
+        }
         let exclusion = Exclusion {
             machine: progress.result_machine,
             hedged_worker: None,

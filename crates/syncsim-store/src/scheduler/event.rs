@@ -28,7 +28,7 @@ pub enum SchedulerEvent {
         campaign: CampaignId,
         seeds: SeedRange,
     },
-    /// The seed has a new result or failed attempt and is still pending.
+    /// The seed has a new result or failed attempt and is still pending, or has lost its verdict.
     SeedProgressed {
         campaign: CampaignId,
         seed: Seed,
@@ -43,6 +43,11 @@ pub enum SchedulerEvent {
     ShrinkEnded {
         campaign: CampaignId,
         seed: Seed,
+    },
+    /// The campaigns up to `last_campaign` accept no record of `machine`.
+    MachineDiscarded {
+        machine: MachineId,
+        last_campaign: CampaignId,
     },
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use syncsim_farm::config::SchedulerConfig;
-use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm::id::{CampaignId, LeaseId, MachineId, WorkerId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
     BuildKey, ExchangeResponse, FleetStatus, SchedulingStatus, WorkerState,
@@ -28,6 +28,8 @@ pub(super) struct Scheduler {
     pub teams: BTreeMap<TeamName, Team>,
     pub workers: BTreeMap<WorkerId, Worker>,
     pub builds: BTreeMap<BuildKey, BuildHolders>,
+    /// For each machine whose results were discarded, the newest campaign that it may not run.
+    pub discarded_machines: BTreeMap<MachineId, CampaignId>,
     /// Workers whose request is held, longest first, with the request's sequence number.
     pub waiting_workers: VecDeque<(WorkerId, u64)>,
     /// Answers to held requests, for the caller to deliver.
@@ -83,6 +85,7 @@ impl Scheduler {
             teams: BTreeMap::new(),
             workers: BTreeMap::new(),
             builds: BTreeMap::new(),
+            discarded_machines: BTreeMap::new(),
             waiting_workers: VecDeque::new(),
             replies: Vec::new(),
             is_leasing_paused: false,
@@ -131,6 +134,15 @@ impl Scheduler {
             SchedulerEvent::ShrinkEnded { campaign, seed } => {
                 self.update_campaign(campaign, |campaign| campaign.end_shrink(seed));
             }
+            SchedulerEvent::MachineDiscarded {
+                machine,
+                last_campaign,
+            } => {
+                self.discarded_machines.insert(machine, last_campaign);
+                for (_, campaign) in self.campaigns.range_mut(..=last_campaign) {
+                    campaign.discarded_machines.insert(machine);
+                }
+            }
         }
     }
 
@@ -142,7 +154,14 @@ impl Scheduler {
             return;
         };
         let holders = self.builds.get(&campaign.build_key);
-        let has_build = |machine| holders.is_some_and(|holders| holders.has_machine(machine));
+        let discarded_machines = campaign.discarded_machines.clone();
+        let has_build = |machine| {
+            holders.is_some_and(|holders| holders.has_machine(machine))
+                && !discarded_machines.contains(&machine)
+        };
+        if discarded_machines.contains(&batch.machine) {
+            return;
+        }
         if !batch.results.is_empty() {
             campaign.machines.record_result(batch.machine);
         }
@@ -238,6 +257,13 @@ impl Scheduler {
             let reason = "their version of syncsim is older than the submitter's; upgrade them";
             status.rejection_reason.get_or_insert(reason.to_owned());
         }
+        let is_discarded =
+            |worker: &&Worker| campaign.discarded_machines.contains(&worker.state.machine);
+        if let worker_count @ 1.. = self.workers.values().filter(is_discarded).count() {
+            status.rejecting_worker_count += worker_count as u64;
+            let reason = "the operator has discarded their machine's results";
+            status.rejection_reason.get_or_insert(reason.to_owned());
+        }
         let spec = &campaign.definition.spec;
         let workers = self.workers.values().filter(|worker| !is_too_old(worker));
         for problem in workers.filter_map(|worker| self.find_confinement_problem(worker, spec)) {
@@ -268,9 +294,11 @@ impl Scheduler {
             .or_default()
             .campaigns
             .insert(id);
-        self.campaigns
-            .entry(id)
-            .or_insert_with(|| Campaign::new(definition, now));
+        let campaign = (self.campaigns.entry(id)).or_insert_with(|| Campaign::new(definition, now));
+        let discards = self.discarded_machines.iter();
+        campaign.discarded_machines = discards
+            .filter_map(|(&machine, &last_campaign)| (id <= last_campaign).then_some(machine))
+            .collect();
     }
 
     /// The campaign's leases are revoked when their workers next report them.

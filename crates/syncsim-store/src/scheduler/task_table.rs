@@ -4,7 +4,7 @@
 //! Invariant: every task that needs a lease is covered by a queue entry. Entries may be stale; they
 //! are checked against the tasks when they are taken.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -123,14 +123,22 @@ pub(super) struct Requester<'a> {
     pub machine: MachineId,
     /// The workers that have the campaign's build or are preparing it.
     pub holders: &'a BuildHolders,
+    /// The machines that may not run the campaign, even if they have its build.
+    pub discarded_machines: &'a BTreeSet<MachineId>,
     pub now: Instant,
 }
 
 impl Requester<'_> {
-    fn may_take(&self, entry: &QueueEntry) -> bool {
+    fn may_take(&self, entry: &QueueEntry, class: TaskClass) -> bool {
+        // After a discard, a seed waits for a second machine however long that is busy. A task that
+        // has failed does not, because that machine may in turn wait for a healthier one.
+        let may_wait = (!self.discarded_machines.is_empty() && !class.is_rerun())
+            || self.now < entry.queued_at + MACHINE_PREFERENCE_TIMEOUT;
+        let is_alternative =
+            |other| other != self.machine && !self.discarded_machines.contains(&other);
         let prefers_other_machine = entry.exclusion.machine == Some(self.machine)
-            && self.holders.has_other_machine(self.machine)
-            && self.now < entry.queued_at + MACHINE_PREFERENCE_TIMEOUT;
+            && may_wait
+            && self.holders.list_machines().any(is_alternative);
         !prefers_other_machine && entry.exclusion.hedged_worker != Some(self.worker)
     }
 
@@ -150,7 +158,11 @@ impl Requester<'_> {
             || class.attempts.cpu_timeout_count > 0
             || class.attempts.memory_limit_count > 0;
         let may_wait = may_be_last || self.now < failed_at + MACHINE_PREFERENCE_TIMEOUT;
-        let is_awaited = |machine| may_wait && self.holders.has_machine(machine);
+        let is_awaited = |machine| {
+            may_wait
+                && self.holders.has_machine(machine)
+                && !self.discarded_machines.contains(&machine)
+        };
         !machines.has_healthier_machine(self.machine, failed_machines, is_awaited)
     }
 }
@@ -320,7 +332,7 @@ impl TaskTable {
                 return None;
             }
             let failures = self.failures.get(&start);
-            if !requester.may_take(entry)
+            if !requester.may_take(entry, first.class)
                 || (is_rerun_queue && !requester.may_rerun(entry, first.class, failures, machines))
             {
                 position += 1;

@@ -152,6 +152,9 @@ impl Leadership {
             self.remove_abandoned_waiters();
             self.measure_disk(node).await?;
             version::enable_common_version(node, self).await;
+            while node.state.read(Rows::has_pending_discard).await?.1
+                && self.propose(node, Operation::ContinueDiscard).await.is_ok()
+            {}
             while node.state.read(Rows::has_garbage).await?.1
                 && self.propose(node, Operation::CollectGarbage).await.is_ok()
             {}

@@ -2,6 +2,7 @@
 
 mod build;
 mod campaign;
+mod discard;
 pub(crate) mod leader_duties;
 pub(crate) mod leadership;
 mod proposal;
@@ -168,6 +169,18 @@ impl RequestContext<'_> {
                     .await
                     .map(Response::Failures)
             }
+            Request::ListMachines { campaign, first } => {
+                let list = move |rows: &Rows, campaign| rows.list_machines(&campaign, first);
+                (self.read_campaign(campaign, list).await).map(Response::Machines)
+            }
+            Request::ListRevisions { campaign, first } => {
+                let list = move |rows: &Rows, campaign| rows.list_revisions(&campaign, first);
+                (self.read_campaign(campaign, list).await).map(Response::Revisions)
+            }
+            Request::DiscardResults {
+                idempotency_key,
+                machine,
+            } => self.discard_results(idempotency_key, machine).await,
             Request::GetFarmStatus => self.get_farm_status().await,
             Request::Exchange(_) | Request::GetBuildChunk { .. } | Request::GetNodeStatus => {
                 unreachable!("the callers answer these requests")

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use syncsim_core::id::Seed;
 use syncsim_core::trace::Checkpoints;
+use syncsim_farm::encoding::since_version_3;
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId, SeedRange};
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 
 use super::campaign::Campaign;
 use super::key::BLOCK_SEED_COUNT;
 use super::key::{self, CampaignData};
+use super::provenance::UNKNOWN_MACHINE;
 use super::rows::Rows;
 use crate::error::StoreError;
 
@@ -37,6 +39,31 @@ pub(super) struct Slot {
     /// Those of this campaign's results.
     pub execution_ids: SmallVec<[ExecutionId; 2]>,
     pub has_detail: bool,
+    /// One for each of the last `execution_ids`. Results from before version 3 have none.
+    #[serde(default, with = "since_version_3")]
+    pub origins: SmallVec<[Origin; 2]>,
+    /// How many results were left when a discard took the verdict. The next one needs two more.
+    #[serde(default, with = "since_version_3")]
+    pub rerun_start: Option<u8>,
+}
+
+/// Says that a machine gave one of a seed's distinct results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Origin {
+    pub machine: MachineId,
+    pub record_index: u8,
+}
+
+impl Slot {
+    /// Returns one origin for each of `execution_ids`.
+    pub fn list_origins(&self) -> SmallVec<[Origin; 2]> {
+        let unknown = Origin {
+            machine: UNKNOWN_MACHINE,
+            record_index: 0,
+        };
+        let unknown_count = self.execution_ids.len() - self.origins.len();
+        (std::iter::repeat_n(unknown, unknown_count).chain(self.origins.iter().copied())).collect()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,16 +3,18 @@
 use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
+use syncsim_farm::encoding::since_version_3;
 use syncsim_farm::id::{CampaignId, Digest, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::{
-    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError,
+    CampaignCounts, CampaignOverview, CampaignSpec, CampaignState, FarmError, ShrinkState,
 };
 use syncsim_runner::BuildDigest;
 
 use super::key::get_block_index;
 use super::key::{self, CampaignData};
 use super::rows::Rows;
+use super::seed::SeedDetail;
 use super::submission::Submission;
 use super::transaction::{RequestError, Transaction};
 use crate::error::StoreError;
@@ -44,6 +46,9 @@ pub(crate) struct Campaign {
     pub cpu_micros: u64,
     pub decided_at_unix_millis: Option<u64>,
     pub ended_at_unix_millis: Option<u64>,
+    /// Whether any of its records has a machine, or any of its seeds a list of revisions.
+    #[serde(default, with = "since_version_3")]
+    pub has_provenance: bool,
 }
 
 impl Campaign {
@@ -73,11 +78,20 @@ impl Campaign {
             cpu_micros: 0,
             decided_at_unix_millis: None,
             ended_at_unix_millis: None,
+            has_provenance: false,
         }
     }
 
     pub fn get_id(&self) -> CampaignId {
         self.overview.id
+    }
+
+    /// Gives the seed a shrink task, unless `max_shrink_count` seeds have had one.
+    pub(super) fn request_shrink(&mut self, detail: &mut SeedDetail) {
+        if self.remaining_shrink_count > 0 {
+            self.remaining_shrink_count -= 1;
+            detail.shrink = ShrinkState::Pending;
+        }
     }
 }
 
@@ -141,6 +155,32 @@ impl Transaction<'_> {
         }
         self.rows
             .put(key::encode_campaign(campaign.get_id()), &campaign);
+        Ok(())
+    }
+
+    /// Makes a complete campaign run again, with every seed decided. It was admitted once, so no
+    /// limit applies. The caller saves the row.
+    pub(super) fn reopen_campaign(&mut self, campaign: &mut Campaign) -> Result<(), StoreError> {
+        if campaign.overview.state != CampaignState::Complete {
+            return Ok(());
+        }
+        let id = campaign.get_id();
+        campaign.overview.state = CampaignState::Running;
+        campaign.ended_at_unix_millis = None;
+        let mut totals = self.rows.get_totals()?;
+        totals.active_campaign_count += 1;
+        self.rows.put(key::TOTALS.to_vec(), &totals);
+        let active_prefix = key::encode_active_campaigns(&campaign.overview.team);
+        let reserved_bytes = 0_u64;
+        self.rows
+            .put(key::append_number(active_prefix, id.0), &reserved_bytes);
+        self.events.extend([
+            self.rows.create_added_event(campaign)?,
+            SchedulerEvent::SeedsDecided {
+                campaign: id,
+                seeds: campaign.seeds,
+            },
+        ]);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use syncsim_farm::encoding::{EncodingError, ProtocolVersion};
-use syncsim_farm::id::CampaignId;
+use syncsim_farm::id::{CampaignId, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::message::BuildManifest;
 use syncsim_farm::record::RecordBatch;
@@ -37,6 +37,12 @@ pub(crate) enum Operation {
     CollectGarbage,
     /// Every store node has reported that it knows this version.
     EnableVersion(ProtocolVersion),
+    StartDiscard {
+        idempotency_key: String,
+        machines: Vec<MachineId>,
+    },
+    /// Discards results from a bounded number of blocks.
+    ContinueDiscard,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,6 +118,15 @@ impl Transaction<'_> {
             }
             Operation::CollectGarbage => self.collect_garbage()?,
             Operation::EnableVersion(version) => self.rows.enable_version(version),
+            Operation::StartDiscard {
+                idempotency_key,
+                machines,
+            } => {
+                for machine in machines {
+                    self.start_discard(&idempotency_key, machine)?;
+                }
+            }
+            Operation::ContinueDiscard => self.continue_discard()?,
         }
         Ok(None)
     }

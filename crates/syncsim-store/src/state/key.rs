@@ -2,7 +2,7 @@
 //! big-endian, so that a scan visits them in order.
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::id::{CampaignId, Digest, MachineId};
 use syncsim_farm::identity::TeamName;
 use syncsim_runner::BuildDigest;
 
@@ -17,8 +17,12 @@ pub const ACTIVE_CAMPAIGNS: &[u8] = &[7];
 const IDEMPOTENCY_KEYS: &[u8] = &[8];
 pub const GARBAGE: &[u8] = &[9];
 const CAMPAIGN_DATA: &[u8] = &[10];
-const BLOCKS: &[u8] = &[11];
+pub const BLOCKS: &[u8] = &[11];
 pub const ENABLED_VERSION: &[u8] = &[12];
+pub const MACHINE_NAMES: &[u8] = &[13];
+pub const DISCARDS: &[u8] = &[14];
+/// For each unfinished discard, the key from which it continues to scan blocks.
+pub const DISCARD_CURSORS: &[u8] = &[15];
 
 /// The rows under one campaign's data prefix.
 #[derive(Clone, Copy)]
@@ -31,6 +35,7 @@ pub enum CampaignData {
     PendingShrinks,
     BlockStates,
     HangCounts,
+    Revisions,
 }
 
 /// Enough of a digest to make a collision infeasible.
@@ -46,6 +51,14 @@ pub fn append_number(mut key: Vec<u8>, number: u64) -> Vec<u8> {
 /// Returns the number that [`append_number`] put at the end of `key`.
 pub fn read_last_number(key: &[u8]) -> u64 {
     u64::from_be_bytes(*key.last_chunk().expect("the key ends with a number"))
+}
+
+pub fn remove_last_number(key: &[u8]) -> &[u8] {
+    &key[..key.len() - size_of::<u64>()]
+}
+
+pub fn encode_machine(kind: &[u8], machine: MachineId) -> Vec<u8> {
+    append_number(kind.to_vec(), machine.0)
 }
 
 fn encode_team(kind: &[u8], team: &TeamName) -> Vec<u8> {

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use serde::de::DeserializeOwned;
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, SeedRange};
 use syncsim_farm::identity::TeamName;
 use syncsim_farm::limits::MAX_PAGE_SEED_COUNT;
 use syncsim_farm::message::{
-    CampaignPage, CampaignStatus, FailureEntry, FailurePage, Page, TeamQueue, VerdictEntry,
-    VerdictPage,
+    CampaignPage, CampaignStatus, EvidenceMachines, FailureEntry, FailurePage, Page, TeamQueue,
+    VerdictEntry, VerdictPage,
 };
 
 use super::block::{BlockState, Slot, get_block_seeds};
@@ -57,6 +58,7 @@ impl Rows {
             harness_error_groups,
             coverage: self.get_coverage(id)?,
             scheduling: None,
+            has_provenance: campaign.has_provenance,
         })
     }
 
@@ -93,6 +95,20 @@ impl Rows {
         first: Seed,
         max_count: u32,
     ) -> Result<VerdictPage, StoreError> {
+        self.list_slots(campaign, first, max_count, |entries, seed, slot| {
+            entries.push(create_verdict_entry(seed, slot, campaign.execution_count));
+            Ok(())
+        })
+    }
+
+    /// Returns the page whose entries `add_slot` makes from up to `max_count` seeds from `first` on.
+    pub(super) fn list_slots<T>(
+        &self,
+        campaign: &Campaign,
+        first: Seed,
+        max_count: u32,
+        mut add_slot: impl FnMut(&mut Vec<T>, Seed, &Slot) -> Result<(), StoreError>,
+    ) -> Result<Page<T>, StoreError> {
         let mut page = Page {
             revision: campaign.overview.revision,
             entries: Vec::new(),
@@ -107,13 +123,10 @@ impl Rows {
         let last = Seed(first.0 + (count - 1));
         for block_index in get_block_index(first)..=get_block_index(last) {
             let block = self.get_block(campaign, block_index)?;
-            let entries = get_block_seeds(campaign, block_index)
-                .iter()
-                .filter(|seed| (first..=last).contains(seed))
-                .map(|seed| {
-                    create_verdict_entry(seed, block.get_slot(seed), campaign.execution_count)
-                });
-            page.entries.extend(entries);
+            let seeds = get_block_seeds(campaign, block_index).iter();
+            for seed in seeds.filter(|seed| (first..=last).contains(seed)) {
+                add_slot(&mut page.entries, seed, block.get_slot(seed))?;
+            }
         }
         page.next = (count < remaining_count).then(|| Seed(last.0 + 1));
         Ok(page)
@@ -125,12 +138,44 @@ impl Rows {
         first: Seed,
         max_count: u32,
     ) -> Result<FailurePage, StoreError> {
+        let data = CampaignData::SeedDetails;
+        self.list_seed_rows(
+            campaign,
+            data,
+            first,
+            max_count,
+            |seed, detail: SeedDetail| {
+                let machines = match campaign.has_provenance {
+                    true => self.get_evidence_machines(&detail)?,
+                    false => EvidenceMachines::default(),
+                };
+                Ok(detail.verdict.map(|verdict| FailureEntry {
+                    seed,
+                    verdict,
+                    results: detail.results,
+                    attempts: detail.attempts,
+                    shrink: detail.shrink,
+                    machines,
+                }))
+            },
+        )
+    }
+
+    /// Returns the page whose entries `create_entry` makes from the rows of `data` from `first` on.
+    pub(super) fn list_seed_rows<R: DeserializeOwned, T>(
+        &self,
+        campaign: &Campaign,
+        data: CampaignData,
+        first: Seed,
+        max_count: u32,
+        create_entry: impl Fn(Seed, R) -> Result<Option<T>, StoreError>,
+    ) -> Result<Page<T>, StoreError> {
         let mut page = Page {
             revision: campaign.overview.revision,
             entries: Vec::new(),
             next: None,
         };
-        let prefix = key::encode_data(campaign.get_id(), CampaignData::SeedDetails);
+        let prefix = key::encode_data(campaign.get_id(), data);
         let mut total_bytes = 0;
         self.scan(
             &prefix,
@@ -145,15 +190,7 @@ impl Rows {
                     page.next = Some(seed);
                     return Ok(ControlFlow::Break(()));
                 }
-                let detail: SeedDetail = row.decode()?;
-                page.entries
-                    .extend(detail.verdict.map(|verdict| FailureEntry {
-                        seed,
-                        verdict,
-                        results: detail.results,
-                        attempts: detail.attempts,
-                        shrink: detail.shrink,
-                    }));
+                page.entries.extend(create_entry(seed, row.decode()?)?);
                 Ok(ControlFlow::Continue(()))
             },
         )?;
@@ -183,20 +220,27 @@ impl Rows {
         Ok(queues.into_values().collect())
     }
 
+    pub(super) fn create_added_event(
+        &self,
+        campaign: &Campaign,
+    ) -> Result<SchedulerEvent, StoreError> {
+        let build: Build = self.get_required(&key::encode_build(campaign.build))?;
+        Ok(SchedulerEvent::CampaignAdded {
+            campaign: campaign.get_id(),
+            definition: Box::new(CampaignDefinition {
+                team: campaign.overview.team.clone(),
+                spec: self.get_spec(campaign.get_id())?,
+                manifest: build.manifest,
+            }),
+        })
+    }
+
     /// Returns the events that bring a new scheduler up to date.
     pub(super) fn list_scheduler_events(&self) -> Result<Vec<SchedulerEvent>, StoreError> {
-        let mut events = Vec::new();
+        let mut events = self.list_discard_events()?;
         for campaign in self.list_active_campaigns()? {
             let id = campaign.get_id();
-            let build: Build = self.get_required(&key::encode_build(campaign.build))?;
-            events.push(SchedulerEvent::CampaignAdded {
-                campaign: id,
-                definition: Box::new(CampaignDefinition {
-                    team: campaign.overview.team.clone(),
-                    spec: self.get_spec(id)?,
-                    manifest: build.manifest,
-                }),
-            });
+            events.push(self.create_added_event(&campaign)?);
             self.push_seed_events(&campaign, &mut events)?;
             let prefix = key::encode_data(id, CampaignData::PendingShrinks);
             for seed in self.list_keys(&prefix, |key| Seed(key::read_last_number(key)))? {

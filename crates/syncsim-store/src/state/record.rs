@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use syncsim_core::id::Seed;
 use syncsim_farm::id::{CampaignId, MachineId, SeedRange};
-use syncsim_farm::message::{CampaignCounts, CampaignState, ShrinkState};
+use syncsim_farm::message::{CampaignCounts, CampaignState};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord};
 use syncsim_farm::verdict::Verdict;
 
@@ -29,7 +29,7 @@ enum Record<'a> {
 }
 
 /// What a seed contributes to its campaign.
-struct Contribution {
+pub(super) struct Contribution {
     verdict: Option<Verdict>,
     is_verified: bool,
     membership: Option<Membership>,
@@ -37,7 +37,7 @@ struct Contribution {
 }
 
 impl Contribution {
-    fn new(state: &SeedState, execution_count: u8) -> Self {
+    pub fn new(state: &SeedState, execution_count: u8) -> Self {
         let verdict = state.slot.verdict;
         Self {
             verdict,
@@ -79,6 +79,9 @@ impl Transaction<'_> {
         else {
             return Ok(());
         };
+        if self.rows.is_discarded(batch.machine, batch.campaign)? {
+            return Ok(());
+        }
         let results = batch.results.iter().map(|it| (it.seed, Record::Result(it)));
         let attempts = batch
             .attempts
@@ -95,6 +98,11 @@ impl Transaction<'_> {
         }
         if !has_new_record {
             return Ok(());
+        }
+        if self.rows.keeps_provenance() {
+            campaign.has_provenance = true;
+            self.rows
+                .register_machine(batch.machine, batch.machine_name)?;
         }
         campaign.cpu_micros = campaign.cpu_micros.saturating_add(batch.cpu_micros);
         self.rows.add_coverage(batch.campaign, batch.coverage)?;
@@ -148,9 +156,9 @@ impl Transaction<'_> {
     ) -> Result<bool, StoreError> {
         let result = match record {
             Record::Result(result) => result,
-            Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result)),
+            Record::Shrink(shrink) => return Ok(state.add_shrink(&shrink.result, machine)),
             Record::Attempt(attempt) => {
-                let is_counted = state.add_attempt(attempt);
+                let is_counted = state.add_attempt(attempt, machine);
                 counts.attempt_count += u64::from(is_counted);
                 return Ok(is_counted);
             }
@@ -190,10 +198,26 @@ impl Transaction<'_> {
             Some(location) if before.verdict.is_none() => self.rows.count_hang(id, location)?,
             _ => false,
         };
-        if (is_new_failure || is_early_hang) && campaign.remaining_shrink_count > 0 {
-            campaign.remaining_shrink_count -= 1;
-            state.detail.shrink = ShrinkState::Pending;
+        if is_new_failure || is_early_hang {
+            campaign.request_shrink(&mut state.detail);
         }
+        if before.verdict.is_some() && before.verdict != state.slot.verdict {
+            self.rows
+                .add_revision(campaign, seed, before.verdict, None)?;
+        }
+        self.store_seed(campaign, state, had_detail, before)
+    }
+
+    /// Updates all that depends on a seed's verdict and evidence but its block.
+    pub(super) fn store_seed(
+        &mut self,
+        campaign: &mut Campaign,
+        state: &SeedState,
+        had_detail: bool,
+        before: Contribution,
+    ) -> Result<(), StoreError> {
+        let id = campaign.get_id();
+        let seed = state.seed;
         let encode_key = |data| key::encode_seed_data(id, data, seed);
         if state.slot.has_detail {
             self.rows
@@ -220,7 +244,7 @@ impl Transaction<'_> {
                 progress: state.get_progress(campaign.execution_count),
             }),
             (None, Some(_)) => push_decided_seeds(&mut self.events, id, SeedRange::from_seed(seed)),
-            _ => campaign.overview.revision += u64::from(before.verdict != after.verdict),
+            (Some(_), Some(_)) => {}
         }
         if before.pending_shrink != after.pending_shrink {
             self.save_pending_shrink(id, seed, after.pending_shrink);

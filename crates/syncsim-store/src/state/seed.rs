@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::{Oracle, Outcome, Violation};
+use syncsim_farm::encoding::since_version_3;
 use syncsim_farm::id::MachineId;
 use syncsim_farm::limits::MAX_ATTEMPT_COUNT;
 use syncsim_farm::message::ShrinkState;
@@ -13,8 +14,9 @@ use syncsim_farm::verdict::{
     Evidence, Fingerprint, Verdict, count_missing_results, decide_verdict,
 };
 
-use super::block::{FirstResult, Slot};
+use super::block::{FirstResult, Origin, Slot};
 use super::key::{self, CampaignData};
+use super::provenance::UNKNOWN_MACHINE;
 use super::rows::Rows;
 use crate::error::StoreError;
 use crate::scheduler::{AttemptCounts, PendingShrink, SeedProgress};
@@ -22,6 +24,10 @@ use crate::scheduler::{AttemptCounts, PendingShrink, SeedProgress};
 /// Further equal results of a seed are ignored; they could not change its verdict.
 const MAX_EXECUTION_ID_COUNT: usize = 16;
 const MAX_DISTINCT_RESULT_COUNT: usize = 4;
+/// Further machines that gave one distinct result are not listed with it.
+const MAX_MACHINES_PER_RESULT: usize = 16;
+/// The `record_index` of a distinct result beyond the stored ones.
+const UNSTORED_RECORD_INDEX: u8 = u8::MAX;
 
 /// The evidence of a seed that has anything but equal passes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +37,14 @@ pub(super) struct SeedDetail {
     pub results: Vec<ResultRecord>,
     pub attempts: Vec<AttemptRecord>,
     pub shrink: ShrinkState,
+    /// The machines of `results`, in any campaign.
+    #[serde(default, with = "since_version_3")]
+    pub origins: Vec<Origin>,
+    /// One for each of the last `attempts`. Attempts from before version 3 have none.
+    #[serde(default, with = "since_version_3")]
+    pub attempt_machines: Vec<MachineId>,
+    #[serde(default, with = "since_version_3")]
+    pub shrink_machine: Option<MachineId>,
 }
 
 impl Default for SeedDetail {
@@ -40,6 +54,9 @@ impl Default for SeedDetail {
             results: Vec::new(),
             attempts: Vec::new(),
             shrink: ShrinkState::NotRequested,
+            origins: Vec::new(),
+            attempt_machines: Vec::new(),
+            shrink_machine: None,
         }
     }
 }
@@ -50,6 +67,16 @@ impl SeedDetail {
             Outcome::Fail(violation) => Some(violation),
             _ => None,
         }
+    }
+
+    /// Returns one machine for each of `attempts`.
+    pub fn list_attempt_machines(&self) -> Vec<MachineId> {
+        let unknown_count = self.attempts.len() - self.attempt_machines.len();
+        [
+            &vec![UNKNOWN_MACHINE; unknown_count],
+            &self.attempt_machines[..],
+        ]
+        .concat()
     }
 
     fn count_attempts(&self, task: TaskKind) -> AttemptCounts {
@@ -83,10 +110,15 @@ impl SeedDetail {
 }
 
 impl Slot {
+    /// Returns how many equal passes make a verdict in a campaign with `execution_count`.
+    fn count_required_passes(&self, execution_count: u8) -> u8 {
+        self.rerun_start.map_or(execution_count, |_| 2)
+    }
+
     /// Returns how many results the verdict rests on.
     pub fn count_used_results(&self, execution_count: u8) -> u32 {
         let required_count = match self.verdict {
-            Some(Verdict::Pass) => execution_count.into(),
+            Some(Verdict::Pass) => self.count_required_passes(execution_count).into(),
             _ => 2,
         };
         self.execution_ids.len().min(required_count) as u32
@@ -122,6 +154,14 @@ impl Rows {
 }
 
 impl SeedState {
+    pub fn new(seed: Seed) -> Self {
+        Self {
+            seed,
+            slot: Slot::default(),
+            detail: SeedDetail::default(),
+        }
+    }
+
     /// Returns the distinct results.
     pub fn list_results(&self) -> Vec<ResultRecord> {
         match &self.slot.first_result {
@@ -139,30 +179,67 @@ impl SeedState {
         }
     }
 
-    fn keep_if_distinct(&mut self, record: &ResultRecord) -> bool {
+    /// Returns at least one origin for each of the distinct results.
+    pub fn list_origins(&self) -> Vec<Origin> {
+        let mut origins = self.detail.origins.clone();
+        if self.detail.results.is_empty() {
+            for origin in self.slot.list_origins() {
+                add_origin(&mut origins, origin);
+            }
+        }
+        for record_index in 0..self.detail.results.len() as u8 {
+            if !origins
+                .iter()
+                .any(|origin| origin.record_index == record_index)
+            {
+                origins.push(Origin {
+                    machine: UNKNOWN_MACHINE,
+                    record_index,
+                });
+            }
+        }
+        origins
+    }
+
+    /// Stores `record` if it is distinct and there is room for it, and returns its index.
+    pub fn add_evidence(&mut self, record: &ResultRecord, machine: MachineId) -> u8 {
+        self.detail.origins = self.list_origins();
         self.detail.results = self.list_results();
         let results = &mut self.detail.results;
         let is_equal = |known: &ResultRecord| Fingerprint::from(known) == record.into();
-        let is_kept = results.len() < MAX_DISTINCT_RESULT_COUNT && !results.iter().any(is_equal);
-        if is_kept {
+        if results.len() < MAX_DISTINCT_RESULT_COUNT && !results.iter().any(is_equal) {
             results.push(record.clone());
         }
-        is_kept
+        let Some(index) = results.iter().position(is_equal) else {
+            return UNSTORED_RECORD_INDEX;
+        };
+        let record_index = index as u8;
+        add_origin(
+            &mut self.detail.origins,
+            Origin {
+                machine,
+                record_index,
+            },
+        );
+        record_index
     }
 
     /// Saves a result whose execution ID is new, and returns whether it was needed.
     pub fn add_result(&mut self, record: &ResultRecord, machine: MachineId) -> bool {
         let fingerprint = Fingerprint::from(record);
-        let is_distinct = match &mut self.slot.first_result {
-            Some(first) if first.fingerprint == fingerprint => {
-                first.origin = None;
-                false
-            }
-            Some(_) => self.keep_if_distinct(record),
+        let first_result = self.slot.first_result.as_ref();
+        let stored_count = (self.detail.results.len()).max(first_result.iter().len());
+        let is_only_pass = record.outcome == Outcome::Pass
+            && self.detail.results.is_empty()
+            && first_result.is_none_or(|first| first.fingerprint == fingerprint);
+        let record_index = match is_only_pass {
+            true => 0,
+            false => self.add_evidence(record, machine),
+        };
+        match &mut self.slot.first_result {
+            Some(first) if first.fingerprint == fingerprint => first.origin = None,
+            Some(_) => {}
             None => {
-                if record.outcome != Outcome::Pass {
-                    self.keep_if_distinct(record);
-                }
                 self.slot.first_result = Some(FirstResult {
                     fingerprint,
                     client_count: record.client_count,
@@ -170,31 +247,39 @@ impl SeedState {
                     event_count: record.event_count,
                     origin: Some((machine, record.checkpoints)),
                 });
-                true
             }
-        };
+        }
+        let is_distinct = usize::from(record_index) == stored_count;
         let is_needed = is_distinct || self.slot.execution_ids.len() < MAX_EXECUTION_ID_COUNT;
         if is_needed {
             self.slot.execution_ids.push(record.execution_id);
+            self.slot.origins.push(Origin {
+                machine,
+                record_index,
+            });
         }
         is_needed
     }
 
     /// Takes over the evidence of another campaign that contradicts this seed's results or itself.
     pub fn add_mismatch(&mut self, other: &SeedState) {
-        for record in other.list_results() {
-            self.keep_if_distinct(&record);
+        let records = other.list_results();
+        let mut origins = other.list_origins();
+        origins.sort_by_key(|origin| origin.record_index);
+        for origin in origins {
+            self.add_evidence(&records[usize::from(origin.record_index)], origin.machine);
         }
         if matches!(
             other.detail.shrink,
             ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
         ) {
             self.detail.shrink = other.detail.shrink.clone();
+            self.detail.shrink_machine = other.detail.shrink_machine;
         }
     }
 
     /// Returns whether the attempt is new and counts.
-    pub fn add_attempt(&mut self, attempt: &AttemptRecord) -> bool {
+    pub fn add_attempt(&mut self, attempt: &AttemptRecord, machine: MachineId) -> bool {
         let detail = &mut self.detail;
         let is_pending = match attempt.task {
             TaskKind::Execute => self.slot.verdict.is_none(),
@@ -207,6 +292,7 @@ impl SeedState {
             return false;
         }
         detail.attempts.push(attempt.clone());
+        detail.attempt_machines.push(machine);
         if usize::from(detail.count_attempts(TaskKind::Shrink).total_count) >= MAX_ATTEMPT_COUNT {
             detail.shrink = ShrinkState::AttemptsExhausted;
         }
@@ -214,7 +300,7 @@ impl SeedState {
     }
 
     /// Returns whether the result is kept. A mismatch is kept even after the task has ended.
-    pub fn add_shrink(&mut self, result: &ShrinkResult) -> bool {
+    pub fn add_shrink(&mut self, result: &ShrinkResult, machine: MachineId) -> bool {
         let oracle = match (self.slot.verdict, result) {
             (Some(Verdict::Fail(oracle)), _) => oracle,
             // Shrinking a hang rests on real time, so it can show no mismatch.
@@ -234,16 +320,17 @@ impl SeedState {
             }
             result => result.clone(),
         });
+        self.detail.shrink_machine = Some(machine);
         true
     }
 
     /// Returns this campaign's results as if they were all equal, up to the two that can matter.
+    /// After a discard, only the reruns count.
     fn list_own_fingerprints(&self) -> smallvec::SmallVec<[Fingerprint; 2]> {
         let first = self.slot.first_result.iter().map(|first| first.fingerprint);
-        first
-            .cycle()
-            .take(self.slot.execution_ids.len().min(2))
-            .collect()
+        let earlier_count = self.slot.rerun_start.map_or(0, usize::from);
+        let count = self.slot.execution_ids.len() - earlier_count;
+        first.cycle().take(count.min(2)).collect()
     }
 
     pub fn update_verdict(&mut self, execution_count: u8) {
@@ -260,7 +347,7 @@ impl SeedState {
                 ShrinkState::Ended(ShrinkResult::Nondeterminism { .. })
             ),
         };
-        let verdict = decide_verdict(execution_count, evidence);
+        let verdict = decide_verdict(self.slot.count_required_passes(execution_count), evidence);
         (self.slot.verdict, self.detail.verdict) = (verdict, verdict);
         match verdict {
             Some(Verdict::Pass) => self.detail = SeedDetail::default(),
@@ -281,11 +368,18 @@ impl SeedState {
             .and_then(|first| first.origin);
         SeedProgress {
             missing_result_count: count_missing_results(
-                execution_count,
+                self.slot.count_required_passes(execution_count),
                 &self.list_own_fingerprints(),
             ),
             result_machine: origin.map(|(machine, _)| machine),
             attempts: self.detail.count_attempts(TaskKind::Execute),
         }
+    }
+}
+
+fn add_origin(origins: &mut Vec<Origin>, origin: Origin) {
+    let same_record = (origins.iter()).filter(|known| known.record_index == origin.record_index);
+    if same_record.count() < MAX_MACHINES_PER_RESULT && !origins.contains(&origin) {
+        origins.push(origin);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::Outcome;
+use syncsim_farm::authority::Authority;
 use syncsim_farm::client::{ClientError, FarmClient};
 use syncsim_farm::config::{
     ClientConfig, ConfigFile, FarmAccess, FarmDirectory, FarmOptions, StoreConfig, WorkerConfig,
@@ -97,6 +98,13 @@ impl TestFarm {
 
     pub fn get_team_access(&self, team: &str) -> FarmAccess {
         load_team_access(&self.directory, team)
+    }
+
+    pub fn create_operator_client(&self) -> FarmClient {
+        let client = Authority::open(&self.directory)
+            .unwrap()
+            .create_operator_client();
+        client.unwrap().with_retry_timeout(TIMEOUT)
     }
 
     pub fn get_worker_access(&self) -> FarmAccess {

@@ -3,6 +3,7 @@
 mod admission;
 mod authorization;
 mod compatibility;
+mod discard;
 mod farm;
 mod faults;
 mod metrics;

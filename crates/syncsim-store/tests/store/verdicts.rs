@@ -14,7 +14,7 @@ use syncsim_runner::failure::FailureGroupKey;
 
 use crate::farm::{TestFarm, create_pass};
 
-fn create_failure(seed: u64, execution_id: u64) -> ResultRecord {
+pub fn create_failure(seed: u64, execution_id: u64) -> ResultRecord {
     ResultRecord {
         outcome: Outcome::Fail(Violation::new(
             Oracle::Model,
@@ -58,7 +58,7 @@ fn create_shrunk_result(step_count: u32) -> ShrinkResult {
     }
 }
 
-async fn list_verdicts(farm: &TestFarm, campaign: CampaignId) -> Vec<Option<Verdict>> {
+pub async fn list_verdicts(farm: &TestFarm, campaign: CampaignId) -> Vec<Option<Verdict>> {
     let export = farm.client.export_campaign(campaign).await.unwrap();
     export.verdicts.iter().map(|entry| entry.verdict).collect()
 }

@@ -115,6 +115,7 @@ pub async fn run_worker(config: WorkerConfig) -> Result<Infallible, WorkerError>
     let machine = MachineId::from_name(&machine_name);
     let options = WorkerOptions {
         machine,
+        machine_name: Some(machine_name),
         job_count,
         peer_address,
         confinement_problem,

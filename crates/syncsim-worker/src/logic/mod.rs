@@ -33,6 +33,8 @@ const LOGGED_FAILURE_COUNT: u32 = 24;
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
     pub machine: MachineId,
+    /// The name under which the farm lists the results of `machine`.
+    pub machine_name: Option<String>,
     pub job_count: u32,
     pub peer_address: Option<String>,
     /// Why this host cannot confine a native build, if it cannot.

@@ -6,6 +6,7 @@ use syncsim_core::id::Seed;
 use syncsim_core::result::Outcome;
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
+use syncsim_farm::limits::MAX_NAME_BYTES;
 use syncsim_farm::message::{Lease, Task};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
@@ -34,6 +35,7 @@ struct SizedBatch {
 
 pub(super) struct Outbox {
     machine: MachineId,
+    machine_name: Option<String>,
     random: fastrand::Rng,
     open_batches: BTreeMap<CampaignId, SizedBatch>,
     /// A sealed batch never changes, so that the store recognizes a resend as a whole.
@@ -41,9 +43,17 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(machine: MachineId, random: fastrand::Rng) -> Self {
+    pub fn new(
+        machine: MachineId,
+        mut machine_name: Option<String>,
+        random: fastrand::Rng,
+    ) -> Self {
+        if let Some(name) = &mut machine_name {
+            name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        }
         Self {
             machine,
+            machine_name,
             random,
             open_batches: BTreeMap::new(),
             sealed_batches: VecDeque::new(),
@@ -72,7 +82,10 @@ impl Outbox {
             .open_batches
             .entry(lease.campaign)
             .or_insert_with(|| SizedBatch {
-                batch: RecordBatch::new(lease.campaign, self.machine),
+                batch: RecordBatch {
+                    machine_name: self.machine_name.clone(),
+                    ..RecordBatch::new(lease.campaign, self.machine)
+                },
                 size_bytes: 0,
             });
         let batch = &mut open.batch;

@@ -86,7 +86,7 @@ impl WorkerLogic {
             campaigns: BTreeMap::new(),
             timings: BTreeMap::new(),
             builds: BuildTable::default(),
-            outbox: Outbox::new(options.machine, random),
+            outbox: Outbox::new(options.machine, options.machine_name.clone(), random),
             has_urgent_update: false,
             commands: Vec::new(),
             options,

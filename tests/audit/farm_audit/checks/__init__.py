@@ -85,5 +85,6 @@ OPERATIONS_CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "a replaced machine stops, however often it starts": probes.check_replacements,
     "a restore has what preceded the backup, and nothing later": operations.check_restores,
     "no command takes another campaign for a lost one": probes.check_lost_campaigns,
+    "only the operator discards results, and they stay listed": probes.check_discards,
     "old and new programs work together (with --upgrade-from)": probes.check_upgrade,
 }

@@ -47,6 +47,10 @@ def check_lost_campaigns(history: History) -> Iterator[str]:
     return _check_topic(history, "lost campaigns", is_required=True)
 
 
+def check_discards(history: History) -> Iterator[str]:
+    return _check_topic(history, "discards", is_required=True)
+
+
 def check_upgrade(history: History) -> Iterator[str]:
     is_upgraded = any(name.startswith(RELEASED_PREFIX) for name in history.baseline)
     return _check_topic(history, "upgrade", is_required=is_upgraded)

@@ -20,6 +20,7 @@ from ..teams import ORDINARY_TEAMS
 from ..thread_group import ThreadGroup
 from ..workloads import RELEASED_PREFIX, Workload, create_workloads, run_baseline
 from .certificates import CertificateProcedures
+from .discard import probe_discard
 from .farm import OperatedFarm
 from .load import LOAD_TEAMS, Load
 from .lost_campaigns import INVALID_INPUT_STATUS, TOPIC, LostCampaigns
@@ -104,7 +105,7 @@ class OperationsRecorder(ThreadGroup):
 
     def record_history(self, released_program: Path | None) -> None:
         farm, evidence = self._farm, self._evidence
-        self._start_probes(self._workloads, probe_new_farm)
+        self._start_probes(self._workloads, probe_new_farm, probe_discard)
         for name in farm.stores + farm.workers:
             farm.start_node(name)
         load = self._upgrade_farm(released_program) if released_program else self._start_load()
@@ -134,14 +135,17 @@ class OperationsRecorder(ThreadGroup):
         print(f"{time.strftime('%T')} {description}", flush=True)
 
     def _start_probes(
-        self, workloads: dict[str, Workload], probe: Callable[[Evidence, dict[str, Workload]], None]
+        self,
+        workloads: dict[str, Workload],
+        *probes: Callable[[Evidence, dict[str, Workload]], None],
     ) -> None:
-        """Runs the baselines of `workloads` and then `probe`, beside the farm."""
+        """Runs the baselines of `workloads` and then `probes`, beside the farm."""
 
         def run_probes() -> None:
             for key in ("correct", "buggy"):
                 run_baseline(workloads[key], self._evidence.directory)
-            probe(self._evidence, workloads)
+            for probe in probes:
+                probe(self._evidence, workloads)
 
         self.probe_threads.append(self.start_thread(run_probes))
 

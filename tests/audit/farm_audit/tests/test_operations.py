@@ -11,6 +11,7 @@ from .fixture import CAMPAIGN, FAILED, PAGE, PASSED, PENDING, SPEC, CheckTestCas
 PROBE_CHECKS = {
     "certificates": probes.check_certificates,
     "replacements": probes.check_replacements,
+    "discards": probes.check_discards,
     "lost campaigns": probes.check_lost_campaigns,
     "upgrade": probes.check_upgrade,
 }

@@ -53,7 +53,9 @@ impl Record {
                 self.check_status(sent_at, status)
             }
             (_, Ok(Response::Campaign(status))) => self.check_status(sent_at, status),
-            (Request::ListVerdicts { campaign, .. }, Ok(Response::Verdicts(page))) => {
+            (Request::ListVerdicts { campaign, .. }, Ok(Response::Verdicts(page)))
+                if sent_at >= self.first_checked_event =>
+            {
                 page.entries.iter().try_for_each(|entry| {
                     let result = (self.check_verdict(sent_at, *campaign, entry)).and_then(|()| {
                         self.check_stability(sent_at, *campaign, page.revision, entry)
@@ -99,7 +101,7 @@ impl Record {
             "a confirmed campaign was replaced by another".into()
         } else if counts.result_count < confirmed_count && !campaign.is_cancel_requested {
             format!("results are lost: {confirmed_count} were confirmed")
-        } else if counts.result_count > sent_count {
+        } else if counts.result_count > sent_count && sent_at >= self.first_checked_event {
             format!("results are counted twice: {sent_count} were sent")
         } else if verdict_count + counts.pending_count != campaign.spec.seeds.count {
             "the counts do not add up to the seed count".into()
@@ -148,8 +150,10 @@ impl Record {
         let confirmed_count = results()
             .filter(|it| it.is_confirmed_before(sent_at))
             .count();
+        // A discard may leave one result, and the seed then needs two more.
+        let deciding_count = self.faulty_machine.map_or(required_count.max(1), |_| 3);
         let message = match entry.verdict {
-            None if confirmed_count >= required_count.max(1) && !campaign.is_cancel_requested => {
+            None if confirmed_count >= deciding_count && !campaign.is_cancel_requested => {
                 "the seed is pending, but its results were confirmed"
             }
             None => return Ok(()),

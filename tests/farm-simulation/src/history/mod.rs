@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use syncsim_core::id::Seed;
-use syncsim_farm::id::{CampaignId, ExecutionId};
-use syncsim_farm::message::{CampaignSpec, Reply, Request, Response};
+use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
+use syncsim_farm::message::{CampaignSpec, ExchangeRequest, Reply, Request, Response};
+use syncsim_farm::record::RecordBatch;
 use syncsim_farm::verdict::{Fingerprint, Verdict};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -41,6 +42,10 @@ struct Record {
     results: BTreeMap<CampaignId, BTreeMap<Seed, BTreeMap<ExecutionId, SentResult>>>,
     campaigns: BTreeMap<CampaignId, ConfirmedCampaign>,
     verdicts: BTreeMap<(CampaignId, Seed), ObservedVerdict>,
+    /// Its results are not recorded, because none may count in the end.
+    faulty_machine: Option<MachineId>,
+    /// The replies to earlier requests may show results of the faulty machine.
+    first_checked_event: EventNumber,
     hasher: Xxh3Default,
     report: RunReport,
 }
@@ -71,6 +76,22 @@ impl History {
             .get_or_insert(message);
     }
 
+    /// Checks no count or verdict until [`Self::resume_checks`].
+    pub fn suspend_checks(&self, faulty_machine: MachineId) {
+        let mut record = self.record.lock().unwrap();
+        record.faulty_machine = Some(faulty_machine);
+        record.first_checked_event = EventNumber::MAX;
+    }
+
+    pub fn resume_checks(&self) {
+        let mut record = self.record.lock().unwrap();
+        record.first_checked_event = record.event_count + 1;
+    }
+
+    pub fn has_faulty_machine(&self) -> bool {
+        self.record.lock().unwrap().faulty_machine.is_some()
+    }
+
     pub fn has_violation(&self) -> bool {
         self.record.lock().unwrap().report.violation.is_some()
     }
@@ -96,7 +117,7 @@ impl History {
         let mut record = self.record.lock().unwrap();
         match request {
             Request::Exchange(exchange) => {
-                for batch in &exchange.batches {
+                for batch in list_trusted_batches(exchange, record.faulty_machine) {
                     let seeds = record.results.entry(batch.campaign).or_default();
                     for result in &batch.results {
                         let executions = seeds.entry(result.seed).or_default();
@@ -130,7 +151,7 @@ impl History {
             .update(&event.expect("replies are serializable"));
         if let (Request::Exchange(exchange), Ok(Response::Exchange(_))) = (request, &reply.result) {
             let now = record.event_count;
-            for batch in &exchange.batches {
+            for batch in list_trusted_batches(exchange, record.faulty_machine) {
                 let seeds = record.results.entry(batch.campaign).or_default();
                 for result in &batch.results {
                     let executions = seeds.get_mut(&result.seed);
@@ -147,4 +168,11 @@ impl History {
             self.report_violation(message);
         }
     }
+}
+
+fn list_trusted_batches(
+    exchange: &ExchangeRequest,
+    faulty_machine: Option<MachineId>,
+) -> impl Iterator<Item = &RecordBatch> {
+    (exchange.batches.iter()).filter(move |batch| Some(batch.machine) != faulty_machine)
 }

@@ -1,0 +1,99 @@
+//! Writes `machines.jsonl` and `revisions.jsonl`.
+
+use serde::Serialize;
+use syncsim_core::id::Seed;
+use syncsim_farm::client::FarmClient;
+use syncsim_farm::message::{CampaignStatus, MachineEntry, RevisionEntry, SeedRevision};
+use syncsim_farm::verdict::Verdict;
+
+use super::directory::OutputDirectory;
+use super::file::{AtomicFile, remove_path};
+use super::paths::{MACHINES_FILE_NAME, REVISIONS_FILE_NAME, get_relative_hang_path};
+use crate::error::CliResult;
+use crate::terminal::print_warning;
+
+const LINE_VERSION: u32 = 1;
+
+#[derive(Serialize)]
+struct MachineLine {
+    first_seed: Seed,
+    seed_count: u64,
+    machines: Vec<String>,
+    version: u32,
+}
+
+impl From<MachineEntry> for MachineLine {
+    fn from(entry: MachineEntry) -> Self {
+        Self {
+            first_seed: entry.seeds.first,
+            seed_count: entry.seeds.count,
+            machines: entry.machines,
+            version: LINE_VERSION,
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct RevisionLine {
+    seed: Seed,
+    verdict: Option<Verdict>,
+    /// Whether the seed has ever had another verdict.
+    is_changed: bool,
+    revisions: Vec<SeedRevision>,
+    version: u32,
+}
+
+impl From<RevisionEntry> for RevisionLine {
+    fn from(entry: RevisionEntry) -> Self {
+        let mut verdicts =
+            (entry.revisions.iter()).filter_map(|revision| revision.previous_verdict);
+        Self {
+            seed: entry.seed,
+            verdict: entry.verdict,
+            is_changed: verdicts.any(|verdict| Some(verdict) != entry.verdict),
+            revisions: entry.revisions,
+            version: LINE_VERSION,
+        }
+    }
+}
+
+/// Returns the files for the caller to commit. It deletes the failure and hang files that an
+/// earlier export wrote for revised seeds, so call it before those are written.
+pub async fn write_provenance(
+    client: &FarmClient,
+    status: &CampaignStatus,
+    directory: &OutputDirectory,
+) -> CliResult<Vec<AtomicFile>> {
+    let campaign = status.overview.id;
+    let first_seed = status.has_provenance.then_some(status.spec.seeds.first);
+    let mut machines_file = AtomicFile::create(&directory.path.join(MACHINES_FILE_NAME))?;
+    let mut next_seed = first_seed;
+    while let Some(first) = next_seed {
+        let page = client.list_machines(campaign, first).await?;
+        next_seed = page.next;
+        for entry in (page.entries.into_iter()).filter(|entry| !entry.machines.is_empty()) {
+            machines_file.write_json_line(&MachineLine::from(entry))?;
+        }
+    }
+
+    let mut revisions_file = AtomicFile::create(&directory.path.join(REVISIONS_FILE_NAME))?;
+    let mut changed_count = 0;
+    let mut next_seed = first_seed.filter(|_| status.overview.revision > 0);
+    while let Some(first) = next_seed {
+        let page = client.list_revisions(campaign, first).await?;
+        next_seed = page.next;
+        for line in page.entries.into_iter().map(RevisionLine::from) {
+            remove_path(&directory.get_failure_path(line.seed))?;
+            remove_path(&directory.path.join(get_relative_hang_path(line.seed)))?;
+            changed_count += u64::from(line.is_changed);
+            revisions_file.write_json_line(&line)?;
+        }
+    }
+    if changed_count > 0 {
+        print_warning(format!(
+            "the farm has changed {changed_count} of the saved verdicts; {REVISIONS_FILE_NAME} \
+             lists them"
+        ));
+    }
+    Ok(vec![machines_file, revisions_file])
+}

@@ -1,0 +1,64 @@
+//! `syncsim farm discard-results` on a farm with real workers.
+
+use std::collections::BTreeSet;
+
+use crate::workers::{start_store, start_worker};
+use crate::workspace::{Workspace, assert_contains, parse_json_lines, wait_until};
+
+const RUN: &str = "run --farm farm --scenario small.toml --engine-option bug=duplicate_applied \
+                   --timeout 5m";
+
+/// Returns the machines of each seed's results.
+fn read_machines(workspace: &Workspace, directory: &str) -> Vec<BTreeSet<String>> {
+    let lines = parse_json_lines(&workspace.read_text(&format!("{directory}/machines.jsonl")));
+    let expand_line = |line: serde_json::Value| {
+        let machines = serde_json::from_value(line["machines"].clone()).unwrap();
+        vec![machines; line["seed_count"].as_u64().unwrap() as usize]
+    };
+    lines.into_iter().flat_map(expand_line).collect()
+}
+
+#[test]
+fn discarded_seeds_run_again_on_two_other_machines() {
+    let workspace = Workspace::new();
+    let _guard = start_store(&workspace);
+    let _suspect = start_worker(&workspace, "suspect");
+    let first =
+        workspace.run_json_command(&format!("{RUN} --seed-count 6 --output-directory out"), 1);
+    let expected = workspace.read_verdicts("out");
+    assert_eq!(
+        read_machines(&workspace, "out"),
+        vec![["suspect".into()].into(); 6]
+    );
+
+    let _others = ["a", "b"].map(|name| start_worker(&workspace, name));
+    // Both must have the build, or the farm would rightly run both executions on one.
+    let mut ready_machines = BTreeSet::new();
+    wait_until(|| {
+        let options = "--first-seed 100 --seed-count 30 --max-shrink-count 0 --overwrite";
+        workspace.run_command(&format!("{RUN} {options} --output-directory other"), 1);
+        ready_machines.extend(read_machines(&workspace, "other").into_iter().flatten());
+        (ready_machines.contains("a") && ready_machines.contains("b")).then_some(())
+    });
+
+    workspace.run_command("farm discard-results farm --machine absent", 2);
+    let output = workspace.run_command("farm discard-results farm --machine suspect", 0);
+    assert_contains(&output.stdout, "results of machine \"suspect\"");
+    let campaign = format!("{} --farm farm", first["campaign_id"].as_str().unwrap());
+    workspace.run_command(&format!("campaign wait {campaign}"), 1);
+    workspace.run_command(
+        &format!("campaign export {campaign} --output-directory out"),
+        1,
+    );
+    let summary = workspace.read_json("out/summary.json");
+    assert_eq!(summary["revision"], 6);
+    assert_eq!(summary["shrunk_count"], first["shrunk_count"]);
+    assert_eq!(workspace.read_verdicts("out"), expected);
+    assert_eq!(
+        read_machines(&workspace, "out"),
+        vec![["a".into(), "b".into()].into(); 6]
+    );
+    let revisions = parse_json_lines(&workspace.read_text("out/revisions.jsonl"));
+    assert_eq!(revisions.len(), 6);
+    assert!(revisions.iter().all(|line| line["is_changed"] == false));
+}

@@ -1,0 +1,95 @@
+//! Removes one machine's records from the evidence of a seed.
+
+use syncsim_farm::id::MachineId;
+use syncsim_farm::message::{DiscardedRecords, ShrinkState};
+use syncsim_farm::record::ResultRecord;
+
+use crate::state::block::Slot;
+use crate::state::seed::{SeedDetail, SeedState};
+
+impl SeedState {
+    fn has_record_of(&self, machine: MachineId) -> bool {
+        let mut origins = self.slot.origins.iter().chain(&self.detail.origins);
+        origins.any(|origin| origin.machine == machine)
+            || self.detail.attempt_machines.contains(&machine)
+            || self.detail.shrink_machine == Some(machine)
+    }
+
+    /// Makes the evidence what it would be had `machine` reported nothing, and returns what that
+    /// removes. The caller decides the verdict.
+    pub(super) fn remove_records(&mut self, machine: MachineId) -> Option<DiscardedRecords> {
+        if !self.has_record_of(machine) {
+            return None;
+        }
+        let mut discarded = DiscardedRecords::default();
+        let mut remaining = Self {
+            seed: self.seed,
+            slot: Slot {
+                has_detail: self.slot.has_detail,
+                ..Slot::default()
+            },
+            detail: SeedDetail::default(),
+        };
+        self.split_results(machine, &mut remaining, &mut discarded.results)?;
+
+        // The ID of an attempt derives from the number of earlier ones, so a remaining attempt
+        // could be taken for the next one.
+        let detail = &mut remaining.detail;
+        if self.detail.attempt_machines.contains(&machine) {
+            discarded.attempts = self.detail.attempts.clone();
+        } else {
+            detail.attempts = self.detail.attempts.clone();
+            detail.attempt_machines = self.detail.attempt_machines.clone();
+        }
+        match &self.detail.shrink {
+            ShrinkState::Ended(result) if self.detail.shrink_machine == Some(machine) => {
+                discarded.shrink = Some(result.clone());
+            }
+            ShrinkState::AttemptsExhausted if !discarded.attempts.is_empty() => {}
+            shrink => {
+                detail.shrink = shrink.clone();
+                detail.shrink_machine = self.detail.shrink_machine;
+            }
+        }
+        *self = remaining;
+        Some(discarded)
+    }
+
+    /// Returns `None` if that would lose a mismatch among the results of other machines.
+    fn split_results(
+        &self,
+        machine: MachineId,
+        remaining: &mut Self,
+        discarded: &mut Vec<ResultRecord>,
+    ) -> Option<()> {
+        let records = self.list_results();
+        let own_origins = self.slot.list_origins();
+        let mut has_unstored_result = false;
+        for (&execution_id, origin) in self.slot.execution_ids.iter().zip(&own_origins) {
+            let Some(record) = records.get(usize::from(origin.record_index)) else {
+                has_unstored_result |= origin.machine != machine;
+                continue;
+            };
+            let record = ResultRecord {
+                execution_id,
+                ..record.clone()
+            };
+            if origin.machine == machine {
+                discarded.push(record);
+            } else {
+                remaining.add_result(&record, origin.machine);
+            }
+        }
+        let origins = self.list_origins().into_iter();
+        for origin in origins.filter(|origin| !own_origins.contains(origin)) {
+            let record = &records[usize::from(origin.record_index)];
+            if origin.machine == machine {
+                discarded.push(record.clone());
+            } else {
+                remaining.add_evidence(record, origin.machine);
+            }
+        }
+        // A result beyond the stored ones differs from each of those.
+        (!has_unstored_result || remaining.list_results().is_empty()).then_some(())
+    }
+}
