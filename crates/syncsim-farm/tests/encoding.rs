@@ -86,7 +86,8 @@ fn version_1_omits_newer_fields() {
     };
     for version in ProtocolVersion::list_known() {
         let decoded: WorkerState = version.decode(&version.encode(&worker).unwrap()).unwrap();
-        assert_eq!(decoded.protocol_version, version);
+        let expected = if version == FIRST { FIRST } else { CURRENT };
+        assert_eq!(decoded.protocol_version, expected);
     }
 }
 
