@@ -47,7 +47,7 @@ fn is_project(path: &Path) -> bool {
     path.as_os_str() != REFERENCE_ENGINE_NAME && path.is_dir()
 }
 
-fn open_engine(path: &Path, options: &CargoOptions) -> CliResult<Build> {
+pub fn open_engine(path: &Path, options: &CargoOptions) -> CliResult<Build> {
     if path.as_os_str() == REFERENCE_ENGINE_NAME {
         Ok(Build::open_reference()?)
     } else if path.is_dir() {

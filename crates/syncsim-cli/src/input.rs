@@ -93,6 +93,16 @@ pub fn check_directory_is_empty(path: &Path) -> CliResult<()> {
     Ok(())
 }
 
+pub fn is_json_path(path: &Path) -> bool {
+    (path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("json"))
+}
+
+pub fn list_directory(directory: &Path) -> CliResult<Vec<PathBuf>> {
+    (directory.read_dir())
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+        .map_err(CliError::from_io("read", directory))
+}
+
 /// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.
 pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
     let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
@@ -101,14 +111,8 @@ pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
     } else {
         directory
     };
-    let entries = listed_directory
-        .read_dir()
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = entries.map_err(CliError::from_io("read", listed_directory))?;
-    paths.retain(|path| {
-        path.extension()
-            .is_some_and(|extension| extension == "json")
-    });
+    let mut paths = list_directory(listed_directory)?;
+    paths.retain(|path| is_json_path(path));
     paths.sort_by_cached_key(|path| {
         (
             path.file_stem()

@@ -33,6 +33,26 @@ impl Executor {
         convert_interruption(shrink_plan(&mut candidates, &plan, options))
     }
 
+    /// Returns false if `plan` has a step that the build's version of syncsim does not know.
+    pub fn is_plan_supported(&self, plan: &Plan) -> bool {
+        self.session.is_plan_supported(plan)
+    }
+
+    /// Executes `plan` without output. It empties `recording` first, which a failed attempt may have filled.
+    pub fn execute_candidate(
+        &mut self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        mut recording: Option<&mut Recording>,
+    ) -> Result<Attempt, ExecutorError> {
+        match &mut recording {
+            Some(Recording::FiredFaults(faults)) => faults.clear(),
+            Some(Recording::Edits(edits)) => edits.clear(),
+            None => {}
+        }
+        execute_plan(&mut self.session, plan, create_settings(limits), recording)
+    }
+
     pub(crate) fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
         match source {
             PlanSource::Seed(scenario, seed) => self.generate_plan(scenario, seed),

@@ -15,9 +15,9 @@ const MAX_VARIANT_SAMPLE_COUNT: usize = 12;
 pub enum Origin {
     /// The seed's plan.
     Seed(Seed),
-    /// What remained of the seed's plan after this many triggers of known problems were removed.
+    /// A part of the seed's plan, whose failure a known one masked. The number tells several apart.
     Remainder(Seed, usize),
-    /// The saved failure with this index, which makes its problem a known one.
+    /// The saved failure with this index.
     Saved(usize),
 }
 

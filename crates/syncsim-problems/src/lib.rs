@@ -2,7 +2,7 @@
 //!
 //! A [`FailureSet`] keeps a few samples of each variant of failure. An [`Investigator`] executes each sample and its
 //! neighbours, which are the plan less one step. [`find_problems`] clusters the samples by that evidence. Nothing here
-//! changes a verdict. `journal/problems.md` has the measurements behind the method.
+//! changes a verdict or an exit status. `journal/problems.md` has the measurements behind the method.
 
 mod affinity;
 mod cluster;
@@ -10,17 +10,13 @@ mod evidence;
 mod failure_set;
 mod features;
 mod line_coverage;
-mod masking;
 mod problem;
-mod remainder;
 mod suspects;
 mod symptom;
 mod title;
-mod trigger;
 
 pub use self::evidence::{Investigator, SavedPlanResult};
 pub use self::failure_set::{FailureSet, Origin};
 pub use self::line_coverage::CoverageSampler;
-pub use self::masking::{MaskingResult, find_masked_failures};
-pub use self::problem::{FoundProblem, find_problems};
+pub use self::problem::{FoundProblem, find_problems, make_ids_unique};
 pub use self::title::{create_problem_id, create_title};

@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use syncsim_report::problem::Suspect;
-use syncsim_runner::failure::{FailureGroupKey, ShrunkFailure, get_step_kind_name};
+use syncsim_runner::failure::{
+    FailureGroupKey, FailureSignature, ShrunkFailure, get_step_kind_name,
+};
 
 use crate::cluster::cluster_samples;
 use crate::evidence::Investigator;
@@ -26,6 +28,8 @@ pub struct FoundProblem {
     pub groups: BTreeSet<FailureGroupKey>,
     /// The shortest plan of the most frequent group. It is a saved one only if all are.
     pub example: (Origin, ShrunkFailure),
+    /// Those of its failures that are not saved ones.
+    pub signatures: BTreeSet<FailureSignature>,
     pub suspects: Vec<Suspect>,
 }
 
@@ -60,15 +64,23 @@ pub fn find_problems(
         .map(|members| describe_problem(members, investigator))
         .collect();
     problems.sort_by_cached_key(|it| (it.is_known(), Reverse(it.count_seeds()), it.example.0));
+    make_ids_unique(&mut problems);
+    problems
+}
+
+/// Numbers the second and later ones of the `problems` that have one symptom and the same kinds of steps.
+pub fn make_ids_unique<'a>(problems: impl IntoIterator<Item = &'a mut FoundProblem>) {
     let mut id_counts = BTreeMap::<String, usize>::new();
-    for problem in &mut problems {
+    for problem in problems {
+        problem
+            .id
+            .truncate(problem.id.find('-').unwrap_or(problem.id.len()));
         let count = id_counts.entry(problem.id.clone()).or_default();
         *count += 1;
         if *count > 1 {
             problem.id += &format!("-{count}");
         }
     }
-    problems
 }
 
 /// A failure that was not clustered follows most of the samples of its variant.
@@ -155,6 +167,10 @@ fn describe_problem(
             .collect(),
         origins,
         example: example.clone(),
+        signatures: (members.samples.iter())
+            .filter(|(origin, _)| origin.get_seed().is_some())
+            .map(|(_, failure)| failure.get_signature())
+            .collect(),
         suspects,
     }
 }

@@ -2,50 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use syncsim_core::result::{Oracle, StateComparison, Violation};
-
-/// The oracle and the failure kind.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Symptom {
-    pub oracle: Oracle,
-    pub kind: String,
-}
-
-impl From<&Violation> for Symptom {
-    fn from(violation: &Violation) -> Self {
-        Self {
-            oracle: violation.oracle,
-            kind: violation.kind.clone(),
-        }
-    }
-}
-
-impl Symptom {
-    /// Returns false for a wrong state, which most bugs can cause.
-    pub fn is_specific(&self) -> bool {
-        matches!(
-            self.oracle,
-            Oracle::EngineError | Oracle::Settlement | Oracle::Acknowledgement | Oracle::Isolation
-        )
-    }
-
-    /// Returns the symptom as it would be after an unrelated edit of the engine's source.
-    pub fn remove_line_numbers(&self) -> Self {
-        let mut parts = self.kind.split(':');
-        let mut kind = parts.next().unwrap_or_default().to_owned();
-        for part in parts {
-            let rest = part.trim_start_matches(|character: char| character.is_ascii_digit());
-            if rest.len() == part.len() {
-                kind.push(':');
-            }
-            kind += rest;
-        }
-        Self {
-            oracle: self.oracle,
-            kind,
-        }
-    }
-}
+use syncsim_core::result::{StateComparison, Violation};
+pub use syncsim_runner::failure::Symptom;
 
 /// Returns the words of the message and the details. They name the field, and who lacks what. Quoted text is the
 /// workload's, and is left out like numbers and like the expected and the actual state.
@@ -62,6 +20,7 @@ pub fn collect_words(violation: &Violation) -> BTreeSet<String> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use syncsim_core::result::Oracle;
 
     use super::*;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
-use crate::problem::Problem;
+use crate::problem::{GateOutcome, Problem};
 use crate::summary::{
     HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary, describe_reduced_checks,
 };
@@ -108,10 +108,10 @@ fn create_problem_case(problem: &Problem) -> TestCase {
 
 /// Without it, a campaign that tested too little would have no failing test case.
 fn create_known_failures_case(summary: &Summary) -> Option<TestCase> {
-    let known_failures = summary.known_failures.as_ref()?;
+    let outcome = summary.get_gate_outcome()?;
     let notes = escape_lines(&summary.list_known_failure_notes().join("\n"), "");
     let mut status = TestCaseStatus::success();
-    if !known_failures.has_tested_enough(summary.pass_count, summary.seed_count) {
+    if outcome == GateOutcome::TestedTooLittle {
         status = TestCaseStatus::non_success(NonSuccessKind::Failure);
         status
             .set_type("tested_too_little")

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use syncsim_core::id::Seed;
 use syncsim_core::result::Oracle;
+pub use syncsim_gate::{FailureStatus, GateOutcome, GateTally, SavedPlanStatus};
 
 use crate::text::{format_count, format_quantity};
 
@@ -14,6 +15,11 @@ pub struct Problem {
     pub title: String,
     /// The failing seeds, including those in which a known failure masked this problem.
     pub failure_count: u64,
+    /// The gate gave each of its failures this status. Without `--known-failures` it is `new`. It is `None` in
+    /// a comparison, which has its own `status`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<FailureStatus>,
+    /// Whether `status` is `known`. The summary of an earlier release has only this field.
     pub is_known: bool,
     /// Indexes into `failure_groups`. A group can have failures of several problems.
     pub groups: Vec<usize>,
@@ -62,11 +68,14 @@ impl std::fmt::Display for Suspect {
 /// What `--known-failures` established.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownFailures {
-    /// Identifies the names and contents of `files`.
+    /// Identifies the names and contents of `files`, the baseline and the rules.
     pub digest: String,
     pub files: Vec<KnownFailureFile>,
-    /// The failing seeds that pass without the steps that trigger a known problem.
-    pub cleared_seed_count: u64,
+    /// The digest of the build of `--baseline`.
+    #[serde(default)]
+    pub baseline: Option<String>,
+    #[serde(flatten)]
+    pub tally: GateTally,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,26 +86,8 @@ pub struct KnownFailureFile {
     pub problem: Option<String>,
 }
 
-/// What a saved plan does on the build under test.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SavedPlanStatus {
-    /// It fails with the saved oracle and failure kind.
-    Failing,
-    /// It passes.
-    Fixed,
-    /// It has another failure or a harness error, so it makes no failure known.
-    Changed,
-}
-
 impl KnownFailures {
-    /// Returns true if at least half of `seed_count` seeds pass, as they are or once cleared.
-    pub fn has_tested_enough(&self, pass_count: u64, seed_count: u64) -> bool {
-        (pass_count + self.cleared_seed_count) * 2 >= seed_count
-    }
-
-    /// Returns a sentence for each file that no longer fails as it was saved, and for a campaign that
-    /// tested too little.
+    /// Returns a sentence for each file that no longer fails as it was saved, and for each limit of the judgement.
     pub fn list_notes(&self, pass_count: u64, seed_count: u64) -> Vec<String> {
         let describe_file = |file: &KnownFailureFile| match file.status {
             SavedPlanStatus::Failing => None,
@@ -110,11 +101,36 @@ impl KnownFailures {
             )),
         };
         let mut notes: Vec<_> = self.files.iter().filter_map(describe_file).collect();
-        if !self.has_tested_enough(pass_count, seed_count) {
+        let tally = &self.tally;
+        if self.baseline.is_none() && tally.cleared_seed_count + tally.untested_seed_count > 0 {
+            notes.push(
+                "Without --baseline the check is weaker: a new bug with the oracle, kind and step kinds of a \
+                 known failure counts as known."
+                    .to_owned(),
+            );
+        }
+        if tally.unshrunk_seed_count > 0 {
+            notes.push(format!(
+                "Not shrunk, and therefore not known: {}.",
+                format_quantity(tally.unshrunk_seed_count, "failing seed"),
+            ));
+        }
+        if tally.pending_file_count > 0 {
+            notes.push(format!(
+                "Not executed yet: {}.",
+                format_quantity(tally.pending_file_count, "known failure")
+            ));
+        }
+        if tally.pending_seed_count > 0 {
+            notes.push(format!(
+                "Not compared with the known failures yet: {}. The same command resumes the comparison.",
+                format_quantity(tally.pending_seed_count, "failing seed"),
+            ));
+        } else if tally.decide_outcome(pass_count, seed_count) == GateOutcome::TestedTooLittle {
             notes.push(format!(
                 "The campaign tested too little: {} of {} pass without the triggers of known failures, \
                  and half must.",
-                format_count(pass_count + self.cleared_seed_count),
+                format_count(pass_count + tally.cleared_seed_count),
                 format_quantity(seed_count, "seed"),
             ));
         }

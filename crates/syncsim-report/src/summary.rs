@@ -13,7 +13,7 @@ use syncsim_runner::{Divergence, EngineDescription, HashSeedSensitivity};
 
 use crate::excused::{ExcusedCounts, describe_excuses};
 use crate::line_coverage::LineCoverage;
-use crate::problem::{KnownFailures, Problem};
+use crate::problem::{GateOutcome, KnownFailures, Problem};
 use crate::text::{format_count, format_quantity, join_items};
 use crate::untested::{UntestedFeature, has_checked_nothing};
 
@@ -169,19 +169,24 @@ impl Summary {
     pub fn get_outcome(&self) -> CampaignOutcome {
         match CampaignOutcome::from_counts(self.complete, self.fail_count, self.harness_error_count)
         {
-            CampaignOutcome::Fail if self.has_only_known_failures() => {
+            _ if self.get_gate_outcome() == Some(GateOutcome::Incomplete) => {
+                CampaignOutcome::Incomplete
+            }
+            // The summary of an earlier release has no counts of new failures, only their problems.
+            CampaignOutcome::Fail
+                if self.get_gate_outcome() == Some(GateOutcome::Accepted)
+                    && self.problems.iter().all(|problem| problem.is_known) =>
+            {
                 CampaignOutcome::KnownFailures
             }
             outcome => outcome.require_checked_edit(&self.engine, &self.coverage),
         }
     }
 
-    fn has_only_known_failures(&self) -> bool {
-        let known_failures = self.known_failures.as_ref();
-        known_failures
-            .is_some_and(|known| known.has_tested_enough(self.pass_count, self.seed_count))
-            && self.shrunk_count == self.fail_count
-            && self.problems.iter().all(|problem| problem.is_known)
+    /// Returns `None` without `--known-failures`.
+    pub fn get_gate_outcome(&self) -> Option<GateOutcome> {
+        let tally = self.known_failures.as_ref()?.tally;
+        Some(tally.decide_outcome(self.pass_count, self.seed_count))
     }
 
     /// Returns the campaign's label, or else the engine's name.

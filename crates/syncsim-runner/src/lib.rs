@@ -5,6 +5,7 @@ pub mod composition;
 mod digest;
 mod divergence;
 mod encoding;
+mod error_kind;
 pub mod failure;
 pub mod hang;
 pub mod layout;
@@ -15,6 +16,7 @@ pub mod script_coverage;
 pub mod server_pair;
 pub mod session;
 pub mod source_path;
+pub mod stack;
 pub mod termination;
 pub mod watchdog;
 

@@ -14,6 +14,7 @@ use super::source_path::{remove_machine_paths, shorten_locations};
 use super::watchdog::HandlerLimit;
 use super::{Attempt, AttemptFailureCause, ExecutionLimits, ExecutionReport, FailedAttempt};
 use crate::encoding::encode_value;
+use crate::error_kind::refine_error_kind;
 use crate::source_path::SourceFrame;
 
 /// A part of the path of every source file of this crate, also in a vendored copy.
@@ -183,6 +184,9 @@ impl Termination {
             (None, Err(attempt)) => return Attempt::Failed(attempt),
         };
         remove_machine_paths(&mut result.outcome);
+        if let Outcome::Fail(violation) = &mut result.outcome {
+            violation.kind = refine_error_kind(violation);
+        }
         let coverage = Coverage {
             clock_call_count: result.coverage.clock_call_count + self.progress.clock_call_count,
             entropy_call_count: result.coverage.entropy_call_count

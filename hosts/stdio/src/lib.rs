@@ -15,7 +15,6 @@ mod protocol;
 mod read;
 mod schema;
 mod session;
-mod stack;
 mod streams;
 mod usage;
 

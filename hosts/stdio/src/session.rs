@@ -14,11 +14,11 @@ use syncsim::runner::{
 };
 use syncsim_core::engine::{EngineError, EngineResult};
 use syncsim_core::id::EditId;
+use syncsim_runner::stack::parse_stack;
 
 use crate::coverage::CoverageSchedule;
 use crate::process::{ChildProcess, ProcessError};
 use crate::protocol::{Envelope, Failure, Frame, Request, Response};
-use crate::stack::parse_stack;
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;

@@ -49,6 +49,17 @@ pub struct SpecArguments {
     pub engine: EngineArguments,
 }
 
+/// Which failures are acceptable.
+#[derive(Args)]
+pub struct GateArguments {
+    /// Failure files of known problems; the exit status is 0 if every failure is known
+    #[arg(long, value_name = "DIRECTORY")]
+    pub known_failures: Option<PathBuf>,
+    /// The last accepted build, or its output directory; a failure that it lacks is a regression
+    #[arg(long, value_name = "BUILD", requires = "known_failures")]
+    pub baseline: Option<PathBuf>,
+}
+
 #[derive(Args)]
 pub struct RunArguments {
     /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
@@ -60,9 +71,8 @@ pub struct RunArguments {
     /// Stop after this time, write the verdicts so far and exit with status 4
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub timeout: Option<Duration>,
-    /// Failure files of known problems; the exit status is 0 if every failure is known
-    #[arg(long, value_name = "DIRECTORY", conflicts_with = "max_shrink_count")]
-    pub known_failures: Option<PathBuf>,
+    #[command(flatten)]
+    pub gate: GateArguments,
     /// Print the summary as JSON
     #[arg(long)]
     pub json: bool,
@@ -137,9 +147,11 @@ pub enum CampaignCommand {
         /// Where results are written [default: syncsim-output/ID, linked as syncsim-output/latest]
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
-        /// Failure files of known problems; the exit status is 0 if every failure is known
-        #[arg(long, value_name = "DIRECTORY")]
-        known_failures: Option<PathBuf>,
+        #[command(flatten)]
+        gate: GateArguments,
+        /// Stop comparing failures with the known ones after this time, and exit with status 4
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration, requires = "known_failures")]
+        timeout: Option<Duration>,
         /// Delete the results of another campaign in the output directory
         #[arg(long)]
         overwrite: bool,

@@ -5,6 +5,7 @@ mod identity;
 mod input;
 mod problems;
 mod progress;
+mod progress_line;
 mod signal;
 mod status;
 
@@ -15,6 +16,7 @@ pub use self::problems::{
     EstimatedProblem, ProblemEstimator, fetch_failure_entry, parse_shrunk_failure,
 };
 pub use self::progress::{CampaignWatcher, describe_group};
+pub use self::progress_line::ProgressLine;
 pub use self::signal::SignalListener;
 pub use self::status::{
     OverviewJson, StatusJson, format_status, format_submission_time, get_elapsed_seconds,

@@ -1,9 +1,8 @@
-//! Follows a campaign on stderr: a progress bar on a terminal, and otherwise a line now and then.
+//! Follows a campaign on stderr.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use indicatif::{ProgressBar, ProgressStyle};
 use syncsim_core::result::{HarnessErrorReason, Oracle};
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::id::CampaignId;
@@ -12,13 +11,10 @@ use syncsim_report::text::{
     escape_control_characters, format_count, format_quantity, format_seconds, join_items,
 };
 
-use super::check_identity;
+use super::{ProgressLine, check_identity};
 use crate::error::CliResult;
-use crate::terminal::print_diagnostic;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The interval of progress lines when stderr is not a terminal.
-const LINE_INTERVAL: Duration = Duration::from_secs(10);
 /// The rate is the average over this period, so it follows workers that join or leave.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
 const MAX_ANNOUNCED_GROUP_COUNT: usize = 20;
@@ -27,8 +23,7 @@ pub struct CampaignWatcher {
     client: FarmClient,
     campaign: CampaignId,
     spec: CampaignSpec,
-    bar: ProgressBar,
-    latest_line_time: Instant,
+    progress: ProgressLine,
     verdict_rate: RateEstimator,
     shrink_rate: RateEstimator,
     announced_signatures: BTreeSet<(Oracle, String)>,
@@ -37,14 +32,11 @@ pub struct CampaignWatcher {
 
 impl CampaignWatcher {
     pub fn new(client: FarmClient, status: &CampaignStatus) -> Self {
-        let style = ProgressStyle::with_template("{bar:14.cyan/dim} {wide_msg}")
-            .expect("the template is valid");
         Self {
             client,
             campaign: status.overview.id,
             spec: status.spec.clone(),
-            bar: ProgressBar::no_length().with_style(style),
-            latest_line_time: Instant::now(),
+            progress: ProgressLine::new(),
             verdict_rate: RateEstimator::default(),
             shrink_rate: RateEstimator::default(),
             announced_signatures: BTreeSet::new(),
@@ -76,16 +68,11 @@ impl CampaignWatcher {
             self.describe_progress(counts),
             describe_workers(&status)
         );
-        if !self.bar.is_hidden() {
-            self.bar
-                .set_length(counts.seed_count + counts.shrunk_count + counts.pending_shrink_count);
-            self.bar
-                .set_position(counts.seed_count - counts.pending_count + counts.shrunk_count);
-            self.bar.set_message(line);
-        } else if self.latest_line_time.elapsed() >= LINE_INTERVAL {
-            self.latest_line_time = Instant::now();
-            print_diagnostic(line);
-        }
+        self.progress.update_line(
+            counts.seed_count - counts.pending_count + counts.shrunk_count,
+            counts.seed_count + counts.shrunk_count + counts.pending_shrink_count,
+            line,
+        );
         Ok(status)
     }
 
@@ -106,7 +93,7 @@ impl CampaignWatcher {
 
     /// Prints a line above the progress bar.
     pub fn print_message(&self, message: &str) {
-        self.bar.suspend(|| print_diagnostic(message));
+        self.progress.print_message(message);
     }
 
     fn describe_progress(&mut self, counts: CampaignCounts) -> String {
@@ -148,12 +135,6 @@ impl CampaignWatcher {
             parts.push(format_quantity(counts.harness_error_count, "harness error"));
         }
         parts.join(", ")
-    }
-}
-
-impl Drop for CampaignWatcher {
-    fn drop(&mut self) {
-        self.bar.finish_and_clear();
     }
 }
 

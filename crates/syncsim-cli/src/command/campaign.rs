@@ -9,17 +9,18 @@ use syncsim_farm::id::generate_random_u64;
 use syncsim_farm::message::CampaignStatus;
 use syncsim_report::text::{escape_control_characters, format_count};
 
-use crate::arguments::{CampaignArguments, CampaignCommand, ClientArguments, SpecArguments};
+use crate::arguments::{
+    CampaignArguments, CampaignCommand, ClientArguments, GateArguments, SpecArguments,
+};
 use crate::campaign::{
     CampaignInput, CampaignWatcher, FarmConnection, OverviewJson, ProblemEstimator, SignalListener,
     StatusJson, WAITING_RETRY_TIMEOUT, describe_group, format_status, get_exit_status,
     get_state_name,
 };
 use crate::error::{CliResult, ExitStatus};
-use crate::known_failures::KnownFailureFiles;
+use crate::gate::Gate;
 use crate::output::{
-    CampaignRecord, KnownFailureCheck, OutputDirectory, ResultWriter, export_campaign,
-    print_summary,
+    CampaignRecord, OutputDirectory, ResultWriter, export_campaign, print_summary,
 };
 use crate::terminal::{print_result, print_warning};
 
@@ -50,17 +51,15 @@ pub async fn run_campaign_command(command: CampaignCommand) -> CliResult<ExitSta
         CampaignCommand::Export {
             target,
             output_directory,
-            known_failures,
+            gate,
+            timeout,
             overwrite,
         } => {
-            let known_files = known_failures
-                .as_deref()
-                .map(KnownFailureFiles::load)
-                .transpose()?;
             export_results(
                 &target,
                 output_directory.as_deref(),
-                known_files.as_ref(),
+                &gate,
+                timeout,
                 overwrite,
             )
             .await
@@ -205,13 +204,16 @@ async fn list_campaigns(arguments: &ClientArguments) -> CliResult<ExitStatus> {
 async fn export_results(
     target: &CampaignArguments,
     path: Option<&Path>,
-    known_files: Option<&KnownFailureFiles>,
+    gate_arguments: &GateArguments,
+    timeout: Option<Duration>,
     should_overwrite: bool,
 ) -> CliResult<ExitStatus> {
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     let FarmConnection { client, config, .. } = connect(&target.client)?;
     SignalListener::install()?.exit_on_signal("during the export");
     let status = client.get_campaign(target.campaign).await?;
     let input = CampaignInput::download(&client, status.spec).await?;
+    let gate = Gate::load(gate_arguments, &input, &Default::default(), None)?;
     let record = CampaignRecord::new(
         &input.spec,
         &input.scenario,
@@ -223,10 +225,8 @@ async fn export_results(
     let writer = ResultWriter {
         input: &input,
         directory: &directory,
-        known_failure_check: known_files.map(|files| KnownFailureCheck {
-            files,
-            deadline: None,
-        }),
+        gate: gate.as_ref(),
+        deadline,
     };
     let sampler = input.start_coverage_sampler();
     let summary = export_campaign(&client, target.campaign, &writer, sampler).await?;

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use syncsim_farm::client::FarmClient;
 use syncsim_farm::message::{CampaignSpec, CampaignState, CampaignStatus};
+use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
 use syncsim_report::text::{escape_control_characters, format_count, format_quantity};
 
@@ -14,12 +15,12 @@ use crate::campaign::{
 };
 use crate::confinement::protect_local_farms;
 use crate::error::{CliError, CliResult, ExitStatus};
-use crate::known_failures::KnownFailureFiles;
+use crate::gate::Gate;
 use crate::local_farm::{LocalFarm, delete_local_farm};
 use crate::output::{
-    CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, KnownFailureCheck,
-    LiveReport, OutputDirectory, ResultWriter, SavedResults, export_campaign,
-    export_single_failure, print_summary,
+    CampaignRecord, FARM_DIRECTORY_NAME, HTML_REPORT_FILE_NAME, IntegrityError, LiveReport,
+    OutputDirectory, ResultWriter, SavedResults, export_campaign, export_single_failure,
+    print_summary,
 };
 use crate::terminal::{print_diagnostic, print_warning, quote_path};
 
@@ -34,22 +35,16 @@ struct CampaignRun<'a> {
     input: CampaignInput,
     directory: OutputDirectory,
     client: FarmClient,
-    known_failure_check: Option<KnownFailureCheck<'a>>,
+    gate: Option<&'a Gate>,
+    /// The end of `--timeout`.
+    deadline: Option<Instant>,
 }
 
 pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let start = Instant::now();
-    let known_files = arguments
-        .known_failures
-        .as_deref()
-        .map(KnownFailureFiles::load)
-        .transpose()?;
-    let known_failure_check = known_files.as_ref().map(|files| KnownFailureCheck {
-        files,
-        deadline: arguments
-            .timeout
-            .and_then(|timeout| start.checked_add(timeout)),
-    });
+    let deadline = arguments
+        .timeout
+        .and_then(|timeout| start.checked_add(timeout));
     let farm_config = arguments.farm.as_deref();
     let connection = farm_config
         .map(|path| FarmConnection::open(path, None))
@@ -60,6 +55,14 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let remote_client = connection.map(|connection| connection.client);
     protect_local_farms(arguments.output_directory.as_deref());
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
+    let cargo_options = arguments.spec.engine.cargo.to_options();
+    let gate = Gate::load(
+        &arguments.gate,
+        &input,
+        &cargo_options,
+        arguments.workers.jobs,
+    )?;
+    let gate = gate.as_ref();
     let record = CampaignRecord::new(&input.spec, &input.scenario, cluster_id, None);
     let directory = OutputDirectory::claim(
         arguments.output_directory.as_deref(),
@@ -75,12 +78,14 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         input,
         directory,
         client,
-        known_failure_check,
+        gate,
+        deadline,
     };
     let writer = ResultWriter {
         input: &input,
         directory: &directory,
-        known_failure_check,
+        gate,
+        deadline,
     };
     let (summary, _directory) = match (
         load_current_summary(&writer, remote_client.as_ref()).await?,
@@ -124,7 +129,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
 }
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.
-/// If the known failures have changed, it analyzes the saved failures again.
+/// If the gate is unfinished or has other inputs, it analyzes the saved failures again.
 async fn load_current_summary(
     writer: &ResultWriter<'_>,
     remote_client: Option<&FarmClient>,
@@ -149,10 +154,13 @@ async fn load_current_summary(
         return Ok(None);
     }
     let saved_digest = (results.summary.known_failures.as_ref()).map(|known| &known.digest);
-    match saved_digest == writer.known_failure_check.map(|check| &check.files.digest) {
-        true => Ok(Some(results.summary)),
-        false => writer.rewrite_results(results).map(Some),
+    if saved_digest == writer.gate.map(|gate| &gate.digest)
+        && results.summary.get_gate_outcome() != Some(GateOutcome::Incomplete)
+    {
+        return Ok(Some(results.summary));
     }
+    SignalListener::install()?.exit_on_signal("during the analysis; the same command resumes it");
+    writer.rewrite_results(results).map(Some)
 }
 
 /// Returns `None` if the directory's campaign was never confirmed, or the farm no longer has it.
@@ -206,7 +214,8 @@ impl CampaignRun<'_> {
         let writer = ResultWriter {
             input: &self.input,
             directory: &self.directory,
-            known_failure_check: self.known_failure_check,
+            gate: self.gate,
+            deadline: self.deadline,
         };
         let summary = tokio::select! {
             summary = export_campaign(&self.client, campaign, &writer, coverage_sampler) => summary?,

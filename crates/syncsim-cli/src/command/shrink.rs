@@ -72,6 +72,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
         violation,
         trace_hash,
         shrunk_failure: Some(shrunk),
+        problem_members: Default::default(),
     };
     save_build(&path, &subject.engine.build)?;
     let text = failure.to_json();

@@ -65,8 +65,9 @@ impl SavedCampaign {
                 seed_count: self.summary.seed_count,
                 directory: &self.directory,
                 groups: &self.summary.failure_groups,
+                deadline: None,
             };
-            self.summary.problems = analyzer.analyze_failures(failures, None)?.problems;
+            self.summary.problems = analyzer.analyze_failures(failures)?.problems;
         }
         Ok(())
     }

@@ -189,6 +189,7 @@ fn locate_problem(problem: &Problem, campaign: &SavedCampaign) -> Problem {
     Problem {
         replay_command: format!("syncsim replay {}", quote_path(&path)),
         failure_file: path.to_string_lossy().into_owned(),
+        status: None,
         ..problem.clone()
     }
 }

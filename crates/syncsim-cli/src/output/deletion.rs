@@ -41,7 +41,9 @@ pub fn delete_results(
         remove_path(&directory.join(LINE_COVERAGE_FILE_NAME))?;
     }
     delete_masked_failures(directory)?;
-    remove_files(&[directory.join(COMPARISON_FILE_NAME)])?;
+    remove_files(
+        &[COMPARISON_FILE_NAME, GATE_PROGRESS_FILE_NAME].map(|name| directory.join(name)),
+    )?;
     remove_files(&saved_failure_paths)?;
     remove_files(&[directory
         .join(BUILDS_DIRECTORY_NAME)
@@ -53,10 +55,10 @@ pub fn delete_results(
 pub fn delete_masked_failures(directory: &Path) -> CliResult<()> {
     let is_result = |path: &PathBuf| {
         let get_name = || {
-            let (seed, trigger_count) = path.file_stem()?.to_str()?.split_once('-')?;
+            let (seed, number) = path.file_stem()?.to_str()?.split_once('-')?;
             Some(get_relative_masked_path(
                 Seed(seed.parse().ok()?),
-                trigger_count.parse().ok()?,
+                number.parse().ok()?,
             ))
         };
         get_name().is_some_and(|name| path.ends_with(name))

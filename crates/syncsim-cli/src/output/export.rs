@@ -191,6 +191,7 @@ fn stage_failure_file(
         violation: (**violation).clone(),
         trace_hash,
         shrunk_failure: parse_shrunk_failure(entry)?,
+        problem_members: Default::default(),
     };
     let mut file = AtomicFile::create(&path)?;
     file.write_bytes(failure.to_json().as_bytes())?;

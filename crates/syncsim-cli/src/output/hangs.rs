@@ -35,6 +35,7 @@ pub fn write_hang_file(
         violation: shrunk.violation.clone(),
         trace_hash: TraceHash::default(),
         shrunk_failure: Some(shrunk),
+        problem_members: Default::default(),
     };
     let hangs_directory = directory.path.join(HANGS_DIRECTORY_NAME);
     std::fs::create_dir_all(&hangs_directory)

@@ -34,7 +34,7 @@ pub use self::paths::{
     HARNESS_ERRORS_FILE_NAME, HTML_REPORT_FILE_NAME, VERDICTS_FILE_NAME,
 };
 pub use self::plan_details::create_plan_details;
-pub use self::problems::{KnownFailureCheck, ProblemAnalyzer};
+pub use self::problems::ProblemAnalyzer;
 pub use self::protection::check_output_path;
 pub use self::record::CampaignRecord;
 pub use self::results::ResultWriter;

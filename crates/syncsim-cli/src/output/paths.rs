@@ -57,10 +57,13 @@ pub fn get_relative_failure_path(seed: Seed) -> String {
     format!("{FAILURES_DIRECTORY_NAME}/{seed}.json")
 }
 
-/// Returns the path of what remains of `seed` without `trigger_count` triggers of known failures.
-pub fn get_relative_masked_path(seed: Seed, trigger_count: usize) -> String {
-    format!("{MASKED_DIRECTORY_NAME}/{seed}-{trigger_count}.json")
+/// Returns the path of a failure of `seed` that a known one masked. `number` counts from 1.
+pub fn get_relative_masked_path(seed: Seed, number: usize) -> String {
+    format!("{MASKED_DIRECTORY_NAME}/{seed}-{number}.json")
 }
+
+/// The conclusions of an unfinished comparison with the known failures.
+pub const GATE_PROGRESS_FILE_NAME: &str = "gate_progress.jsonl";
 
 pub const HANGS_DIRECTORY_NAME: &str = "hangs";
 

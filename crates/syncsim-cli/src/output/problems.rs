@@ -1,17 +1,19 @@
-//! Finds the problems of an output directory's failures, and which of them are known.
+//! Finds the problems of an output directory's failures. All failures of a problem have one status.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use rayon::prelude::*;
 use syncsim_core::id::Seed;
 use syncsim_core::result::Violation;
 use syncsim_executor::ExecutorError;
+use syncsim_gate::Conclusion;
 use syncsim_problems::{
-    FailureSet, FoundProblem, Investigator, Origin, create_problem_id, create_title,
-    find_masked_failures, find_problems,
+    FailureSet, FoundProblem, Investigator, Origin, create_problem_id, create_title, find_problems,
+    make_ids_unique,
 };
-use syncsim_report::problem::{KnownFailureFile, KnownFailures, Problem};
+use syncsim_report::problem::{FailureStatus, KnownFailures, Problem};
 use syncsim_report::summary::FailureGroup;
 use syncsim_runner::ExecutionLimits;
 use syncsim_runner::failure::{Failure, FailureGroupKey};
@@ -19,10 +21,10 @@ use syncsim_runner::failure::{Failure, FailureGroupKey};
 use super::file::AtomicFile;
 use super::paths::{get_relative_failure_path, get_relative_masked_path};
 use crate::engine::Engine;
-use crate::error::{CliError, CliResult};
-use crate::input::load_failure;
-use crate::known_failures::KnownFailureFiles;
-use crate::terminal::{print_diagnostic, quote_path};
+use crate::error::CliResult;
+use crate::gate::GateResult;
+use crate::input::{load_failure, visit_failure_files};
+use crate::terminal::quote_path;
 
 /// A sample costs about five executions of a shrunk plan.
 const SEEDS_PER_SAMPLE: u64 = 25;
@@ -31,20 +33,30 @@ const MAX_SAMPLE_COUNT: u64 = 400;
 /// After this time no further sample is executed, so that a slow engine cannot hold back its results.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// What `--known-failures` asks of an export.
-#[derive(Clone, Copy)]
-pub struct KnownFailureCheck<'a> {
-    pub files: &'a KnownFailureFiles,
-    /// The end of `--timeout`.
-    pub deadline: Option<Instant>,
-}
-
 pub struct ProblemAnalysis {
     pub problems: Vec<Problem>,
     /// For each shrunk failure, the index of its problem.
     pub problem_indexes: BTreeMap<Seed, usize>,
-    /// `None` without a check, and if the deadline ended it.
+    /// `None` without a gate.
     pub known_failures: Option<KnownFailures>,
+    /// The first elements of `problems`, which are those with a shrunk failure.
+    found: Vec<(FailureStatus, FoundProblem)>,
+}
+
+impl ProblemAnalysis {
+    /// Writes each problem's failure file with the signatures of its members, so that committing it covers them.
+    pub fn write_problem_files(&self, directory: &Path) -> CliResult<()> {
+        (self.found.par_iter().zip(&self.problems)).try_for_each(|((_, found), problem)| {
+            let failure = Failure {
+                shrunk_failure: Some(found.example.1.clone()),
+                problem_members: found.signatures.clone(),
+                ..load_failure(&directory.join(get_relative_failure_path(problem.seed)))?
+            };
+            let mut file = AtomicFile::create_with_parents(&directory.join(&problem.failure_file))?;
+            file.write_bytes(failure.to_json().as_bytes())?;
+            file.commit()
+        })
+    }
 }
 
 pub struct ProblemAnalyzer<'a> {
@@ -54,23 +66,75 @@ pub struct ProblemAnalyzer<'a> {
     /// The output directory.
     pub directory: &'a Path,
     pub groups: &'a [FailureGroup],
+    /// The end of `--timeout`.
+    pub deadline: Option<Instant>,
 }
 
 impl ProblemAnalyzer<'_> {
-    pub fn analyze_failures(
+    pub fn analyze_failures(&self, failures: FailureSet) -> CliResult<ProblemAnalysis> {
+        self.analyze_failure_sets(&BTreeMap::from([(FailureStatus::New, failures)]))
+    }
+
+    /// Clusters the failures of each status on their own, including the masked ones.
+    pub fn analyze_judged_failures(&self, gate: GateResult) -> CliResult<ProblemAnalysis> {
+        let mut sets = BTreeMap::<FailureStatus, FailureSet>::new();
+        for (&index, known) in &gate.failing_files {
+            let set = sets.entry(FailureStatus::Known).or_default();
+            set.add_failure(Origin::Saved(index), &known.failure);
+        }
+        let paths = (gate.conclusions.keys())
+            .map(|&seed| self.directory.join(get_relative_failure_path(seed)));
+        visit_failure_files(&Vec::from_iter(paths), |failure| {
+            let conclusion = gate.conclusions.get(&failure.seed).and_then(Option::as_ref);
+            if let Some(shrunk) = &failure.shrunk_failure {
+                let status = conclusion.map_or(FailureStatus::New, Conclusion::get_status);
+                (sets.entry(status).or_default()).add_failure(Origin::Seed(failure.seed), shrunk);
+            }
+            if let Some((status, masked)) = conclusion.and_then(Conclusion::get_masked_failure) {
+                (sets.entry(status).or_default())
+                    .add_failure(Origin::Remainder(failure.seed, 1), masked);
+            }
+        })?;
+        let mut analysis = self.analyze_failure_sets(&sets)?;
+        let known_failures = analysis.known_failures.insert(gate.known_failures);
+        for (_, problem) in &analysis.found {
+            for origin in &problem.origins {
+                if let Origin::Saved(index) = origin {
+                    known_failures.files[*index].problem = Some(problem.id.clone());
+                }
+            }
+        }
+        Ok(analysis)
+    }
+
+    fn analyze_failure_sets(
         &self,
-        mut failures: FailureSet,
-        check: Option<KnownFailureCheck<'_>>,
+        sets: &BTreeMap<FailureStatus, FailureSet>,
     ) -> CliResult<ProblemAnalysis> {
-        let (mut found, known_failures) = match check {
-            Some(check) => self.check_known_failures(&mut failures, check)?,
-            None => (self.find_problems(&failures), None),
-        };
-        found.retain(|problem| problem.count_seeds() > 0);
+        let has_failures = sets.values().any(|failures| !failures.is_empty());
+        let engine = has_failures.then(|| (self.get_engine)().ok()).flatten();
+        let mut investigator = engine.map(|engine| Investigator::new(engine, self.limits));
+        let sample_count =
+            (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+        let deadline = (self.deadline.into_iter())
+            .chain([Instant::now() + EVIDENCE_TIMEOUT])
+            .min();
+        let mut found = Vec::new();
+        for (&status, failures) in sets {
+            if let Some(investigator) = &mut investigator {
+                investigator.gather_evidence(failures, sample_count as usize, deadline);
+            }
+            let problems = find_problems(failures, investigator.as_ref()).into_iter();
+            found.extend(
+                (problems.filter(|problem| problem.count_seeds() > 0))
+                    .map(|problem| (status, problem)),
+            );
+        }
+        make_ids_unique(found.iter_mut().map(|(_, problem)| problem));
         let mut problems = Vec::new();
         let mut problem_indexes = BTreeMap::new();
-        for (index, problem) in found.iter().enumerate() {
-            problems.push(self.describe_problem(problem, known_failures.is_some())?);
+        for (index, (status, problem)) in found.iter().enumerate() {
+            problems.push(self.describe_problem(problem, *status));
             for origin in &problem.origins {
                 if let Origin::Seed(seed) = origin {
                     problem_indexes.insert(*seed, index);
@@ -81,78 +145,18 @@ impl ProblemAnalyzer<'_> {
         Ok(ProblemAnalysis {
             problems,
             problem_indexes,
-            known_failures,
+            known_failures: None,
+            found,
         })
     }
 
-    fn find_problems(&self, failures: &FailureSet) -> Vec<FoundProblem> {
-        let engine = (!failures.is_empty()).then(|| (self.get_engine)().ok());
-        let investigator = engine.flatten().map(|engine| {
-            let mut investigator = Investigator::new(engine, self.limits);
-            let sample_count =
-                (self.seed_count / SEEDS_PER_SAMPLE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
-            let deadline = Instant::now() + EVIDENCE_TIMEOUT;
-            investigator.gather_evidence(failures, sample_count as usize, Some(deadline));
-            investigator
-        });
-        find_problems(failures, investigator.as_ref())
-    }
-
-    fn check_known_failures(
-        &self,
-        failures: &mut FailureSet,
-        check: KnownFailureCheck<'_>,
-    ) -> CliResult<(Vec<FoundProblem>, Option<KnownFailures>)> {
-        let engine = (self.get_engine)()?;
-        let mut investigator = Investigator::new(engine, self.limits);
-        if !failures.is_empty() {
-            print_diagnostic("Looking for failures that the known ones mask");
-        }
-        let mut files = Vec::new();
-        for (index, (name, saved)) in check.files.failures.iter().enumerate() {
-            let result = investigator.execute_saved_plan(saved).map_err(|error| {
-                CliError::InvalidInput(format!("cannot execute the known failure {name}: {error}"))
-            })?;
-            if let Some(failure) = &result.failure {
-                failures.add_failure(Origin::Saved(index), failure);
-            }
-            files.push(KnownFailureFile {
-                name: name.clone(),
-                status: result.status,
-                problem: None,
-            });
-        }
-        let load_seed = |seed| load_failure(&self.directory.join(get_relative_failure_path(seed)));
-        let result = find_masked_failures(failures, &mut investigator, load_seed, check.deadline)?;
-        for problem in result.problems.iter().filter(|it| it.count_seeds() > 0) {
-            for origin in &problem.origins {
-                if let Origin::Saved(index) = origin {
-                    files[*index].problem = Some(problem.id.clone());
-                }
-            }
-        }
-        let known_failures = result.is_complete.then(|| KnownFailures {
-            digest: check.files.digest.clone(),
-            files,
-            cleared_seed_count: result.cleared_seed_count,
-        });
-        Ok((result.problems, known_failures))
-    }
-
-    fn describe_problem(&self, problem: &FoundProblem, is_checked: bool) -> CliResult<Problem> {
+    fn describe_problem(&self, problem: &FoundProblem, status: FailureStatus) -> Problem {
         let (origin, example) = &problem.example;
         let seed = (origin.get_seed()).expect("a problem with a seed has one as its example");
-        let mut failure_file = get_relative_failure_path(seed);
-        if let Origin::Remainder(_, trigger_count) = origin {
-            let failure = Failure {
-                shrunk_failure: Some(example.clone()),
-                ..load_failure(&self.directory.join(get_relative_failure_path(seed)))?
-            };
-            failure_file = get_relative_masked_path(seed, *trigger_count);
-            let mut file = AtomicFile::create_with_parents(&self.directory.join(&failure_file))?;
-            file.write_bytes(failure.to_json().as_bytes())?;
-            file.commit()?;
-        }
+        let failure_file = match origin {
+            Origin::Remainder(_, number) => get_relative_masked_path(seed, *number),
+            _ => get_relative_failure_path(seed),
+        };
         let has_group = |group: &FailureGroup| {
             problem.groups.contains(&FailureGroupKey {
                 oracle: group.oracle,
@@ -160,18 +164,19 @@ impl ProblemAnalyzer<'_> {
                 step_kinds: group.step_kinds.clone(),
             })
         };
-        Ok(Problem {
+        Problem {
             id: problem.id.clone(),
             title: problem.title.clone(),
             failure_count: problem.count_seeds() as u64,
-            is_known: is_checked && problem.is_known(),
+            status: Some(status),
+            is_known: status == FailureStatus::Known,
             groups: (0..self.groups.len())
                 .filter(|&index| has_group(&self.groups[index]))
                 .collect(),
             suspects: problem.suspects.clone(),
             step_count: Some(example.plan.steps.len()),
             ..create_problem(self.directory, seed, &example.violation, failure_file)
-        })
+        }
     }
 
     /// Failures that were not shrunk join the largest new problem with their symptom. They are never known.
@@ -181,7 +186,9 @@ impl ProblemAnalyzer<'_> {
             let has_symptom = |&other: &usize| {
                 (self.groups[other].oracle, &self.groups[other].kind) == (group.oracle, &group.kind)
             };
-            let is_similar = |it: &&mut Problem| !it.is_known && it.groups.iter().any(has_symptom);
+            let is_similar = |problem: &&mut Problem| {
+                problem.status == Some(FailureStatus::New) && problem.groups.iter().any(has_symptom)
+            };
             if let Some(problem) = problems.iter_mut().find(is_similar) {
                 problem.failure_count += group.failure_count;
                 problem.groups.push(index);
@@ -216,6 +223,7 @@ pub(super) fn create_problem(
         id: create_problem_id(violation, &Default::default()) + "-unshrunk",
         title: create_title(violation, &Default::default()),
         failure_count: 1,
+        status: Some(FailureStatus::New),
         is_known: false,
         groups: Vec::new(),
         suspects: Vec::new(),

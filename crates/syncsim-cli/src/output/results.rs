@@ -2,12 +2,15 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::time::Instant;
 
 use rayon::prelude::*;
+use syncsim_core::id::Seed;
 use syncsim_problems::{FailureSet, Origin};
 use syncsim_report::group::FailureGrouper;
 use syncsim_report::html::{ReportDetails, VerdictIndex, write_html_report};
 use syncsim_report::junit::write_junit_report;
+use syncsim_report::problem::GateOutcome;
 use syncsim_report::summary::Summary;
 use syncsim_runner::failure::Failure;
 
@@ -18,10 +21,11 @@ use super::groups::{GroupAnalyzer, format_replay_options};
 use super::integrity::SavedResults;
 use super::paths::*;
 use super::plan_details::create_plan_details;
-use super::problems::{KnownFailureCheck, ProblemAnalyzer};
+use super::problems::ProblemAnalyzer;
 use super::verdicts::copy_verdicts_with_problems;
 use crate::campaign::CampaignInput;
 use crate::error::{CliError, CliResult};
+use crate::gate::Gate;
 use crate::input::visit_failure_files;
 
 /// What the analysis keeps of a stream of failures.
@@ -29,6 +33,7 @@ use crate::input::visit_failure_files;
 pub struct FailureCollector {
     groups: FailureGrouper,
     failures: FailureSet,
+    seeds: Vec<Seed>,
     shrunk_count: u64,
 }
 
@@ -36,6 +41,7 @@ impl FailureCollector {
     /// Seeds must ascend.
     pub fn add_failure(&mut self, failure: &Failure) {
         self.groups.add_failure(failure);
+        self.seeds.push(failure.seed);
         if let Some(shrunk) = &failure.shrunk_failure {
             self.shrunk_count += 1;
             self.failures
@@ -47,7 +53,9 @@ impl FailureCollector {
 pub struct ResultWriter<'a> {
     pub input: &'a CampaignInput,
     pub directory: &'a OutputDirectory,
-    pub known_failure_check: Option<KnownFailureCheck<'a>>,
+    pub gate: Option<&'a Gate>,
+    /// The end of `--timeout`.
+    pub deadline: Option<Instant>,
 }
 
 impl ResultWriter<'_> {
@@ -77,18 +85,40 @@ impl ResultWriter<'_> {
         let Self {
             input, directory, ..
         } = *self;
+        let start = Instant::now();
+        let judge_failures = |gate: &Gate| {
+            let progress_path = directory.path.join(GATE_PROGRESS_FILE_NAME);
+            let failures =
+                (collector.seeds.iter()).map(|&seed| (seed, directory.get_failure_path(seed)));
+            gate.judge_failures(
+                input,
+                &Vec::from_iter(failures),
+                &progress_path,
+                self.deadline,
+            )
+        };
+        let gate_result = (self.gate.filter(|_| summary.complete))
+            .map(judge_failures)
+            .transpose()?;
+        if gate_result.is_some() {
+            summary.total_seconds += start.elapsed().as_secs_f64();
+        }
         let (groups, group_details) = GroupAnalyzer::new(input, directory)
             .analyze_failure_groups(collector.groups.into_ordered_groups());
-        delete_masked_failures(&directory.path)?;
-        let check = self.known_failure_check.filter(|_| summary.complete);
         let analyzer = ProblemAnalyzer {
             get_engine: &|| input.get_engine(),
             limits: input.spec.limits,
             seed_count: input.spec.seeds.count,
             directory: &directory.path,
             groups: &groups,
+            deadline: self.deadline,
         };
-        let analysis = analyzer.analyze_failures(collector.failures, check)?;
+        let analysis = match gate_result {
+            Some(result) => analyzer.analyze_judged_failures(result)?,
+            None => analyzer.analyze_failures(collector.failures)?,
+        };
+        delete_masked_failures(&directory.path)?;
+        analysis.write_problem_files(&directory.path)?;
         let create_file = |name| AtomicFile::create(&directory.path.join(name));
         let mut verdicts_file = create_file(VERDICTS_FILE_NAME)?;
         let mut verdict_index = VerdictIndex::default();
@@ -121,11 +151,11 @@ impl ResultWriter<'_> {
         remove_path(&directory.path.join(SUMMARY_FILE_NAME))?;
         files.into_par_iter().try_for_each(AtomicFile::commit)?;
         directory.save_summary(&summary)?;
-        if check.is_some() && summary.known_failures.is_none() {
-            return Err(CliError::Incomplete(
-                "the timeout ended the search for masked failures; the same command repeats it"
-                    .into(),
-            ));
+        if summary
+            .get_gate_outcome()
+            .is_some_and(|outcome| outcome != GateOutcome::Incomplete)
+        {
+            remove_path(&directory.path.join(GATE_PROGRESS_FILE_NAME))?;
         }
         Ok(summary)
     }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use syncsim_report::problem::Problem;
+use syncsim_report::problem::{FailureStatus, Problem};
 use syncsim_report::summary::{HarnessErrorGroup, NOTHING_CHECKED_MESSAGE, Summary};
 use syncsim_report::text::{
     escape_control_characters, escape_lines, format_count, format_quantity, format_seconds,
@@ -97,10 +97,10 @@ fn list_notes(summary: &Summary) -> Vec<String> {
 }
 
 fn format_problem(index: usize, problem: &Problem, summary: &Summary) -> String {
-    let label = if problem.is_known {
-        "Known problem"
-    } else {
-        "Problem"
+    let label = match problem.status.unwrap_or_default() {
+        FailureStatus::Regression => "Regression",
+        FailureStatus::New => "Problem",
+        FailureStatus::Known => "Known problem",
     };
     let title = format!("{label} {}: {}", index + 1, problem.title);
     let heading = format!(

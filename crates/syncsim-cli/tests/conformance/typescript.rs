@@ -223,9 +223,13 @@ fn unhandled_rejection_is_logged_on_a_client_and_fails_the_backend() {
             .unwrap();
         let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
         assert_eq!(violation.oracle, Oracle::EngineError);
+        let location = find_location(misuse);
+        let function = (violation.details[0].strip_prefix("at "))
+            .and_then(|frame| frame.strip_suffix(&format!(" ({location})")))
+            .unwrap();
         assert_eq!(
             violation.kind,
-            format!("RangeError at {}", find_location(misuse))
+            format!("RangeError at {function} in {location}")
         );
     }
 }

@@ -11,6 +11,7 @@ mod containers;
 mod discard;
 mod farm;
 mod fault_tolerance;
+mod gate;
 mod hangs;
 mod init;
 #[cfg(target_os = "linux")]

@@ -21,12 +21,12 @@ pub fn format_run(bugs: &str, output_directory: &str) -> String {
     )
 }
 
-fn list_problems(summary: &Value) -> &[Value] {
+pub fn list_problems(summary: &Value) -> &[Value] {
     summary["problems"].as_array().unwrap()
 }
 
 /// Copies the file of each problem of `KNOWN_BUG` to `known/`.
-fn create_known_failures(workspace: &Workspace) -> Value {
+pub fn create_known_failures(workspace: &Workspace) -> Value {
     let summary = workspace.run_json_command(&format_run(KNOWN_BUG, "first"), 1);
     std::fs::create_dir(workspace.get_path("known")).unwrap();
     for problem in list_problems(&summary) {

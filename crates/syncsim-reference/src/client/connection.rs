@@ -5,6 +5,7 @@ use std::time::Duration;
 use syncsim::{ConnectionId, Context, EngineResult, TimerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::defects::{Defects, ProtocolChange};
 use crate::probes::sometimes;
 use crate::protocol::{ClientMessage, Encoder, HEARTBEAT_TAG};
 use crate::services::connect_to_backend;
@@ -37,16 +38,18 @@ pub struct Connection {
     failure_count: u32,
     encoder: Encoder,
     jitter_seed: u64,
+    defects: Defects,
 }
 
 impl Connection {
-    pub fn new(jitter_seed: u64) -> Self {
+    pub fn new(jitter_seed: u64, defects: Defects) -> Self {
         Self {
             state: State::Offline,
             unanswered_heartbeat_count: 0,
             failure_count: 0,
             encoder: Encoder::default(),
             jitter_seed,
+            defects,
         }
     }
 
@@ -76,6 +79,12 @@ impl Connection {
     pub fn handle_opened(&mut self, context: &mut Context<'_>, id: ConnectionId) {
         self.unanswered_heartbeat_count = 0;
         self.schedule_heartbeat(context, id);
+        if self
+            .defects
+            .has_protocol_change(ProtocolChange::InitialHeartbeat)
+        {
+            context.send(id, HEARTBEAT_TAG);
+        }
     }
 
     pub fn handle_closed(&mut self, context: &mut Context<'_>) {
@@ -131,7 +140,13 @@ impl Connection {
     pub fn compute_backoff(&self, failure_count: u32) -> Duration {
         let base = MAX_BACKOFF_MILLISECONDS.min(MIN_BACKOFF_MILLISECONDS << failure_count.min(16));
         let jitter = xxh3_64_with_seed(&failure_count.to_le_bytes(), self.jitter_seed) % (base / 2);
-        Duration::from_millis(base + jitter)
+        match self
+            .defects
+            .has_protocol_change(ProtocolChange::LongerBackoff)
+        {
+            true => Duration::from_millis(base + jitter) * 5 / 4,
+            false => Duration::from_millis(base + jitter),
+        }
     }
 
     fn schedule_heartbeat(&mut self, context: &mut Context<'_>, id: ConnectionId) {

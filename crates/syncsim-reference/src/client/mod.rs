@@ -45,7 +45,7 @@ impl ReferenceClient {
         let subscriptions = (config.notebooks.iter())
             .map(|&notebook| Subscription::load(context, notebook, defects))
             .collect::<EngineResult<_>>()?;
-        let mut connection = Connection::new(seed);
+        let mut connection = Connection::new(seed, defects);
         connection.connect(context);
         Ok(Self {
             author: AuthorId(seed.to_le_bytes()),

@@ -5,6 +5,7 @@
 
 mod bug;
 mod leak;
+mod protocol_change;
 
 use std::str::FromStr;
 
@@ -13,12 +14,14 @@ use syncsim::{EngineError, EngineOptions, EngineResult};
 
 pub use self::bug::Bug;
 pub use self::leak::Leak;
+pub use self::protocol_change::ProtocolChange;
 
-/// The enabled bugs and leaks, as bit sets.
+/// The enabled bugs, leaks and protocol changes, as bit sets.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Defects {
     bugs: u32,
     leaks: u32,
+    protocol_changes: u32,
 }
 
 impl Defects {
@@ -28,9 +31,13 @@ impl Defects {
             match key.as_str() {
                 "bug" => defects.bugs = parse_names(key, names, |bug: Bug| bug as u32)?,
                 "leak" => defects.leaks = parse_names(key, names, |leak: Leak| leak as u32)?,
+                "protocol_change" => {
+                    defects.protocol_changes =
+                        parse_names(key, names, |change: ProtocolChange| change as u32)?
+                }
                 _ => {
                     return Err(EngineError::new(format!(
-                        "unknown engine option {key:?}; the reference engine takes `bug` and `leak`"
+                        "unknown engine option {key:?}; the reference engine takes `bug`, `leak` and `protocol_change`"
                     )));
                 }
             }
@@ -46,6 +53,10 @@ impl Defects {
     #[inline]
     pub fn has_any_bug(self) -> bool {
         self.bugs != 0
+    }
+
+    pub fn has_protocol_change(self, change: ProtocolChange) -> bool {
+        self.protocol_changes & (1 << change as u32) != 0
     }
 
     fn has_leak(self, leak: Leak) -> bool {

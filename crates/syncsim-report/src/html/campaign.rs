@@ -10,7 +10,7 @@ use super::prose::{escape_text, format_line_ranges, format_prose};
 use super::{PlanDetail, VerdictClass, VerdictIndex};
 use crate::excused::describe_excuses;
 use crate::line_coverage::{FileCoverage, LineCoverage};
-use crate::problem::SavedPlanStatus;
+use crate::problem::{FailureStatus, SavedPlanStatus};
 use crate::summary::{CampaignOutcome, NOTHING_CHECKED_MESSAGE, Summary};
 use crate::text::{self, format_count, format_quantity};
 use crate::trace_text;

@@ -1,5 +1,7 @@
 //! The JSON form of a failure. Users commit these files, so every later syncsim must read version 1.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use syncsim_core::engine::EngineOptions;
 use syncsim_core::id::{Seed, StepId, TraceHash};
@@ -11,7 +13,7 @@ use syncsim_core::time::VirtualTime;
 use syncsim_generator::scenario::Scenario;
 use syncsim_generator::scenario::ScenarioError;
 
-use super::{Failure, ShrinkStatus, ShrunkFailure};
+use super::{Failure, FailureSignature, ShrinkStatus, ShrunkFailure};
 use crate::BuildDigest;
 
 pub const FAILURE_FILE_VERSION: u64 = 1;
@@ -47,6 +49,8 @@ struct FailureRecord {
     violation: Violation,
     trace_hash: TraceHash,
     shrunk_failure: Option<ShrunkRecord>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    problem_members: BTreeSet<FailureSignature>,
     scenario: Scenario,
 }
 
@@ -92,6 +96,7 @@ impl Failure {
             violation: self.violation.clone(),
             trace_hash: self.trace_hash,
             shrunk_failure: self.shrunk_failure.clone().map(ShrunkRecord::from),
+            problem_members: self.problem_members.clone(),
             scenario: self.scenario.clone(),
         };
         serde_json::to_string_pretty(&record).expect("a failure has a JSON encoding") + "\n"
@@ -123,6 +128,7 @@ impl Failure {
             violation: record.violation,
             trace_hash: record.trace_hash,
             shrunk_failure,
+            problem_members: record.problem_members,
         })
     }
 }

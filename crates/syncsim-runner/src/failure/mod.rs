@@ -1,6 +1,7 @@
 //! The failure file, `failures/SEED.json`, and the grouping of failures.
 
 mod file;
+mod signature;
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,7 @@ use syncsim_core::result::{Oracle, Violation};
 use syncsim_generator::scenario::Scenario;
 
 pub use self::file::{FAILURE_FILE_VERSION, FailureFileError};
+pub use self::signature::{FailureSignature, Symptom};
 use crate::BuildDigest;
 use crate::hang::HANG_KIND;
 
@@ -27,6 +29,8 @@ pub struct Failure {
     pub trace_hash: TraceHash,
     /// `None` if the failure was not shrunk.
     pub shrunk_failure: Option<ShrunkFailure>,
+    /// If this is the example of a problem, the signatures of all its failures. As a known failure, it covers them.
+    pub problem_members: BTreeSet<FailureSignature>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

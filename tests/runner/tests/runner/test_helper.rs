@@ -63,6 +63,7 @@ fn saved_failure_passes_only_after_the_fix() {
         trace_hash: result.trace_hash,
         violation: get_violation(result),
         shrunk_failure: Some(*shrunk),
+        problem_members: Default::default(),
     };
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("README.md"), "not a failure file").unwrap();

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use syncsim::runner::SourceFrame;
+use crate::source_path::SourceFrame;
 
 /// Parts of the paths of runtimes, SDKs and installed packages.
 const LIBRARY_PATHS: [&str; 5] = ["node_modules/", ".syncsim/", "node:", "site-packages/", "<"];
@@ -39,11 +39,15 @@ pub fn parse_stack(dump: &str, directory: &Path) -> Vec<SourceFrame> {
 /// A function, a file and a line number.
 type FrameParts<'a> = (&'a str, &'a str, u32);
 
-/// Parses `File "FILE", line LINE in FUNCTION`.
+/// Parses `File "FILE", line LINE in FUNCTION`, which in a traceback has a comma after the line.
 fn parse_python_frame(line: &str) -> Option<FrameParts<'_>> {
     let (file, rest) = line.strip_prefix("File \"")?.rsplit_once("\", line ")?;
     let (line_number, function) = rest.split_once(" in ")?;
-    Some((function, file, line_number.parse().ok()?))
+    Some((
+        function,
+        file,
+        line_number.trim_end_matches(',').parse().ok()?,
+    ))
 }
 
 /// Parses `at FUNCTION (FILE:LINE)` and `at FILE:LINE`, with an optional column.

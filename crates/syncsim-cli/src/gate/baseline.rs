@@ -1,0 +1,72 @@
+//! The build of `--baseline`.
+
+use std::path::Path;
+
+use syncsim_executor::{Build, CargoOptions, Executor, ExecutorError};
+use syncsim_runner::ContainmentLevel;
+
+use super::executors::retry_host_errors;
+use crate::campaign::CampaignInput;
+use crate::engine::open_engine;
+use crate::error::{CliError, CliResult};
+use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord};
+use crate::terminal::print_warning;
+
+pub struct Baseline {
+    pub build: Build,
+    /// That of the campaign, unless only one of the two builds is wasm.
+    pub containment_level: Option<ContainmentLevel>,
+}
+
+impl Baseline {
+    /// Starts the build once, so that an unusable one is reported before the campaign runs.
+    ///
+    /// It keeps its own engine options, because a changed option can be a regression.
+    pub fn load(
+        path: &Path,
+        input: &CampaignInput,
+        cargo_options: &CargoOptions,
+    ) -> CliResult<Self> {
+        let baseline = Self::open_and_start(path, input, cargo_options).map_err(|error| {
+            let message = format!("cannot use --baseline {}: {error}", path.display());
+            match error {
+                CliError::Executor(ExecutorError::Host(_)) => CliError::Incomplete(message),
+                _ => CliError::InvalidInput(message),
+            }
+        })?;
+        if baseline.build.get_options().is_empty() && !input.build.get_options().is_empty() {
+            print_warning(format_args!(
+                "--baseline {} runs without engine options; to give it some, pass an output directory or a file made by syncsim build",
+                path.display()
+            ));
+        }
+        Ok(baseline)
+    }
+
+    fn open_and_start(
+        path: &Path,
+        input: &CampaignInput,
+        cargo_options: &CargoOptions,
+    ) -> CliResult<Self> {
+        let record = path
+            .is_dir()
+            .then(|| CampaignRecord::load(path))
+            .transpose()?
+            .flatten();
+        let build = match record {
+            Some(record) => Build::open(
+                &path
+                    .join(BUILDS_DIRECTORY_NAME)
+                    .join(record.get_build_name()),
+            )?,
+            None => open_engine(path, cargo_options)?,
+        };
+        let containment_level = (build.is_wasm() == input.build.is_wasm())
+            .then_some(input.spec.environment.containment_level);
+        retry_host_errors(|| Executor::start(&build, containment_level))?;
+        Ok(Self {
+            build,
+            containment_level,
+        })
+    }
+}

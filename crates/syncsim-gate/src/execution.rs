@@ -1,0 +1,170 @@
+//! What the gate needs from a machine or a farm: results of plans on two builds.
+
+use syncsim_core::contract::Contract;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
+use syncsim_runner::failure::Symptom;
+use syncsim_runner::protocol::RunnerError;
+use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
+use syncsim_shrink::Recording;
+
+/// The fixed cost of an execution, in events.
+const WORK_PER_EXECUTION: u64 = 2_000;
+const MAX_ATTEMPT_COUNT: u32 = 10;
+const MAX_CPU_TIMEOUT_COUNT: u32 = 3;
+/// As on a farm, a plan hangs or exceeds its memory limit if this many attempts do.
+const CONFIRMING_ATTEMPT_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BuildRole {
+    /// The build of the campaign.
+    Current,
+    /// The last build that the team accepted.
+    Baseline,
+}
+
+/// Why a seed has no conclusion. It says nothing about the seed's failure.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GateError {
+    #[error("a plan has no result after {attempt_count} attempts: {message}")]
+    AttemptsExhausted { attempt_count: u32, message: String },
+    #[error("the engine is not deterministic: {0}")]
+    Nondeterministic(String),
+    #[error(transparent)]
+    Runner(#[from] RunnerError),
+}
+
+/// Executes plans. A result is `None` only if the build cannot execute the plan on any machine. A failed attempt
+/// must be retried or become an error, as [`retry_failed_attempts`] does.
+pub trait PlanExecutor {
+    /// Returns the contract of the current build.
+    fn get_contract(&self) -> Contract;
+
+    fn has_baseline(&self) -> bool;
+
+    /// Only the attempt that has the result may add to `recording`.
+    fn execute_plan(
+        &mut self,
+        build: BuildRole,
+        plan: &Plan,
+        recording: Option<&mut Recording>,
+    ) -> Result<Option<ExecutionResult>, GateError>;
+
+    /// Returns a result for each of `plans`, which may be executed concurrently.
+    fn execute_batch(
+        &mut self,
+        build: BuildRole,
+        plans: &[Plan],
+    ) -> Result<Vec<Option<ExecutionResult>>, GateError> {
+        (plans.iter())
+            .map(|plan| self.execute_plan(build, plan, None))
+            .collect()
+    }
+}
+
+/// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. Returns `None` for a plan
+/// that hangs or exceeds its memory limit repeatedly.
+pub fn retry_failed_attempts(
+    mut limits: ExecutionLimits,
+    mut make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
+) -> Result<Option<ExecutionResult>, GateError> {
+    let (mut attempt_count, mut cpu_timeout_count, mut limit_count) = (0, 0, 0);
+    loop {
+        attempt_count += 1;
+        let (cause, message) = match make_attempt(limits) {
+            Ok(Attempt::Completed(report)) => return Ok(Some(report.result)),
+            Ok(Attempt::Failed(attempt)) => (attempt.cause, attempt.message),
+            Err(RunnerError::Host(message)) => (AttemptFailureCause::WorkerLost, message),
+            Err(error) => return Err(error.into()),
+        };
+        match cause {
+            AttemptFailureCause::CpuTimeout => cpu_timeout_count += 1,
+            AttemptFailureCause::HandlerTimeout | AttemptFailureCause::MemoryLimit => {
+                limit_count += 1
+            }
+            _ => {}
+        }
+        if limit_count == CONFIRMING_ATTEMPT_COUNT {
+            return Ok(None);
+        }
+        if attempt_count == MAX_ATTEMPT_COUNT || cpu_timeout_count == MAX_CPU_TIMEOUT_COUNT {
+            return Err(GateError::AttemptsExhausted {
+                attempt_count,
+                message,
+            });
+        }
+        if cause.is_timeout() {
+            limits = limits.multiply_timeouts(2);
+        }
+    }
+}
+
+/// Returns the cost of an execution in events, the unit of every budget.
+pub(crate) fn compute_work(result: Option<&ExecutionResult>) -> u64 {
+    WORK_PER_EXECUTION + result.map_or(0, |result| result.event_count)
+}
+
+/// How the result of a plan compares with a failure that it had on another build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    /// It fails with the same oracle and kind.
+    SameFailure,
+    /// It passes, or has another failure.
+    OtherResult,
+    /// The build cannot execute it.
+    NoResult,
+}
+
+/// Ignores line numbers, which differ between builds.
+pub(crate) fn has_same_symptom(first: &Violation, second: &Violation) -> bool {
+    Symptom::identify(first) == Symptom::identify(second)
+}
+
+pub(crate) fn compare_result(result: Option<&ExecutionResult>, expected: &Violation) -> Comparison {
+    match result.map(|result| &result.outcome) {
+        Some(Outcome::Fail(violation)) if has_same_symptom(violation, expected) => {
+            Comparison::SameFailure
+        }
+        Some(Outcome::HarnessError(error))
+            if error.reason != HarnessErrorReason::VacuousExecution =>
+        {
+            Comparison::NoResult
+        }
+        Some(_) => Comparison::OtherResult,
+        None => Comparison::NoResult,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_runner::AttemptFailureCause::{CpuTimeout, HandlerTimeout, Killed};
+    use syncsim_runner::FailedAttempt;
+
+    use super::*;
+
+    #[test]
+    fn failed_attempts_end_in_an_error_unless_a_hang_is_confirmed() {
+        let limits = ExecutionLimits::default();
+        for (cause, expected_factors, is_error) in [
+            (Killed, vec![1; MAX_ATTEMPT_COUNT as usize], true),
+            (CpuTimeout, vec![1, 2, 4], true),
+            (HandlerTimeout, vec![1, 2], false),
+        ] {
+            let mut factors = Vec::new();
+            let result = retry_failed_attempts(limits, |attempt_limits| {
+                factors.push(attempt_limits.cpu_timeout_millis / limits.cpu_timeout_millis);
+                Ok(Attempt::Failed(FailedAttempt {
+                    cause,
+                    message: String::new(),
+                    cpu_micros: 0,
+                    hang: None,
+                }))
+            });
+            assert_eq!(
+                (factors, result.is_err()),
+                (expected_factors, is_error),
+                "{cause:?}"
+            );
+        }
+    }
+}

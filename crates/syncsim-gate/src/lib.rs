@@ -1,0 +1,22 @@
+//! The gate of `--known-failures`: is a failure known, newly found, or a regression?
+//!
+//! [`check_saved_failure`] finds the committed files that still fail. [`judge_seed`] turns one failing seed into a
+//! [`Conclusion`], and a [`GateTally`] of the conclusions decides the exit status. Each of them is a function of its
+//! arguments and of the results of executions: this crate reads no clock, no file and no estimate.
+//! `journal/gate.md` has the measurements behind the rules.
+
+mod execution;
+mod judgement;
+mod known;
+mod shrinking;
+mod tally;
+mod trigger;
+mod variants;
+
+pub use self::execution::{BuildRole, GateError, PlanExecutor, retry_failed_attempts};
+pub use self::judgement::{Conclusion, FailingSeed, is_thorough_index, judge_seed};
+pub use self::known::{KnownFailure, SavedPlanStatus, check_saved_failure};
+pub use self::tally::{FailureStatus, GateOutcome, GateTally};
+
+/// Rises whenever equal inputs can have another conclusion than before, which invalidates saved conclusions.
+pub const GATE_VERSION: u32 = 1;

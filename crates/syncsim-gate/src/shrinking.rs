@@ -1,0 +1,97 @@
+//! Shrinks a plan on the gate's executor, optionally among the plans that the baseline does not fail.
+
+use syncsim_core::contract::Contract;
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{ExecutionResult, Outcome, Violation};
+use syncsim_runner::failure::ShrunkFailure;
+use syncsim_shrink::Recording;
+use syncsim_shrink::{CandidateExecutor, ShrinkOptions, ShrinkOutcome, shrink_plan};
+
+use crate::execution::{
+    BuildRole, Comparison, GateError, PlanExecutor, compare_result, compute_work,
+};
+
+struct Candidates<'a> {
+    executor: &'a mut dyn PlanExecutor,
+    absent_on_baseline: Option<&'a Violation>,
+    /// In events. Later candidates have no result, which ends the search.
+    remaining_work: u64,
+}
+
+impl CandidateExecutor for Candidates<'_> {
+    type Error = GateError;
+
+    fn get_contract(&self) -> Contract {
+        self.executor.get_contract()
+    }
+
+    fn execute_candidate(
+        &mut self,
+        plan: &Plan,
+        recording: Option<&mut Recording>,
+    ) -> Result<Option<ExecutionResult>, GateError> {
+        if self.remaining_work == 0 {
+            return Ok(None);
+        }
+        let mut result = (self.executor).execute_plan(BuildRole::Current, plan, recording)?;
+        self.remaining_work = self
+            .remaining_work
+            .saturating_sub(compute_work(result.as_ref()));
+        if let (Some(violation), Some(result)) = (self.absent_on_baseline, &mut result)
+            && compare_result(Some(result), violation) == Comparison::SameFailure
+        {
+            let baseline_result = self
+                .executor
+                .execute_plan(BuildRole::Baseline, plan, None)?;
+            if compare_result(baseline_result.as_ref(), violation) != Comparison::OtherResult {
+                // The shrinker rejects the candidate, and still counts its events.
+                result.outcome = Outcome::Pass;
+            }
+        }
+        Ok(result)
+    }
+
+    fn execute_failing_plan(&mut self, plan: &Plan) -> Result<Option<ExecutionResult>, GateError> {
+        self.executor.execute_plan(BuildRole::Current, plan, None)
+    }
+}
+
+/// Shrinks `plan`, which fails on the current build.
+pub(crate) fn shrink_failure(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+) -> Result<ShrunkFailure, GateError> {
+    run_shrinker(
+        Candidates {
+            executor,
+            absent_on_baseline: None,
+            remaining_work: u64::MAX,
+        },
+        plan,
+    )
+}
+
+/// For `budget` events, it accepts no candidate that has `violation` on the baseline too, so that the search cannot
+/// move from a new bug to an old one. An ordinary shrink follows, which removes the steps that only made an old bug
+/// depend on the current build's timing.
+pub(crate) fn shrink_difference(
+    executor: &mut dyn PlanExecutor,
+    plan: &Plan,
+    violation: &Violation,
+    budget: u64,
+) -> Result<ShrunkFailure, GateError> {
+    let candidates = Candidates {
+        executor,
+        absent_on_baseline: Some(violation),
+        remaining_work: budget,
+    };
+    let failure = run_shrinker(candidates, plan)?;
+    shrink_failure(executor, &failure.plan)
+}
+
+fn run_shrinker(mut candidates: Candidates<'_>, plan: &Plan) -> Result<ShrunkFailure, GateError> {
+    match shrink_plan(&mut candidates, plan, ShrinkOptions::default())? {
+        ShrinkOutcome::Shrunk(failure) => Ok(*failure),
+        ShrinkOutcome::Nondeterministic { message } => Err(GateError::Nondeterministic(message)),
+    }
+}

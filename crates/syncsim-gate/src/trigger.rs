@@ -1,0 +1,88 @@
+//! Removes from a seed's plan the steps that resemble those of a shrunk failure.
+//!
+//! The shrinker renumbers, weakens and adds steps, so they are matched by kind and not by ID.
+
+use syncsim_core::plan::{Action, EditIntent, Plan, Step};
+use syncsim_core::result::Witness;
+
+/// Removes the edit that `witness` names, and for each action of `trigger` the similar step that is closest to the
+/// witness. Other steps of those kinds stay, because another bug may need them.
+pub(crate) fn remove_single_steps(plan: &mut Plan, trigger: &[Action], witness: &Witness) {
+    let Some(index) = find_witness_index(plan, witness) else {
+        return;
+    };
+    let edit = plan.steps.remove(index);
+    let is_involved = |client| {
+        witness.clients.contains(&client)
+            || edit.action.list_clients().any(|author| author == client)
+    };
+    for fault in trigger.iter().filter(|action| action.get_edit().is_none()) {
+        let closest = (plan.steps.iter().enumerate())
+            .filter(|(_, step)| can_cause_fault(step, fault))
+            .min_by_key(|(_, step)| {
+                let is_unrelated = !step.action.list_clients().all(is_involved);
+                (is_unrelated, step.at.0.abs_diff(edit.at.0))
+            });
+        if let Some((index, _)) = closest {
+            plan.steps.remove(index);
+        }
+    }
+}
+
+/// Removes all steps of the kinds of `trigger`. Faults go first, because the edits of such a failure are
+/// interchangeable. With `witness`, only the steps of its clients go.
+pub(crate) fn remove_step_kinds(plan: &mut Plan, trigger: &[Action], witness: Option<&Witness>) {
+    let is_selected = |step: &Step| {
+        witness.is_none_or(|witness| {
+            (step.action.list_clients()).any(|client| witness.clients.contains(&client))
+        })
+    };
+    let step_count = plan.steps.len();
+    let faults = || trigger.iter().filter(|action| action.get_edit().is_none());
+    (plan.steps)
+        .retain(|step| !(is_selected(step) && faults().any(|fault| can_cause_fault(step, fault))));
+    if plan.steps.len() == step_count && (witness.is_none() || faults().next().is_none()) {
+        let edits = || trigger.iter().filter_map(Action::get_edit);
+        (plan.steps)
+            .retain(|step| !(is_selected(step) && edits().any(|edit| resembles_edit(step, edit))));
+    }
+}
+
+/// Removes `count` edits from the witness on, or from the first edit if the plan lacks it.
+pub(crate) fn remove_edits(plan: &mut Plan, witness: &Witness, mut count: usize) {
+    let first_index = find_witness_index(plan, witness).unwrap_or(0);
+    let mut indexes = 0..;
+    plan.steps.retain(|step| {
+        let is_removed =
+            indexes.next() >= Some(first_index) && count > 0 && step.action.get_edit().is_some();
+        count -= usize::from(is_removed);
+        !is_removed
+    });
+}
+
+fn find_witness_index(plan: &Plan, witness: &Witness) -> Option<usize> {
+    let edit = witness.edit?;
+    plan.steps.iter().position(|step| step.id.0 == edit.0)
+}
+
+/// Returns true if `step` is a fault of the same kind, or one that the shrinker weakens to it.
+fn can_cause_fault(step: &Step, fault: &Action) -> bool {
+    let message_fault_kind = fault.as_kind().find_message_fault_kind();
+    let find_weaker = |action: &Action| Some(action.as_kind().find_weaker_fault(step.at)?.action);
+    std::iter::successors(Some(step.action.clone()), find_weaker).any(|action| {
+        action.get_kind_name() == fault.get_kind_name()
+            || message_fault_kind.is_some()
+                && action.as_kind().find_message_fault_kind() == message_fault_kind
+    })
+}
+
+fn resembles_edit(step: &Step, trigger: &EditIntent) -> bool {
+    let is_plain_creation =
+        trigger.target.is_none() && trigger.size_bytes <= 1 && !trigger.non_ascii;
+    step.action.get_edit().is_some_and(|edit| {
+        !is_plain_creation
+            && edit.kind == trigger.kind
+            && edit.size_bytes >= trigger.size_bytes / 2
+            && edit.non_ascii >= trigger.non_ascii
+    })
+}

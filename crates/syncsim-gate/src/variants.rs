@@ -1,0 +1,151 @@
+//! Searches for a variant of a shrunk plan that fails on another build.
+//!
+//! A plan says "drop the third message" or "crash after two effects". If a build sends one more message or takes
+//! longer, the same bug needs another count or time. No variant has a new step.
+
+use syncsim_core::id::{Seed, TraceHash};
+use syncsim_core::plan::{Plan, Step};
+use syncsim_core::random::RandomKey;
+use syncsim_core::result::{ExecutionResult, Outcome, Violation};
+
+use crate::execution::{BuildRole, GateError, PlanExecutor, compute_work};
+
+/// In events. It allows about 400 variants of a typical shrunk plan.
+const SEARCH_BUDGET: u64 = 1_000_000;
+/// Batches double up to this size, because the first variants are the most likely to fail.
+const MAX_BATCH_SIZE: usize = 16;
+const COUNT_SHIFTS: [i32; 6] = [-1, 1, -2, 2, -3, 3];
+/// A longer plan has only its last steps shifted or removed one by one.
+const MAX_VARIED_STEP_COUNT: usize = 16;
+const RANDOM_VARIANT_COUNT: u64 = 4_096;
+/// A time shifts by up to 2 to this power of microseconds.
+const MAX_TIME_SHIFT_EXPONENT: u64 = 24;
+
+pub(crate) struct VariantSearch<'a> {
+    variants: Box<dyn Iterator<Item = Plan> + 'a>,
+}
+
+impl<'a> VariantSearch<'a> {
+    pub fn new(plan: &'a Plan) -> Self {
+        Self {
+            variants: Box::new(list_variants(plan)),
+        }
+    }
+
+    /// Returns the next variant within `SEARCH_BUDGET` that fails on `build` and that `accept_variant` accepts.
+    pub fn find_failing_variant(
+        &mut self,
+        executor: &mut dyn PlanExecutor,
+        build: BuildRole,
+        mut accept_variant: impl FnMut(
+            &mut dyn PlanExecutor,
+            &Plan,
+            &Violation,
+            TraceHash,
+        ) -> Result<bool, GateError>,
+    ) -> Result<Option<(Plan, ExecutionResult)>, GateError> {
+        let (mut work, mut batch_size) = (0, 1);
+        while work < SEARCH_BUDGET {
+            let batch = Vec::from_iter(self.variants.by_ref().take(batch_size));
+            if batch.is_empty() {
+                break;
+            }
+            let results = executor.execute_batch(build, &batch)?;
+            for (plan, result) in std::iter::zip(batch, results) {
+                work += compute_work(result.as_ref());
+                if let Some(result) = result
+                    && let Outcome::Fail(violation) = &result.outcome
+                    && accept_variant(executor, &plan, violation, result.trace_hash)?
+                {
+                    return Ok(Some((plan, result)));
+                }
+            }
+            batch_size = MAX_BATCH_SIZE.min(batch_size * 2);
+        }
+        Ok(None)
+    }
+}
+
+/// Returns the closest variants first.
+fn list_variants(plan: &Plan) -> impl Iterator<Item = Plan> {
+    let indexes = || (0..plan.steps.len()).rev().take(MAX_VARIED_STEP_COUNT);
+    let shift_counts = move |shift: i32, only_index: Option<usize>| {
+        let mut variant = plan.clone();
+        for (index, step) in variant.steps.iter_mut().enumerate() {
+            if only_index.is_none_or(|only_index| only_index == index) {
+                change_skip_count(step, |count| {
+                    count.checked_add_signed(shift).unwrap_or(count)
+                });
+            }
+        }
+        variant
+    };
+    let shifted = COUNT_SHIFTS.into_iter().flat_map(move |shift| {
+        let mut variants = Vec::from_iter(
+            (indexes().map(Some).chain([None])).map(|index| shift_counts(shift, index)),
+        );
+        variants.retain(|variant| variant != plan);
+        variants.dedup();
+        variants
+    });
+    let reduced = indexes().map(|index| {
+        let mut variant = plan.clone();
+        variant.steps.remove(index);
+        variant
+    });
+    let key = RandomKey::from_seed(plan.seed).derive_named("variants");
+    let random =
+        (0..RANDOM_VARIANT_COUNT).map(move |index| create_random_variant(plan, key.derive(index)));
+    (shifted.chain(reduced).chain(random))
+        .filter(move |variant| variant != plan && variant.validate().is_ok())
+}
+
+fn change_skip_count(step: &mut Step, compute_count: impl FnOnce(u32) -> u32) {
+    let count = compute_count(step.action.as_kind().get_skip_count());
+    step.action.as_kind_mut().set_skip_count(count);
+}
+
+/// Simplifies some faults, and changes some counts, some gaps between steps, and the seed, which selects latencies and torn writes.
+fn create_random_variant(plan: &Plan, key: RandomKey) -> Plan {
+    let mut draw_index = 0;
+    let mut draw_below = |bound: u64| {
+        draw_index += 1;
+        key.derive(draw_index).draw_below(bound)
+    };
+    let mut variant = plan.clone();
+    if draw_below(2) == 0 {
+        variant.seed = Seed(draw_below(u64::MAX));
+    }
+    let step_count = plan.steps.len() as u64;
+    let simplifies_faults = draw_below(2) == 0;
+    let changes_counts = draw_below(2) == 0;
+    // A chain of faults follows the retries of a timer, whose period may have changed.
+    let gap_percent = if draw_below(3) == 0 {
+        50 + draw_below(151)
+    } else {
+        100
+    };
+    let (mut previous_time, mut new_time) = (0, 0);
+    for step in &mut variant.steps {
+        // A crash may wait for a message that only one of the builds sends. A simpler one waits for nothing.
+        if simplifies_faults && step.action.get_edit().is_none() && draw_below(2) == 0 {
+            let mut actions = step.action.as_kind().list_simpler_actions();
+            if !actions.is_empty() {
+                step.action = actions.swap_remove(draw_below(actions.len() as u64) as usize);
+            }
+        }
+        if changes_counts && draw_below(2) == 0 {
+            change_skip_count(step, |count| draw_below(2 * u64::from(count) + 4) as u32);
+        }
+        let mut gap = (step.at.0 - previous_time) * gap_percent / 100;
+        if draw_below(step_count) == 0 {
+            let max_shift = 1 << draw_below(MAX_TIME_SHIFT_EXPONENT + 1);
+            gap = (gap + draw_below(2 * max_shift + 1)).saturating_sub(max_shift);
+        }
+        previous_time = step.at.0;
+        new_time += gap;
+        step.at.0 = new_time;
+    }
+    variant.barrier.0 = new_time + (plan.barrier.0 - previous_time);
+    variant
+}

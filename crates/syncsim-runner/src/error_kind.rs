@@ -1,0 +1,180 @@
+//! Adds the exception and the function to the kind of an `engine_error`.
+//!
+//! Builds are compared without line numbers, so a location alone would equate all crashes of one file. This reads only
+//! the violation's text. It therefore gives one result for every host, for a build of an earlier release, and for a
+//! failure file that such a release has saved.
+
+use std::path::Path;
+
+use syncsim_core::result::{Oracle, Violation};
+
+use crate::source_path::SourceFrame;
+use crate::stack::parse_stack;
+
+/// The kinds of a process that has ended. Their details are the end of its output.
+const PROCESS_KIND_PREFIXES: [&str; 2] = ["the process ", "the child process "];
+const PYTHON_FRAME_PREFIX: &str = "File \"";
+
+/// Returns `CAUSE (EXCEPTION) at FUNCTION in FILE:LINE` with the parts that `violation` reveals. A kind that has them
+/// already, or that the engine has chosen, is returned unchanged.
+pub fn refine_error_kind(violation: &Violation) -> String {
+    let Violation {
+        oracle,
+        kind,
+        details,
+        ..
+    } = violation;
+    let is_process = (PROCESS_KIND_PREFIXES.iter()).any(|prefix| kind.starts_with(prefix));
+    let (cause, location) = (kind.rsplit_once(" at "))
+        .map_or((kind.as_str(), None), |(cause, rest)| (cause, Some(rest)));
+    let is_refined =
+        cause.ends_with(')') || location.is_some_and(|location| location.contains(" in "));
+    if *oracle != Oracle::EngineError || is_refined || !(is_process || location.is_some()) {
+        return kind.clone();
+    }
+    let mut refined = cause.to_owned();
+    if is_process && let Some(exception) = find_exception(details) {
+        refined += &format!(" ({exception})");
+    }
+    let printed_frames = list_printed_frames(details);
+    let frame = match location {
+        Some(location) => (printed_frames
+            .into_iter()
+            .chain(list_native_frames(details)))
+        .find(|frame| {
+            frame.location.as_deref().map(get_file_name) == Some(get_file_name(location))
+        }),
+        None => printed_frames
+            .into_iter()
+            .find(|frame| frame.is_engine_code),
+    };
+    match (
+        &frame,
+        location.or_else(|| frame.as_ref()?.location.as_deref()),
+    ) {
+        (Some(frame), Some(location)) => format!("{refined} at {} in {location}", frame.function),
+        (None, Some(location)) => format!("{refined} at {location}"),
+        (_, None) => refined,
+    }
+}
+
+/// Returns the frames that a runtime has printed, the innermost first.
+fn list_printed_frames(details: &[String]) -> Vec<SourceFrame> {
+    let text = details.join("\n");
+    let mut frames = parse_stack(&text, Path::new(""));
+    if text.contains(PYTHON_FRAME_PREFIX) && !text.contains("most recent call first") {
+        frames.reverse();
+    }
+    frames
+}
+
+/// Returns the frames that [`SourceFrame`] has formatted.
+fn list_native_frames(details: &[String]) -> impl Iterator<Item = SourceFrame> {
+    details.iter().filter_map(|line| {
+        let (function, location) = line.trim().rsplit_once(" at ")?;
+        Some(SourceFrame {
+            function: function.to_owned(),
+            location: Some(location.to_owned()),
+            is_engine_code: true,
+        })
+    })
+}
+
+fn get_file_name(location: &str) -> &str {
+    location.rsplit('/').next().unwrap_or(location)
+}
+
+/// Returns the type that follows Python's last frame, or else the one that precedes another runtime's first frame.
+fn find_exception(details: &[String]) -> Option<&str> {
+    let is_frame = |line: &String, prefix| line.trim_start().starts_with(prefix);
+    if let Some(index) = details
+        .iter()
+        .rposition(|line| is_frame(line, PYTHON_FRAME_PREFIX))
+    {
+        return list_names(
+            details[index + 1..]
+                .iter()
+                .find(|line| !line.starts_with(' '))?,
+        )
+        .next();
+    }
+    let index = details.iter().position(|line| is_frame(line, "at "))?;
+    (details[..index].iter().rev()).find_map(|line| {
+        list_names(line)
+            .skip(usize::from(line.starts_with("Exception in ")))
+            .find(|name| name.ends_with("Error") || name.ends_with("Exception"))
+    })
+}
+
+fn list_names(line: &str) -> impl Iterator<Item = &str> {
+    line.split(|character: char| !(character.is_alphanumeric() || "._".contains(character)))
+        .filter(|name| name.starts_with(char::is_alphabetic))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRACEBACK: &str = "Traceback (most recent call last):\n  File \"server.py\", line 3, in <module>\n    main()\n  \
+                             File \"store.py\", line 9, in find_note\n    notes[7]\nKeyError: 7";
+
+    #[test]
+    fn kind_gains_the_exception_and_the_function_once() {
+        for (kind, details, expected) in [
+            (
+                "panic at src/log.rs:12",
+                "core::option::unwrap at core/src/option.rs:9\nnotes::log::append at src/log.rs:12",
+                "panic at notes::log::append in src/log.rs:12",
+            ),
+            (
+                "TypeError at src/a.ts:7",
+                "at merge (src/a.ts:7)\nat run (src/a.ts:2)",
+                "TypeError at merge in src/a.ts:7",
+            ),
+            (
+                "the process exited with status 1 at app/store.py:9",
+                TRACEBACK,
+                "the process exited with status 1 (KeyError) at find_note in app/store.py:9",
+            ),
+            (
+                "the child process exited with status 1",
+                TRACEBACK,
+                "the child process exited with status 1 (KeyError) at find_note in store.py:9",
+            ),
+            (
+                "the child process exited with status 1",
+                "throw new Error(text);\nRangeError [ERR_OUT_OF_RANGE]: 12\n    at read (node:buffer:5:1)\n    at decode (a.mjs:7:11)",
+                "the child process exited with status 1 (RangeError) at decode in a.mjs:7",
+            ),
+            (
+                "the process exited with status 2 at notes/main.go:41",
+                "panic: no note\n\ngoroutine 1 [running]:\nmain.push(0x1)\n\tmain.go:41 +0x1d",
+                "the process exited with status 2 at main.push in notes/main.go:41",
+            ),
+            (
+                "the process exited with status 1",
+                "Exception in thread \"main\" java.lang.IllegalStateException: 7\n\tat Server.push(Server.java:4)",
+                "the process exited with status 1 (java.lang.IllegalStateException)",
+            ),
+            (
+                "the process exited with status 3",
+                "listening at :8080",
+                "the process exited with status 3",
+            ),
+            ("error at src/log.rs:12", "", "error at src/log.rs:12"),
+            (
+                "stack overflow",
+                "notes::visit at src/a.rs:1",
+                "stack overflow",
+            ),
+            ("cursor_is_monotonic", TRACEBACK, "cursor_is_monotonic"),
+        ] {
+            let mut violation = Violation::new(Oracle::EngineError, kind, "");
+            violation.details = details.lines().map(str::to_owned).collect();
+            for _ in 0..2 {
+                violation.kind = refine_error_kind(&violation);
+                assert_eq!(violation.kind, expected);
+            }
+        }
+    }
+}
