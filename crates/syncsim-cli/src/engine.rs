@@ -131,6 +131,21 @@ pub fn collect_engine_options(pairs: &[(String, String)]) -> CliResult<EngineOpt
     Ok(options)
 }
 
+const MAX_HOST_ERROR_COUNT: usize = 10;
+
+/// Repeats `operation` while it fails for a fault of the host, such as a killed runner.
+pub fn retry_host_errors<T>(
+    mut operation: impl FnMut() -> Result<T, ExecutorError>,
+) -> Result<T, ExecutorError> {
+    for _ in 1..MAX_HOST_ERROR_COUNT {
+        match operation() {
+            Err(ExecutorError::Host(_)) => {}
+            result => return result,
+        }
+    }
+    operation()
+}
+
 /// A build that starts on this host, with a pool of its idle runners.
 pub struct Engine(pub Arc<ExecutorPool>);
 
@@ -150,10 +165,8 @@ impl Engine {
         if !build.is_wasm() {
             warn_if_unconfined();
         }
-        Ok(Self(Arc::new(ExecutorPool::start(
-            build,
-            containment_level,
-        )?)))
+        let pool = retry_host_errors(|| ExecutorPool::start(build.clone(), containment_level))?;
+        Ok(Self(Arc::new(pool)))
     }
 
     /// Calls `operation` with a runner that no other thread uses.

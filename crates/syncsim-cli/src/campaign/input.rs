@@ -15,7 +15,7 @@ use syncsim_report::text::truncate_text;
 use syncsim_runner::{EngineDescription, ExecutionLimits};
 
 use crate::arguments::SpecArguments;
-use crate::engine::Engine;
+use crate::engine::{Engine, retry_host_errors};
 use crate::error::{CliError, CliResult};
 
 pub struct CampaignInput {
@@ -43,7 +43,11 @@ impl CampaignInput {
         }
         let scenario = arguments.scenario.load_scenario()?;
         let engine = arguments.engine.start_engine()?;
-        engine.use_executor(|executor| executor.generate_plan(&scenario, seeds.first))?;
+        retry_host_errors(|| {
+            engine
+                .0
+                .use_executor(|executor| executor.generate_plan(&scenario, seeds.first))
+        })?;
         let build = engine.build.clone();
         let description = engine.description.clone();
         let scenario_name = arguments

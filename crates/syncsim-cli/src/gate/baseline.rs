@@ -5,9 +5,8 @@ use std::path::Path;
 use syncsim_executor::{Build, CargoOptions, Executor, ExecutorError};
 use syncsim_runner::ContainmentLevel;
 
-use super::executors::retry_host_errors;
 use crate::campaign::CampaignInput;
-use crate::engine::open_engine;
+use crate::engine::{open_engine, retry_host_errors};
 use crate::error::{CliError, CliResult};
 use crate::output::{BUILDS_DIRECTORY_NAME, CampaignRecord};
 use crate::terminal::print_warning;

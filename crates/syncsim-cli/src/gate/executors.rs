@@ -15,23 +15,10 @@ use syncsim_shrink::Recording;
 
 use super::baseline::Baseline;
 use crate::campaign::CampaignInput;
+use crate::engine::retry_host_errors;
 use crate::error::CliResult;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_HOST_ERROR_COUNT: usize = 10;
-
-/// Repeats `operation` while it fails for a fault of the host, such as a killed runner.
-pub fn retry_host_errors<T>(
-    mut operation: impl FnMut() -> Result<T, ExecutorError>,
-) -> Result<T, ExecutorError> {
-    for _ in 1..MAX_HOST_ERROR_COUNT {
-        match operation() {
-            Err(ExecutorError::Host(_)) => {}
-            result => return result,
-        }
-    }
-    operation()
-}
 
 pub struct ExecutorThreads<'a> {
     input: &'a CampaignInput,
