@@ -1,0 +1,421 @@
+//! Decides whether docs/oracles.md allows the state that a corruption produced.
+//!
+//! Where the trace does not decide whether a rule applies, it counts as applying. So a corruption
+//! without an [`Allowance`] must be reported.
+
+use std::collections::BTreeSet;
+
+use syncsim::model::schema::{Change, Edit, Item};
+use syncsim::{ItemId, NodeId};
+use syncsim_core::plan::{Action, Plan};
+use syncsim_core::time::{VirtualDuration, VirtualTime};
+
+use crate::corruption::{Corruption, CorruptionKind, find_element, has_position};
+use crate::history::{History, NodeEvent, ObservedEdit};
+
+/// The `persistence_delay` of the engines, and a margin for slow syncs.
+pub const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(150);
+
+/// A reason why a correct engine may show the corrupted state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Allowance {
+    /// The edit was rejected, or its author lost it before a sufficient acknowledgement.
+    Unacknowledged,
+    Revocation,
+    BackendRestore,
+    /// The author lost its disk before the read.
+    DiskLoss,
+    /// The author has not run for [`DISPLAY_TIMEOUT`] before the read.
+    NotDue,
+    /// An edit that does not happen before it explains the state.
+    Superseded,
+    /// No required edit supersedes the edit that the state shows.
+    ConcurrentWinner,
+    /// The item was created again, and the author may not have known that.
+    Recreation,
+    /// The parent may be absent, or the move may form a cycle.
+    IneffectiveMove,
+    /// An edit that it builds on or removes is optional.
+    OptionalDependency,
+}
+
+pub struct Specification<'a> {
+    pub plan: &'a Plan,
+    pub history: &'a History,
+    /// Returns true if an update may win over this deletion.
+    pub may_update_win: fn(&Edit) -> bool,
+}
+
+fn is_creation(edit: &Edit) -> bool {
+    matches!(edit.change, Change::Create { .. })
+}
+
+/// Returns true if `item` has the value that `write` gave to what `unit` changes: an item's existence,
+/// a register, or a member of a set or a list.
+fn reflects_write(item: Option<&Item>, write: &Edit, unit: &Edit) -> bool {
+    let Some(item) = item else {
+        return write.change == Change::Delete {};
+    };
+    let field = &unit.field;
+    let element = item
+        .get_list(field)
+        .iter()
+        .find(|element| Some(element.id) == find_element(&unit.change));
+    match (&write.change, &unit.change) {
+        (Change::Create { .. }, Change::Create { .. } | Change::Delete {}) => true,
+        (Change::Create { values }, Change::Set { .. }) => {
+            values.get(field).map_or("", String::as_str) == item.get_string(field)
+        }
+        (Change::Create { .. }, Change::SetParent { .. }) => item.get_number(field).is_none(),
+        (
+            Change::InsertElement { value, .. } | Change::SetElement { value, .. },
+            Change::SetElement { .. },
+        ) => element.is_some_and(|element| element.value == *value),
+        (Change::DeleteElement { .. }, _) => element.is_none(),
+        (
+            Change::Set { .. }
+            | Change::SetParent { .. }
+            | Change::AddToSet { .. }
+            | Change::RemoveFromSet { .. },
+            _,
+        ) => write.apply_to(Some(item.clone())).as_ref() == Some(item),
+        _ => false,
+    }
+}
+
+/// Returns true if `other` writes what `unit` changes.
+pub fn writes_unit(other: &Edit, unit: &Edit) -> bool {
+    let find_member = |edit: &Edit| match &edit.change {
+        Change::AddToSet { value } | Change::RemoveFromSet { value } => Some(value.clone()),
+        change => find_element(change).map(|element| element.to_string()),
+    };
+    other.item == unit.item
+        && (is_creation(other)
+            || other.field == unit.field && find_member(other) == find_member(unit))
+}
+
+impl Specification<'_> {
+    /// `item` is what a read at `time` returned.
+    pub fn find_allowance(
+        &self,
+        corruption: &Corruption,
+        time: VirtualTime,
+        item: Option<&Item>,
+    ) -> Option<Allowance> {
+        let index = self
+            .history
+            .find_index(corruption.target.id)
+            .expect("the edit precedes its corruption");
+        let target = &self.history.edits[index];
+        let unit = Edit {
+            item: corruption.item,
+            ..target.edit.clone()
+        };
+        let is_move = |edit: &Edit| matches!(edit.change, Change::MoveElement { .. });
+        // A list's order is open as soon as another element moves.
+        let has_other_move = self.list_edits(unit.item).any(|(_, other)| {
+            other.id != target.id
+                && other.edit.field == unit.field
+                && is_move(&other.edit)
+                && !self.is_in_program_order(other, target)
+        });
+        let changes_order = is_move(&unit) || corruption.kind == CorruptionKind::Misplace;
+        // An element that an update has restored may be at any index.
+        let may_restore_element = (self.may_update_win)(&unit)
+            && self.list_edits(unit.item).any(|(_, other)| {
+                other.edit.field == unit.field
+                    && matches!(other.edit.change, Change::DeleteElement { .. })
+            });
+        if (has_other_move || may_restore_element) && changes_order {
+            return Some(Allowance::Superseded);
+        }
+        match corruption.kind {
+            CorruptionKind::Drop | CorruptionKind::Revert => self
+                .find_loss_allowance(target)
+                .or_else(|| self.find_conflict_allowance(index, item, false)),
+            CorruptionKind::Hide => self
+                .find_read_allowance(target, time)
+                .or_else(|| self.find_conflict_allowance(index, item, true)),
+            CorruptionKind::Misplace if is_move(&unit) => self
+                .find_loss_allowance(target)
+                .or_else(|| self.find_dependency_allowance(index)),
+            CorruptionKind::Misplace if find_element(&unit.change).is_some() => {
+                self.find_dependency_allowance(index)
+            }
+            CorruptionKind::Misplace if has_position(&unit.change) => None,
+            CorruptionKind::Repeat | CorruptionKind::Misplace => {
+                self.find_write_allowance(&unit, item)
+            }
+        }
+    }
+
+    fn list_edits(&self, item: ItemId) -> impl Iterator<Item = (usize, &ObservedEdit)> {
+        self.history
+            .edits
+            .iter()
+            .enumerate()
+            .filter(move |(_, other)| other.edit.item == item && !other.is_rejected)
+    }
+
+    fn list_writes(&self, unit: &Edit) -> impl Iterator<Item = (usize, &ObservedEdit)> {
+        self.list_edits(unit.item)
+            .filter(|(_, other)| writes_unit(&other.edit, unit))
+    }
+
+    fn has_event(&self, edit: &ObservedEdit, end: VirtualTime, event: NodeEvent) -> bool {
+        self.history
+            .list_events(edit.author, edit.time, end)
+            .any(|other| other == event)
+    }
+
+    /// Returns true if the author of `edit` may have learned of a revocation between the edit and `end`.
+    fn has_revocation(&self, edit: &ObservedEdit, end: VirtualTime) -> bool {
+        let mut steps = self.plan.steps.iter().take_while(|step| step.at <= end);
+        // A process that starts learns of it without an event.
+        self.has_event(edit, end, NodeEvent::Revocation(edit.notebook))
+            || self.has_event(edit, end, NodeEvent::Restart)
+                && steps.any(|step| matches!(step.action, Action::Revoke(revocation) if edit.author == revocation.client.into() && revocation.notebook == edit.notebook))
+    }
+
+    /// The tables of required edits, under the restore policy `reupload`.
+    fn find_loss_allowance(&self, edit: &ObservedEdit) -> Option<Allowance> {
+        let end = self.history.now;
+        let is_kept = !self.has_event(edit, end, NodeEvent::DiskLoss)
+            && (edit.acknowledged_local_at.is_some()
+                || !self.has_event(edit, end, NodeEvent::Restart));
+        let is_revoked = self.has_revocation(edit, end);
+        let Some(acknowledged_at) = edit.acknowledged_backend_at else {
+            let is_lost = edit.is_rejected || !is_kept;
+            return is_lost
+                .then_some(Allowance::Unacknowledged)
+                .or(is_revoked.then_some(Allowance::Revocation));
+        };
+        let lacks_backup = self.plan.steps.iter().any(|step| {
+            let Action::RestoreBackend(restore) = step.action else {
+                return false;
+            };
+            match restore.backup_age {
+                Some(age) => acknowledged_at >= step.at && edit.time <= step.at + age,
+                None => edit.time <= step.at,
+            }
+        });
+        (lacks_backup && (is_revoked || !is_kept)).then_some(Allowance::BackendRestore)
+    }
+
+    /// The table of what a read must reflect.
+    fn find_read_allowance(&self, edit: &ObservedEdit, time: VirtualTime) -> Option<Allowance> {
+        let history = self.history;
+        let due_time = VirtualTime(time.0.saturating_sub(DISPLAY_TIMEOUT.0));
+        let count_pauses = |has_begun| {
+            history
+                .list_events(edit.author, VirtualTime(0), time)
+                .filter(|&event| event == NodeEvent::Pause { has_begun })
+                .count()
+        };
+        let acknowledged_at = edit.acknowledged_local_at.unwrap_or(time).min(time);
+        if edit.time > due_time
+            || history
+                .list_events(edit.author, due_time, time)
+                .next()
+                .is_some()
+            || count_pauses(true) > count_pauses(false)
+        {
+            Some(Allowance::NotDue)
+        } else if self.has_event(edit, time, NodeEvent::DiskLoss) {
+            Some(Allowance::DiskLoss)
+        } else if edit.is_rejected || self.has_event(edit, acknowledged_at, NodeEvent::Restart) {
+            Some(Allowance::Unacknowledged)
+        } else if self.has_revocation(edit, time) {
+            Some(Allowance::Revocation)
+        } else {
+            let created_at = self.list_edits(edit.edit.item).next()?.1.time;
+            let mut events = history.list_events(NodeId::Backend, created_at, time);
+            events
+                .any(|event| event == NodeEvent::DiskLoss)
+                .then_some(Allowance::BackendRestore)
+        }
+    }
+
+    fn is_in_program_order(&self, first: &ObservedEdit, second: &ObservedEdit) -> bool {
+        let keeps_replica =
+            |event| matches!(event, NodeEvent::Pause { .. } | NodeEvent::StorageError);
+        let mut backend_events =
+            self.history
+                .list_events(NodeId::Backend, VirtualTime(0), second.time);
+        first.time < second.time
+            && (first.author, &first.process) == (second.author, &second.process)
+            && self
+                .history
+                .list_events(first.author, first.time, second.time)
+                .all(keeps_replica)
+            && backend_events.all(|event| event != NodeEvent::DiskLoss)
+    }
+
+    /// Returns the indexes of the writes to `unit` that certainly happen before the edit at `index`.
+    fn list_predecessors(&self, index: usize, unit: &Edit) -> BTreeSet<usize> {
+        let mut predecessors = BTreeSet::new();
+        let mut pending_indexes = vec![index];
+        while let Some(index) = pending_indexes.pop() {
+            let edit = &self.history.edits[index];
+            let writes: Vec<_> = self
+                .list_writes(unit)
+                .take_while(|write| write.0 < index)
+                .collect();
+            let is_read =
+                |write: &ObservedEdit| reflects_write(edit.seen_item.as_ref(), &write.edit, unit);
+            // A read without a value does not show which write it reflects.
+            let has_value = edit.seen_item.as_ref().is_some_and(|item| {
+                unit.field.is_empty() || item.get_fields().contains_key(&unit.field)
+            });
+            let is_read_unique =
+                has_value && writes.iter().filter(|write| is_read(write.1)).count() == 1;
+            for &(write_index, write) in &writes {
+                let is_removal = matches!(write.edit.change, Change::RemoveFromSet { .. });
+                let is_known = write_index == writes[0].0
+                    || self.is_in_program_order(write, edit)
+                    || is_read_unique && is_read(write) && !is_removal;
+                if is_known && predecessors.insert(write_index) {
+                    pending_indexes.push(write_index);
+                }
+            }
+        }
+        predecessors
+    }
+
+    /// Returns why other edits allow that `item` lacks the edit at `index`. In a read before
+    /// settlement, any edit may be undelivered.
+    fn find_conflict_allowance(
+        &self,
+        index: usize,
+        item: Option<&Item>,
+        is_early_read: bool,
+    ) -> Option<Allowance> {
+        let unit = &self.history.edits[index].edit;
+        let predecessors = self.list_predecessors(index, unit);
+        let is_deletion = matches!(
+            unit.change,
+            Change::Delete {} | Change::DeleteElement { .. }
+        );
+        let explains_item = |(other_index, other): (usize, &ObservedEdit)| {
+            let is_optional_twin =
+                other.edit == *unit && (is_early_read || self.find_loss_allowance(other).is_some());
+            let may_win = writes_unit(&other.edit, unit)
+                && (reflects_write(item, &other.edit, unit)
+                    || self.may_be_ineffective(&other.edit))
+                || is_deletion && (self.may_update_win)(unit);
+            other_index != index
+                && (is_optional_twin || may_win && !predecessors.contains(&other_index))
+        };
+        if self.list_edits(unit.item).any(explains_item) {
+            Some(Allowance::Superseded)
+        } else if self.has_unknown_creation(index) {
+            Some(Allowance::Recreation)
+        } else if self.may_be_ineffective(unit) {
+            Some(Allowance::IneffectiveMove)
+        } else {
+            self.find_dependency_allowance(index)
+        }
+    }
+
+    fn find_dependency_allowance(&self, index: usize) -> Option<Allowance> {
+        let unit = &self.history.edits[index].edit;
+        let mut earlier_edits = self
+            .list_edits(unit.item)
+            .take_while(|other| other.0 < index);
+        let is_dependency = |other: &Edit| {
+            is_creation(other) || has_position(&unit.change) && other.field == unit.field
+        };
+        earlier_edits
+            .any(|(_, other)| {
+                is_dependency(&other.edit) && self.find_loss_allowance(other).is_some()
+            })
+            .then_some(Allowance::OptionalDependency)
+    }
+
+    /// Returns why `item` may reflect `unit`, which the corruption has applied last.
+    fn find_write_allowance(&self, unit: &Edit, item: Option<&Item>) -> Option<Allowance> {
+        let is_required = |write: &ObservedEdit| self.find_loss_allowance(write).is_none();
+        let is_increment = matches!(
+            unit.change,
+            Change::Increment { .. } | Change::IncrementElement { .. }
+        );
+        // A copied removal equals the loss of the write that it removes.
+        let is_removal = match &unit.change {
+            Change::Set { value } => value.is_empty(),
+            change => matches!(
+                change,
+                Change::Delete {}
+                    | Change::RemoveFromSet { .. }
+                    | Change::SetParent { parent: None }
+            ),
+        };
+        let may_be_last = |(index, write): (usize, &ObservedEdit)| {
+            if is_increment {
+                return !is_creation(&write.edit) && !is_required(write);
+            }
+            reflects_write(item, &write.edit, unit)
+                && !self.list_writes(unit).any(|(other_index, other)| {
+                    let changes_item =
+                        other.edit.apply_to(other.seen_item.clone()) != other.seen_item;
+                    is_required(other)
+                        && changes_item
+                        && !self.may_be_ineffective(&other.edit)
+                        && !matches!(other.edit.change, Change::MoveElement { .. })
+                        && self.list_predecessors(other_index, unit).contains(&index)
+                })
+        };
+        let mut creations = self
+            .list_edits(unit.item)
+            .filter(|other| is_creation(&other.1.edit));
+        if self.list_writes(unit).any(may_be_last) {
+            Some(Allowance::ConcurrentWinner)
+        } else if is_removal && self.list_writes(unit).any(|write| !is_required(write.1)) {
+            Some(Allowance::OptionalDependency)
+        } else {
+            creations.nth(1).map(|_| Allowance::Recreation)
+        }
+    }
+
+    /// Returns true unless the author of the edit at `index` has made or read each re-creation of its item.
+    fn has_unknown_creation(&self, index: usize) -> bool {
+        let edit = &self.history.edits[index];
+        self.list_edits(edit.edit.item).skip(1).any(|(_, other)| {
+            let Change::Create { values } = &other.edit.change else {
+                return false;
+            };
+            let is_read = |(field, value): (&String, &String)| {
+                value.contains('-')
+                    && edit
+                        .seen_item
+                        .as_ref()
+                        .is_some_and(|item| item.get_string(field) == value)
+            };
+            other.id != edit.id
+                && !self.is_in_program_order(other, edit)
+                && !values.iter().any(is_read)
+        })
+    }
+
+    fn may_be_ineffective(&self, edit: &Edit) -> bool {
+        let Change::SetParent {
+            parent: Some(parent),
+        } = edit.change
+        else {
+            return false;
+        };
+        let may_remove_item = |(_, other): (usize, &ObservedEdit)| {
+            other.edit.change == Change::Delete {}
+                || is_creation(&other.edit) && self.find_loss_allowance(other).is_some()
+        };
+        let mut ancestors = BTreeSet::from([parent]);
+        let mut pending_items = vec![parent];
+        while let Some(item) = pending_items.pop() {
+            for (_, other) in self.list_edits(item) {
+                if let Change::SetParent { parent } = other.edit.change {
+                    pending_items.extend(parent.filter(|&parent| ancestors.insert(parent)));
+                }
+            }
+        }
+        ancestors.contains(&edit.item) || self.list_edits(parent).any(may_remove_item)
+    }
+}
