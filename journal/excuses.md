@@ -38,6 +38,11 @@ The losing options were rejected by reasoning, not built.
 
 The last needs an error, a peer's edit, a read, two minutes and an offline restart, in that order. Only an explicit plan has shown it.
 
+## A mistake
+
+The limit on a freeze first applied to the frozen tab's own timeouts too. Each correct design passed 200 seeds, but three failed within
+1,000: a tab froze between an edit and the completion of its sync. Timeouts are now measured for each process.
+
 ## What remains
 
 The `view` oracle still orders writes by its own relation, in `oracle/view/conflict.rs`, beside the model's. A waiting read that another

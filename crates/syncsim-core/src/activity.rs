@@ -68,6 +68,8 @@ struct DeviceLog {
     stalls: StallLog,
     /// The same without the freezes of processes. It is `None` until the first of them.
     device_stalls: Option<StallLog>,
+    /// For each process that has been frozen, `stalls` with the whole length of its own freezes.
+    process_stalls: BTreeMap<ProcessIndex, StallLog>,
     freeze_times: Vec<VirtualTime>,
     storage_failure_times: Vec<VirtualTime>,
     disk_replacement_count: u32,
@@ -81,6 +83,7 @@ impl DeviceLog {
         update_log(&mut self.stalls);
         if let Some(stalls) = &mut self.device_stalls {
             update_log(stalls);
+            self.process_stalls.values_mut().for_each(update_log);
         }
     }
 }
@@ -273,11 +276,22 @@ impl ActivityLog {
             .update_stalls(|stalls| stalls.record_stall(now, end));
     }
 
-    /// Records that `process` is frozen, and that the others of its device may wait for it until `end`.
-    pub fn record_freeze(&mut self, process: ProcessIndex, now: VirtualTime, end: VirtualTime) {
+    /// Records that `process` is frozen until `resume_time`, and that the others of its device may
+    /// wait for it until `end`.
+    pub fn record_freeze(
+        &mut self,
+        process: ProcessIndex,
+        now: VirtualTime,
+        end: VirtualTime,
+        resume_time: VirtualTime,
+    ) {
         let device = &mut self.devices[self.table.get_device(process)];
         (device.device_stalls).get_or_insert_with(|| device.stalls.clone());
         device.stalls.record_stall(now, end);
+        (device.process_stalls.entry(process)).or_insert_with(|| device.stalls.clone());
+        for (&other, stalls) in &mut device.process_stalls {
+            stalls.record_stall(now, if other == process { resume_time } else { end });
+        }
         device.freeze_times.push(now);
     }
 
@@ -388,16 +402,21 @@ impl ActivityLog {
         &self.list_starts(client)[start_count as usize - 1]
     }
 
-    /// Returns true if `client` was neither suspended nor syncing for at least `timeout` between
+    /// Returns true if `process` was not suspended, frozen or syncing for at least `timeout` between
     /// `start` and `end`, and had time for a few more syncs besides.
     pub fn has_run_for(
         &self,
-        client: ClientId,
+        process: ProcessIndex,
         start: VirtualTime,
         end: VirtualTime,
         timeout: VirtualDuration,
     ) -> bool {
-        (self.get_device(client).stalls).has_run_for(start, end, self.extend_timeout(timeout))
+        let device = &self.devices[self.table.get_device(process)];
+        let stalls = device
+            .process_stalls
+            .get(&process)
+            .unwrap_or(&device.stalls);
+        stalls.has_run_for(start, end, self.extend_timeout(timeout))
     }
 
     /// Like `has_run_for` from the acknowledgement of an edit that was made at `edit_time`. A process

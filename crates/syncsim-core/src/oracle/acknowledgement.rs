@@ -105,7 +105,7 @@ pub(crate) fn check_local_delays(
         // A revocation may cancel the write, even if the edit is uploaded after a new grant.
         let revocation = evidence.memberships.find_excuse(index, record);
         let end = revocation.map_or(end, |excuse| end.min(excuse.start));
-        activity.has_run_for(record.client, record.time, end, delay) && !record.is_queued
+        activity.has_run_for(record.process, record.time, end, delay) && !record.is_queued
     };
     match (0..).zip(records).find(is_late) {
         Some((_, record)) if contract.is_check_enabled(Check::LateAcknowledgement) => {

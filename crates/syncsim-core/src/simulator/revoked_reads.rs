@@ -21,7 +21,7 @@ impl World {
         }
         let client = self.get_client_id(process);
         let has_run_for =
-            |start, timeout| self.activity.has_run_for(client, start, self.now, timeout);
+            |start, timeout| self.activity.has_run_for(process, start, self.now, timeout);
         let notified_at = self.access.notification_times.get(&(client, notebook));
         let start = (self.activity).get_start(client, self.processes[process].logical_start_count);
         notified_at.is_none_or(|&time| {

@@ -68,7 +68,7 @@ impl World {
             true => duration,
             false => duration.min(self.contract.persistence_delay),
         };
-        (self.activity).record_freeze(process, self.now, self.now + delay);
+        (self.activity).record_freeze(process, self.now, self.now + delay, self.now + duration);
         self.record_trace(process, || TraceEvent::Frozen);
         true
     }

@@ -156,3 +156,12 @@ fn storage_error_does_not_excuse_a_cache_that_lacks_later_edits() {
     let engine = create_outbox_engine(Some(OutboxDefect::CacheDisabledByError));
     assert_fails(&engine, &plan, "view: read_regressed");
 }
+
+#[test]
+fn tab_that_is_frozen_during_a_sync_may_acknowledge_its_edit_when_it_resumes() {
+    let mut plan = create_frozen_tab_plan([(1, create_outage(900)), (2, create_note(GUEST))]);
+    plan.steps[1].at.0 += 1;
+    plan.steps[3].process = plan.steps[1].process;
+    plan.steps.sort_by_key(|step| step.at);
+    assert_passes(&create_design("rebase", Defect::None), &plan, (1, 0));
+}

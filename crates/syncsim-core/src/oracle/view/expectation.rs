@@ -180,7 +180,7 @@ impl Evidence<'_> {
             && (processes.first().and_then(|process| process.stopped_at)).is_some_and(
                 |stopped_at| {
                     stopped_at <= started_at
-                        && activity.has_run_for(reader.client, period.end, stopped_at, delay)
+                        && activity.has_run_for(reader.process, period.end, stopped_at, delay)
                 },
             )
     }

@@ -384,7 +384,7 @@ impl<'a> ReadContext<'a> {
     }
 
     fn has_run_since(&self, time: VirtualTime, timeout: VirtualDuration) -> bool {
-        (self.evidence.activity).has_run_for(self.reader.client, time, self.reader.time, timeout)
+        (self.evidence.activity).has_run_for(self.reader.process, time, self.reader.time, timeout)
     }
 
     /// Returns the writes of `cell` that were made before the read.

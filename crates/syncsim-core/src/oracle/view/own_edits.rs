@@ -25,7 +25,10 @@ impl Evidence<'_> {
     /// Returns true if, at `time`, a process has had the time to load what earlier ones stored.
     pub(super) fn is_loaded(&self, client: ClientId, start_count: u32, time: VirtualTime) -> bool {
         let start = self.activity.get_start(client, start_count);
-        let has_run_for = |since, timeout| self.activity.has_run_for(client, since, time, timeout);
+        let has_run_for = |since, timeout| {
+            self.activity
+                .has_run_for(start.process, since, time, timeout)
+        };
         // Without this limit, a client that cannot start offline would pass.
         let loading_timeout = self.contract.persistence_delay.max(DISPLAY_TIMEOUT);
         (start.loaded_at).is_some_and(|loaded_at| has_run_for(loaded_at, DISPLAY_TIMEOUT))
@@ -61,7 +64,7 @@ impl Evidence<'_> {
         self.is_refreshed(record, AcknowledgementLevel::Local, time)
             || self.is_refreshed(record, AcknowledgementLevel::Backend, time)
             || (is_optimistic
-                && (self.activity).has_run_for(record.client, record.time, time, DISPLAY_TIMEOUT)
+                && (self.activity).has_run_for(record.process, record.time, time, DISPLAY_TIMEOUT)
                 && !record.is_queued)
     }
 

@@ -133,7 +133,7 @@ impl Resync {
         let timeout = evidence.contract.max_convergence_time;
         let is_completed = self.completion.is_none()
             && edit_time > first.time
-            && (evidence.activity).has_run_for(reader.client, first.time, edit_time, timeout);
+            && (evidence.activity).has_run_for(reader.process, first.time, edit_time, timeout);
         if is_completed {
             self.completion = Some(exchange);
         }
@@ -170,7 +170,7 @@ impl Evidence<'_> {
         let processes = (self.activity.get_table()).list_device_processes(reader.process);
         processes.len() == 1
             && (self.activity).has_run_for(
-                reader.client,
+                reader.process,
                 reader.last_input_at,
                 time,
                 delay.max(DISPLAY_TIMEOUT),

@@ -111,8 +111,7 @@ impl<E: Engine> Simulation<'_, E> {
         let operation = world.get_operation(process);
         let id = operation.id;
         let started_at = operation.started_at;
-        let client = world.get_client_id(process);
-        if !(world.activity).has_run_for(client, started_at, now, MAX_OPERATION_TIME) {
+        if !(world.activity).has_run_for(process, started_at, now, MAX_OPERATION_TIME) {
             world.schedule_operation_timeout(process, id);
             return Ok(());
         }
