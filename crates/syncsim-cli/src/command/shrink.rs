@@ -22,6 +22,7 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let subject = SubjectLoader::load_subject(&arguments.plan, true)?;
     let path = match (&arguments.output, &subject.saved_failure) {
         (Some(path), Some((input_path, _))) if path == input_path => path.clone(),
+        (Some(path), _) if !path.exists() => path.clone(),
         (Some(path), _) => check_output_path(path).map(|()| path.clone())?,
         (None, Some((path, _))) if subject.is_saved_build() == Some(true) => path.clone(),
         (None, _) => {
