@@ -1,10 +1,10 @@
 //! What the trace and the engine's reads reveal of an execution. It shares no code with the oracles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use syncsim::model::schema::{Change, Edit, Item};
 use syncsim::{AcknowledgementLevel, EditId, ItemId, NodeId, NotebookId};
-use syncsim_core::time::VirtualTime;
+use syncsim_core::time::{VirtualDuration, VirtualTime};
 use syncsim_core::trace::{TraceEvent, TraceRecord};
 
 use crate::models::ConvertibleModel;
@@ -46,6 +46,9 @@ pub struct History {
     pub events: Vec<(VirtualTime, NodeId, NodeEvent)>,
     pub latest_reads: BTreeMap<ItemId, Option<Item>>,
     pub now: VirtualTime,
+    pub longest_sync: VirtualDuration,
+    /// When the running syncs of each node began.
+    sync_times: BTreeMap<NodeId, VecDeque<VirtualTime>>,
     pub is_settling: bool,
     pub is_settled: bool,
     /// Whether all processes have restarted on empty disks.
@@ -63,8 +66,22 @@ impl History {
         let Some(node) = record.node.filter(|_| !self.is_settled) else {
             return;
         };
-        let mut add_event = |node, event| self.events.push((record.time, node, event));
+        let mut add_event = |node, event| {
+            // The event may cancel or delay the completion of a sync.
+            self.sync_times.remove(&node);
+            self.events.push((record.time, node, event));
+        };
         match &record.event {
+            TraceEvent::SyncStarted { .. } => self
+                .sync_times
+                .entry(node)
+                .or_default()
+                .push_back(record.time),
+            TraceEvent::SyncCompleted => {
+                if let Some(start) = self.sync_times.get_mut(&node).and_then(VecDeque::pop_front) {
+                    self.longest_sync = self.longest_sync.max(record.time - start);
+                }
+            }
             TraceEvent::Started | TraceEvent::Crashed | TraceEvent::Closed | TraceEvent::Exited => {
                 add_event(node, NodeEvent::Restart)
             }

@@ -24,8 +24,10 @@ use syncsim::{Engine, EngineOptions, Seed};
 use syncsim_core::id::StepId;
 use syncsim_core::plan::{Action, Plan, Step, action};
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::Outcome;
+use syncsim_core::result::{Coverage, Outcome};
+use syncsim_core::simulator::execute_plan;
 use syncsim_core::time::VirtualTime;
+use syncsim_core::trace::NullObserver;
 use syncsim_correct_engines::CorrectEngine;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
@@ -235,4 +237,29 @@ fn forbidden_corruptions_of_a_schema_are_reported() {
     assert_no_holes(engine.unwrap(), 100, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });
+}
+
+#[test]
+fn presets_require_most_acknowledged_edits() {
+    let engine = ReferenceEngine::default();
+    for (preset, seed_count) in [("quick", 1_000), ("release", 20)] {
+        let scenario = Scenario::get_preset(preset).unwrap();
+        let mut coverage = Coverage::default();
+        for seed in (0..seed_count).map(Seed) {
+            let plan = generate_plan(&scenario, &engine.get_contract(), seed).unwrap();
+            let result = execute_plan(&engine, &plan, Box::new(NullObserver));
+            assert_eq!(result.outcome, Outcome::Pass, "{preset} seed {}", seed.0);
+            coverage.merge(&result.coverage);
+        }
+        let Coverage {
+            required_edit_count,
+            checked_edit_count,
+            excused_edit_counts,
+            ..
+        } = coverage;
+        println!(
+            "{preset}: {required_edit_count} required, {checked_edit_count} checked, excused {excused_edit_counts:?}"
+        );
+        assert!(required_edit_count > 4 * excused_edit_counts.values().sum::<u64>());
+    }
 }

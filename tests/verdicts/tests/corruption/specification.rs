@@ -1,4 +1,4 @@
-//! Decides whether docs/oracles.md allows the state that a corruption produced.
+//! Decides whether docs/oracles.md and docs/model-rules.md allow the state that a corruption produced.
 //!
 //! Where the trace does not decide whether a rule applies, it counts as applying. So a corruption
 //! without an [`Allowance`] must be reported.
@@ -13,8 +13,10 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 use crate::corruption::{Corruption, CorruptionKind, find_element, has_position};
 use crate::history::{History, NodeEvent, ObservedEdit};
 
-/// The `persistence_delay` of the engines, and a margin for slow syncs.
-pub const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(150);
+/// The `persistence_delay` of the engines, and a margin for running syncs.
+const DISPLAY_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(150);
+/// The timeout grows by this many of the execution's longest sync.
+const TIMEOUT_SYNC_COUNT: u64 = 8;
 
 /// A reason why a correct engine may show the corrupted state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -205,7 +207,8 @@ impl Specification<'_> {
     /// The table of what a read must reflect.
     fn find_read_allowance(&self, edit: &ObservedEdit, time: VirtualTime) -> Option<Allowance> {
         let history = self.history;
-        let due_time = VirtualTime(time.0.saturating_sub(DISPLAY_TIMEOUT.0));
+        let timeout = DISPLAY_TIMEOUT.0 + TIMEOUT_SYNC_COUNT * history.longest_sync.0;
+        let due_time = VirtualTime(time.0.saturating_sub(timeout));
         let count_pauses = |has_begun| {
             history
                 .list_events(edit.author, VirtualTime(0), time)
@@ -376,24 +379,32 @@ impl Specification<'_> {
         }
     }
 
-    /// Returns true unless the author of the edit at `index` has made or read each re-creation of its item.
+    /// Returns true if the item of the edit at `index` was created again, and the edit may not belong to
+    /// its last lifetime.
     fn has_unknown_creation(&self, index: usize) -> bool {
         let edit = &self.history.edits[index];
-        self.list_edits(edit.edit.item).skip(1).any(|(_, other)| {
-            let Change::Create { values } = &other.edit.change else {
-                return false;
-            };
-            let is_read = |(field, value): (&String, &String)| {
-                value.contains('-')
-                    && edit
-                        .seen_item
-                        .as_ref()
-                        .is_some_and(|item| item.get_string(field) == value)
-            };
-            other.id != edit.id
-                && !self.is_in_program_order(other, edit)
-                && !values.iter().any(is_read)
-        })
+        let item = edit.edit.item;
+        let is_read = |(field, value): (&String, &String)| {
+            value.contains('-')
+                && edit
+                    .seen_item
+                    .as_ref()
+                    .is_some_and(|item| item.get_string(field) == value)
+        };
+        self.list_edits(item)
+            .skip(1)
+            .any(|(creation_index, creation)| {
+                let Change::Create { values } = &creation.edit.change else {
+                    return false;
+                };
+                let is_known = values.iter().any(is_read)
+                    || self.is_in_program_order(creation, edit)
+                        && !(self.may_update_win)(&creation.edit);
+                let has_later_deletion = self.list_edits(item).any(|(index, other)| {
+                    index > creation_index && other.edit.change == Change::Delete {}
+                });
+                creation_index != index && (!is_known || has_later_deletion)
+            })
     }
 
     fn may_be_ineffective(&self, edit: &Edit) -> bool {
