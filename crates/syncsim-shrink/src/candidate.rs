@@ -10,6 +10,28 @@ pub(super) fn is_edit(step: &Step) -> bool {
     matches!(step.action, Action::Edit(_))
 }
 
+/// Returns true if the author of some edit has access to its notebook at that time.
+pub(super) fn has_permitted_edit(plan: &Plan) -> bool {
+    plan.steps.iter().enumerate().any(|(index, step)| {
+        let Some(edit) = step.action.get_edit() else {
+            return false;
+        };
+        let find_new_access = |other: &Step| {
+            let is_member = match other.action {
+                Action::Grant(_) => true,
+                Action::Revoke(_) => false,
+                _ => return None,
+            };
+            let membership = other.action.as_kind().find_membership();
+            (membership == Some((edit.client, edit.notebook))).then_some(is_member)
+        };
+        let (earlier, later) = plan.steps.split_at(index);
+        // A client whose first change of access is a grant starts without access.
+        (earlier.iter().rev().find_map(find_new_access))
+            .unwrap_or_else(|| later.iter().find_map(find_new_access) != Some(true))
+    })
+}
+
 pub(super) fn is_keyed_fault(step: &Step) -> bool {
     matches!(
         step.action,

@@ -12,7 +12,7 @@ use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ShrinkOptions;
-use super::candidate::is_edit;
+use super::candidate::has_permitted_edit;
 use super::recording::{ExecutedEdit, Recording};
 
 /// The work of an execution is its event count plus these costs, which are in events.
@@ -180,7 +180,7 @@ impl<'a, 'e> Search<'a, 'e> {
     pub fn try_plan(&mut self, mut candidate: Plan) -> SearchResult<bool> {
         candidate.steps.sort_by_key(|step| step.at);
         // Without an edit the plan would be a harness error on a correct engine, not a pass.
-        let has_edit = candidate.steps.iter().any(is_edit);
+        let has_edit = has_permitted_edit(&candidate);
         if !has_edit
             || candidate.validate().is_err()
             || !self.tried_plans.insert(hash_plan(&candidate))
