@@ -30,7 +30,6 @@ impl Observer for Recorder {
         Interest {
             fired_faults: true,
             trace: true,
-            ..Interest::default()
         }
     }
 
