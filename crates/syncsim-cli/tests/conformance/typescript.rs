@@ -202,11 +202,20 @@ fn uncaught_error_is_an_engine_error_whose_kind_is_its_source_line() {
             panic!("{misuse} did not fail");
         };
         assert_eq!(violation.oracle, Oracle::EngineError);
-        assert_eq!(
-            violation.kind,
-            format!("{error_name} at {}", find_location(misuse))
-        );
+        assert_error_kind(&violation, error_name, misuse);
     }
+}
+
+/// Asserts that the kind has `error_name`, the function of the first frame and the line of `misuse`.
+fn assert_error_kind(violation: &syncsim_core::result::Violation, error_name: &str, misuse: &str) {
+    let location = find_location(misuse);
+    let function = (violation.details[0].strip_prefix("at "))
+        .and_then(|frame| frame.strip_suffix(&format!(" ({location})")))
+        .unwrap();
+    assert_eq!(
+        violation.kind,
+        format!("{error_name} at {function} in {location}")
+    );
 }
 
 #[test]
@@ -223,14 +232,7 @@ fn unhandled_rejection_is_logged_on_a_client_and_fails_the_backend() {
             .unwrap();
         let (_, violation) = find_failure(&mut executor, &create_minimal_scenario(), 1);
         assert_eq!(violation.oracle, Oracle::EngineError);
-        let location = find_location(misuse);
-        let function = (violation.details[0].strip_prefix("at "))
-            .and_then(|frame| frame.strip_suffix(&format!(" ({location})")))
-            .unwrap();
-        assert_eq!(
-            violation.kind,
-            format!("RangeError at {function} in {location}")
-        );
+        assert_error_kind(&violation, "RangeError", misuse);
     }
 }
 
