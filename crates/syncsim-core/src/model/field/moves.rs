@@ -247,7 +247,11 @@ impl<'a, I: Record> Moves<'a, I> {
             report.is_required(writes[index].edit)
                 && self.is_effective_before(item, &writes[index], edit, report, depth)
         };
+        // An engine need not show its own move at once, and until then it shows the earlier parent.
+        let may_be_pending = report.precedes_in_program_order(writes[index].edit, edit)
+            && !report.is_due_before(writes[index].edit, edit);
         order.select_known_writes(edit, report)(index)
+            && !may_be_pending
             && candidates.peek().is_some()
             && report.is_required(writes[index].edit)
             && !self.may_be_hidden(item, &writes[index], edit, report)
