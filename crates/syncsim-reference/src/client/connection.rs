@@ -140,13 +140,15 @@ impl Connection {
     pub fn compute_backoff(&self, failure_count: u32) -> Duration {
         let base = MAX_BACKOFF_MILLISECONDS.min(MIN_BACKOFF_MILLISECONDS << failure_count.min(16));
         let jitter = xxh3_64_with_seed(&failure_count.to_le_bytes(), self.jitter_seed) % (base / 2);
-        match self
+        let is_longer = self
             .defects
-            .has_protocol_change(ProtocolChange::LongerBackoff)
-        {
-            true => Duration::from_millis(base + jitter) * 5 / 4,
-            false => Duration::from_millis(base + jitter),
-        }
+            .has_protocol_change(ProtocolChange::LongerBackoff);
+        let base = if is_longer {
+            base + (base + jitter) / 4
+        } else {
+            base
+        };
+        Duration::from_millis(base + jitter)
     }
 
     fn schedule_heartbeat(&mut self, context: &mut Context<'_>, id: ConnectionId) {
