@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use syncsim::model::notebook::{Note, NoteEdit, NotebookModel};
 use syncsim::{Engine, EngineResult, ItemId, Seed};
-use syncsim_core::simulator::execute_plan_without_cleanup;
+use syncsim_core::simulator::Execution;
+use syncsim_core::stage::Stage;
 use syncsim_core::trace::NullObserver;
 use syncsim_generator::generate_plan;
 use syncsim_generator::scenario::Scenario;
@@ -67,8 +68,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut event_count = 0;
     for seed in 0..seed_count.parse()? {
         let plan = generate_plan(&scenario, &engine.get_contract(), Seed(seed))?;
-        event_count +=
-            execute_plan_without_cleanup(&engine, &plan, Box::new(NullObserver)).event_count;
+        let mut execution = Execution::new(&engine, &plan, Box::new(NullObserver));
+        event_count += execution.run_through(Stage::LAST).event_count;
+        // A runner does not drop the engine's processes either.
+        std::mem::forget(execution);
     }
     let total_time = start.elapsed();
     let share = 1.0 - LIBRARY_TIME.get().as_secs_f64() / total_time.as_secs_f64();

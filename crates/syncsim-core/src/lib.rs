@@ -24,6 +24,8 @@ pub mod random;
 #[warn(missing_docs)]
 pub mod result;
 pub mod simulator;
+#[warn(missing_docs)]
+pub mod stage;
 mod stall_log;
 mod text_serde;
 #[warn(missing_docs)]

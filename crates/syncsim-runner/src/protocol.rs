@@ -13,6 +13,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::engine::{EngineError, EngineOptions};
 use syncsim_core::id::Seed;
 use syncsim_core::result::ExecutionResult;
+use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_core::trace::{FiredFault, HandlerFrame, TraceRecord};
 use syncsim_generator::generate_plan;
@@ -119,6 +120,9 @@ pub struct TaskSettings {
     /// Whether a JavaScript child reports the lines that it executes, as [`TaskMessage::Breakpoint`].
     #[serde(default)]
     pub measures_script_coverage: bool,
+    /// Ends the execution after this stage. A pass is then no verdict. Older runners run every stage.
+    #[serde(default)]
+    pub last_stage: Option<Stage>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

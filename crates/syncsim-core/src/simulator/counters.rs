@@ -57,8 +57,8 @@ impl Counters {
             .or_default() += 1;
     }
 
-    pub(super) fn take_coverage(&mut self) -> Coverage {
-        let mut coverage = std::mem::take(&mut self.coverage);
+    pub(super) fn create_coverage(&self) -> Coverage {
+        let mut coverage = self.coverage.clone();
         let fault_counts = FaultKind::KNOWN.iter().zip(self.fault_counts);
         let fired_faults = fault_counts.filter(|&(_, count)| count > 0);
         coverage

@@ -4,6 +4,7 @@
 use super::simulation::{Abort, Simulation};
 use crate::contract::FaultKind;
 use crate::engine::Engine;
+use crate::engine::invariant::Invariant;
 use crate::id::ClientId;
 use crate::ledger::Requirement;
 use crate::model::Model;
@@ -11,7 +12,7 @@ use crate::oracle::digest::Observation;
 use crate::oracle::view::{self, Evidence};
 use crate::oracle::{acknowledgement, convergence};
 use crate::result::{Coverage, HarnessErrorReason, Violation};
-use crate::time::VirtualDuration;
+
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
@@ -19,17 +20,12 @@ use crate::trace::hasher::Tag;
 const MIN_CONCLUSIVE_EDIT_COUNT: usize = 20;
 
 impl<E: Engine> Simulation<'_, E> {
-    /// Executes the plan. `Ok` is a pass.
-    pub(super) fn execute(&mut self) -> Result<(), Abort> {
-        (self.plan.check_deployment(&self.contract)).map_err(|mismatch| {
-            Abort::from_reason(HarnessErrorReason::InvalidPlan, mismatch.to_string())
-        })?;
-        self.world.schedule_plan(self.plan);
-        let invariants = self.engine.list_invariants();
-        self.run_with_invariants(&invariants)?;
-        // A fault of the last step must still apply to what that step causes at the same time.
-        self.run_until(self.plan.barrier + VirtualDuration(1))?;
-        let settled = self.settle()?;
+    /// Judges the state `settled`, in which all clients have come to rest.
+    pub(super) fn check_final_state(
+        &mut self,
+        settled: &Observation<E::Model>,
+        invariants: &[Invariant<'_>],
+    ) -> Result<(), Abort> {
         self.groups = self.list_members();
         self.world.classify_edits();
         let due_edit_counts = self.get_evidence().count_due_edits();
@@ -37,7 +33,7 @@ impl<E: Engine> Simulation<'_, E> {
 
         let ledger = &self.world.ledger;
         let coverage = &mut self.world.counters.coverage;
-        convergence::check_groups(&self.model, ledger, &self.world.table, &settled)?;
+        convergence::check_groups(&self.model, ledger, &self.world.table, settled)?;
         for (notebook, state) in settled.list_agreed_states() {
             self.model
                 .check_durability(notebook, state, ledger, coverage)?;
@@ -45,28 +41,21 @@ impl<E: Engine> Simulation<'_, E> {
         for (notebook, state) in settled.list_agreed_states() {
             self.model.check_state(notebook, state, ledger)?;
         }
-        self.check_invariants(&invariants, true)?;
+        self.check_invariants(invariants, true)?;
         acknowledgement::check_edits(self.get_evidence())?;
-        self.check_read_consistency(&settled)?;
-        let revoked_item = self.find_revoked_item()?;
-        self.check_recovery(&settled)?;
-        let mut coverage = std::mem::take(&mut self.world.counters.coverage);
-        let result = self.check_history(&settled, &mut coverage);
-        self.world.counters.coverage = coverage;
-        result?;
-        self.world.finish_isolation(&settled)?;
-        revoked_item.map_or(Ok(()), Err)?;
-        self.check_persistent_timers()?;
-        self.check_stale_sends()?;
-        self.check_storage_growth()?;
-        self.check_fault_leaks()?;
-        self.check_leaked_state()?;
-        self.check_not_vacuous()
+        self.check_read_consistency(settled)
     }
 
-    /// Judges the acknowledgements and reads of the whole execution. This comes last, so that a bug
-    /// which damages the final state is reported with that damage.
-    fn check_history(
+    /// Judges the acknowledgements, reads and deliveries of the whole execution.
+    pub(super) fn check_history(&mut self, settled: &Observation<E::Model>) -> Result<(), Abort> {
+        let mut coverage = std::mem::take(&mut self.world.counters.coverage);
+        let result = self.check_claims_and_reads(settled, &mut coverage);
+        self.world.counters.coverage = coverage;
+        result?;
+        Ok(self.world.finish_isolation(settled)?)
+    }
+
+    fn check_claims_and_reads(
         &self,
         settled: &Observation<E::Model>,
         coverage: &mut Coverage,
@@ -137,7 +126,7 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(observation)
     }
 
-    fn check_not_vacuous(&self) -> Result<(), Abort> {
+    pub(super) fn check_not_vacuous(&self) -> Result<(), Abort> {
         let executed_count = self.executed_edit_count;
         let planned_count = self.planned_edit_count;
         let records = self.world.ledger.get_records();

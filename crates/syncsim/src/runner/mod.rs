@@ -11,7 +11,8 @@ use std::hint::black_box;
 use syncsim_core::model::Model;
 use syncsim_core::plan::Plan;
 use syncsim_core::random::RandomKey;
-use syncsim_core::simulator::execute_plan_without_cleanup;
+use syncsim_core::simulator::Execution;
+use syncsim_core::stage::Stage;
 use syncsim_core::time::VirtualTime;
 use syncsim_runner::protocol::{EngineConfiguration, TaskMessage, TaskSettings, decode_value};
 pub use syncsim_runner::protocol::{RunnerError, TaskOutput};
@@ -148,7 +149,9 @@ impl Task {
             });
         };
         let observer = Box::new(TaskObserver::new(self.settings, plan.barrier));
-        let result = execute_plan_without_cleanup(engine, &plan, observer);
+        let mut execution = Execution::new(engine, &plan, observer);
+        let result = execution.run_through(self.settings.last_stage.unwrap_or(Stage::LAST));
+        std::mem::forget(execution);
         std::mem::forget(plan);
         if self.settings.breakpoint_event_index.is_some() {
             eprintln!(
