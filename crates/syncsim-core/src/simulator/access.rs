@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use super::access_state::update_set;
-use super::context::Context;
+use super::boundary::Context;
 use super::pending::{Cause, Input, PendingKind};
 use super::simulation::{Abort, Simulation};
 use super::world::World;
@@ -209,7 +209,7 @@ impl<E: Engine> Simulation<'_, E> {
             notebook,
             is_member,
         });
-        let result = self.instances[process].handle_access_change(&mut Context { world }, change);
+        let result = self.instances[process].handle_access_change(&mut Context::new(world), change);
         self.finish_event_handler(result)
     }
 }

@@ -1,9 +1,8 @@
 //! Backing up and restoring all devices of the backend at once.
 
 use super::backend_backups::Backup;
-use super::context::Context;
+use super::context::WorldContext;
 use super::pending::Cause;
-use super::remote::link::forward_call;
 use super::storage::Disk;
 use super::world::World;
 use crate::contract::FaultKind;
@@ -69,13 +68,8 @@ impl World {
 }
 
 /// Restores of the backend.
-impl Context<'_> {
-    /// Returns how often the backend has been restored, and 0 on a client.
-    ///
-    /// It stands for an epoch that an operator raises with each restore. An engine whose backend gets
-    /// no such value must detect a restore from its data.
+impl WorldContext<'_> {
     pub fn get_restore_count(&self) -> u32 {
-        forward_call!(self.get_restore_count());
         match self.get_node_id() {
             NodeId::Backend => self.world.backend_backups.restores.len() as u32,
             NodeId::Client(_) => 0,

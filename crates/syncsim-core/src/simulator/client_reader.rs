@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::context::Context;
+use super::boundary::Context;
 use super::pending::Cause;
 use super::simulation::{Abort, Simulation};
 use super::world::World;
@@ -41,7 +41,7 @@ impl<C> ClientReader<'_, C> {
     ) -> EngineResult<T> {
         let world = &mut *self.world;
         world.enter_read(self.process, self.notebook.0.into());
-        let result = read(self.instance, &mut Context { world }, self.notebook);
+        let result = read(self.instance, &mut Context::new(world), self.notebook);
         world.exit_handler();
         let has_failed = (result.as_ref()).is_err_and(|error| error.get_invalid_read().is_none());
         if has_failed && world.postpone_failed_read(self.process) {

@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
-use super::context::Context;
+use super::boundary::Context;
+use super::context::WorldContext;
 use super::handler::Choice;
 use super::payloads::PayloadId;
 use super::pending::{Cause, DeviceInput, Effect};
-use super::remote::link::forward_call;
 use super::simulation::{Abort, Simulation};
 use super::world::{World, create_record};
 use crate::engine::{DeviceEvent, DeviceSession, Engine, SyncId};
@@ -18,12 +18,9 @@ use crate::trace::{Handler, TraceEvent};
 const NOTIFICATION_LATENCY: VirtualDuration = VirtualDuration::from_millis(1);
 
 /// The other processes of the device.
-impl Context<'_> {
-    /// Sends `payload` to every other running process of the device, like `BroadcastChannel`. Each
-    /// gets it after 1 ms, in order, with or without a network, unless it stops first.
+impl WorldContext<'_> {
     #[inline]
     pub fn notify_device_processes(&mut self, payload: &[u8]) {
-        forward_call!(mut self.notify_device_processes(payload));
         let world = &mut *self.world;
         let process = world.handler.process;
         if world.table.rows[process].next_on_device != process {
@@ -33,23 +30,16 @@ impl Context<'_> {
         }
     }
 
-    /// Asks for one `DeviceEvent::LockReleased` after any process of the device next unlocks a range,
-    /// closes a handle that has a lock, or stops.
     pub fn watch_locks(&mut self) {
-        forward_call!(mut self.watch_locks());
         self.world.processes[self.world.handler.process].is_watching_locks = true;
     }
 
-    /// Asks for one `DeviceEvent::WallClockChanged` after the next jump of the device's wall clock.
     pub fn watch_wall_clock(&mut self) {
-        forward_call!(mut self.watch_wall_clock());
         let handler = &self.world.handler;
         self.world.processes[handler.process].wall_clock_watch = Some(handler.cause);
     }
 
-    /// Returns which processes of the device are running, and since which crash of all of them.
     pub fn get_device_session(&self) -> DeviceSession {
-        forward_call!(self.get_device_session());
         let process = self.world.handler.process;
         let device = self.world.get_device(process);
         DeviceSession {
@@ -197,7 +187,7 @@ impl<E: Engine> Simulation<'_, E> {
         event: DeviceEvent<'_>,
     ) -> Result<(), Abort> {
         let world = &mut self.world;
-        let result = self.instances[process].handle_device_event(&mut Context { world }, event);
+        let result = self.instances[process].handle_device_event(&mut Context::new(world), event);
         self.finish_event_handler(result)
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::boundary::Context;
 use super::client_reader::ClientReader;
-use super::context::Context;
 use super::operation::state::Continuation;
 use super::pending::Cause;
 use super::simulation::{Abort, Simulation};
@@ -145,7 +145,7 @@ impl<E: Engine> Simulation<'_, E> {
         world.scratch_buffer = json;
 
         let instance = self.instances[process].get_client_mut();
-        let result = instance.apply_edit(&mut Context { world }, notebook, id, &edit);
+        let result = instance.apply_edit(&mut Context::new(world), notebook, id, &edit);
         if world.ledger.get_records()[index as usize].is_queued {
             self.view_log.record_queued_edit(index as usize);
         }

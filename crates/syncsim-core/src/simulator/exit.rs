@@ -1,9 +1,8 @@
 //! Processes that exit after a storage error, and reads that fail because of one.
 
-use super::context::Context;
+use super::context::WorldContext;
 use super::pending::{Cause, Effect};
 use super::process::Crash;
-use super::remote::link::forward_call;
 use super::world::World;
 use crate::engine::{EngineError, EngineResult};
 use crate::index::ProcessIndex;
@@ -20,21 +19,15 @@ const MAX_READ_RETRY_DELAY: VirtualDuration = VirtualDuration::from_secs(30);
 const BACKOFF_DIVISOR: u64 = 4;
 
 /// Exits.
-impl Context<'_> {
-    /// Returns whether the contract has `exits_on_storage_error`, and the process has met a storage
-    /// error or an eviction since it started.
+impl WorldContext<'_> {
     pub fn may_exit_process(&self) -> bool {
-        forward_call!(self.may_exit_process());
         let world = &*self.world;
         let history = &world.processes[world.handler.process].storage_history;
         world.contract.exits_on_storage_error
             && (history.has_met_fault || world.unrecorded_read_failure.get())
     }
 
-    /// Ends the process as a process crash does: the handler's later calls have no effect. It is
-    /// restarted after at least 1 s. Unless [`Context::may_exit_process`], this is an engine error.
     pub fn exit_process(&mut self) {
-        forward_call!(mut self.exit_process());
         if !self.may_exit_process() {
             return self.report_misuse(
                 "unexpected_exit",
@@ -71,7 +64,7 @@ impl World {
         self.record_read_failure();
         let history = &self.processes[self.handler.process].storage_history;
         let is_explained = history.is_exiting || history.fault_event_count == self.event_count;
-        let mut context = Context { world: self };
+        let mut context = WorldContext { world: self };
         if !is_explained || !context.may_exit_process() {
             return Err(error);
         }
@@ -92,10 +85,10 @@ impl World {
         } else if self.contract.exits_on_storage_error
             && history.fault_event_count == self.event_count
         {
-            Context { world: self }.exit_process();
+            WorldContext { world: self }.exit_process();
             return true;
         }
-        Context { world: self }.defer_operation("a read that meets storage errors");
+        WorldContext { world: self }.defer_operation("a read that meets storage errors");
         // The barrier does not shorten this delay, so it is bounded.
         let delay = self.compute_retry_delay(process).min(MAX_READ_RETRY_DELAY);
         self.schedule_operation_completion(process, delay);

@@ -1,10 +1,9 @@
-//! The calls of [`Context`] on paths and handles.
+//! The calls of [`WorldContext`] on paths and handles.
 
 use std::ops::Range;
 
-use super::context::Context;
+use super::context::WorldContext;
 use super::pending::{StorageOperation, SyncCompletion};
-use super::remote::link::forward_call;
 use super::storage::{EntryDurability, FileId, OpenFile, OpenTarget, SyncScope};
 use super::storage_calls::MAX_FILE_BYTES;
 use super::storage_errors::StorageCall;
@@ -16,10 +15,8 @@ use crate::engine::file_system::{
 /// Paths. All of them start at the root of the device's disk, with or without a leading slash. Each
 /// call fails as the Linux call that it names does. Its change of a directory is sure to be durable only
 /// after a sync of that directory, or after the background writeback 35 s later.
-impl Context<'_> {
-    /// Like `mkdir`.
+impl WorldContext<'_> {
     pub fn create_directory(&mut self, path: &str) -> StorageResult<()> {
-        forward_call!(mut self.create_directory(path));
         let entry = self.get_disk().check_directory_creation(path)?;
         self.check_storage_call(StorageCall::Allocation)?;
         let directory = self.get_disk_mut().create_directory(entry);
@@ -28,9 +25,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `rmdir`.
     pub fn remove_directory(&mut self, path: &str) -> StorageResult<()> {
-        forward_call!(mut self.remove_directory(path));
         let (entry, directory) = self.get_disk().check_directory_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, directory, path, EntryDurability::DirectorySync);
@@ -38,9 +33,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `unlink`. Open handles can still read and write the file.
     pub fn remove_file(&mut self, path: &str) -> StorageResult<()> {
-        forward_call!(mut self.remove_file(path));
         let (entry, file) = self.get_disk().check_file_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, file, path, EntryDurability::DirectorySync);
@@ -48,9 +41,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `rename`: atomically replaces a file or an empty directory at `to`.
     pub fn rename_path(&mut self, from: &str, to: &str) -> StorageResult<()> {
-        forward_call!(mut self.rename_path(from, to));
         if let Some(rename) = self.get_disk().check_rename(from, to)? {
             self.check_storage_call(StorageCall::Change)?;
             self.rename_entry(rename, to, EntryDurability::DirectorySync);
@@ -59,9 +50,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `readdir`, but ascending and without `.` and `..`.
     pub fn list_directory(&self, path: &str) -> StorageResult<Vec<String>> {
-        forward_call!(self.list_directory(path));
         let disk = self.read_disk();
         let entries = disk.get_entries(disk.find_path(path)?);
         let names = entries.ok_or(StorageError::NotADirectory)?.keys();
@@ -69,21 +58,17 @@ impl Context<'_> {
         Ok(names.cloned().collect())
     }
 
-    /// Like `stat`.
     pub fn get_path_metadata(&self, path: &str) -> StorageResult<Metadata> {
-        forward_call!(self.get_path_metadata(path));
         let disk = self.read_disk();
         Ok(disk.get_metadata(disk.find_path(path)?))
     }
 
-    /// Like `open`.
     pub fn open_path(
         &mut self,
         path: &str,
         access: Access,
         mode: OpenMode,
     ) -> StorageResult<FileHandle> {
-        forward_call!(mut self.open_path(path, access, mode));
         let file = match self.get_disk().check_open(path, access, mode)? {
             OpenTarget::Missing(entry) => {
                 self.check_storage_call(StorageCall::Allocation)?;
@@ -105,10 +90,8 @@ impl Context<'_> {
 }
 
 /// Handles.
-impl Context<'_> {
-    /// Opens a handle of a file that [`Context::open_file`] or [`Context::find_file`] returned.
+impl WorldContext<'_> {
     pub fn open_handle(&mut self, file: FileId, access: Access) -> StorageResult<FileHandle> {
-        forward_call!(mut self.open_handle(file, access));
         if !self.get_disk().is_linked_file(file) {
             return Err(StorageError::NotFound);
         }
@@ -116,13 +99,11 @@ impl Context<'_> {
         Ok(self.get_disk_mut().open_handle(owner, file, access))
     }
 
-    /// Opens another handle of the same file, with its own locks, even if the file has no name.
     pub fn reopen_handle(
         &mut self,
         handle: FileHandle,
         access: Access,
     ) -> StorageResult<FileHandle> {
-        forward_call!(mut self.reopen_handle(handle, access));
         let file = self.get_open_file(handle)?.file;
         if access != Access::Read && self.get_disk().is_directory(file) {
             return Err(StorageError::IsADirectory);
@@ -131,9 +112,7 @@ impl Context<'_> {
         Ok(self.get_disk_mut().open_handle(owner, file, access))
     }
 
-    /// Like `close`. It releases the handle's locks, and syncs nothing.
     pub fn close_handle(&mut self, handle: FileHandle) -> StorageResult<()> {
-        forward_call!(mut self.close_handle(handle));
         if self.get_open_file(handle)?.has_lock() {
             self.report_released_lock();
         }
@@ -141,33 +120,25 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `fstat`.
     pub fn get_handle_metadata(&self, handle: FileHandle) -> StorageResult<Metadata> {
-        forward_call!(self.get_handle_metadata(handle));
         let file = self.get_open_file(handle)?.file;
         Ok(self.read_disk().get_metadata(file))
     }
 
-    /// Returns what [`Context::set_file_attributes`] last stored for `file`.
     pub fn get_file_attributes(&self, file: FileId) -> Option<FileAttributes> {
-        forward_call!(self.get_file_attributes(file));
         self.get_disk().get_attributes(file)
     }
 
-    /// Stores `attributes` with a file or directory. They need no sync, and last as long as it does.
     pub fn set_file_attributes(&mut self, file: FileId, attributes: FileAttributes) {
-        forward_call!(mut self.set_file_attributes(file, attributes));
         self.get_disk_mut().set_attributes(file, attributes);
     }
 
-    /// Like `pread`. It returns fewer than `max_length` bytes only at the end of the file.
     pub fn read_handle(
         &self,
         handle: FileHandle,
         offset: u64,
         max_length: usize,
     ) -> StorageResult<&[u8]> {
-        forward_call!(self.read_handle(handle, offset, max_length));
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Write {
             return Err(StorageError::BadHandle);
@@ -180,14 +151,12 @@ impl Context<'_> {
         Ok(&available[..available.len().min(max_length)])
     }
 
-    /// Like `pwrite`. It writes all of `data`, and fills a gap before `offset` with zeros.
     pub fn write_handle(
         &mut self,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
     ) -> StorageResult<()> {
-        forward_call!(mut self.write_handle(handle, offset, data));
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Read {
             return Err(StorageError::BadHandle);
@@ -203,9 +172,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `ftruncate`.
     pub fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()> {
-        forward_call!(mut self.set_handle_length(handle, length));
         let open_file = self.get_open_file(handle)?;
         if open_file.access == Access::Read {
             return Err(StorageError::InvalidArgument);
@@ -218,64 +185,49 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Starts a sync of the file's writes so far and of its creation, or of the entries of a directory.
-    /// `SyncCompleted` or `SyncFailed` follows: after the earlier syncs of this file, but possibly before
-    /// those of others.
     pub fn start_handle_sync(&mut self, handle: FileHandle) -> StorageResult<SyncId> {
-        forward_call!(mut self.start_handle_sync(handle));
         let scope = self.get_sync_scope(handle)?;
         let sync_number = self.allocate_sync_number();
         self.emit_sync(scope, SyncCompletion::Unordered(sync_number));
         Ok(SyncId(sync_number.into()))
     }
 
-    /// Like `fsync`: it blocks as [`Context::sync_blocking`] does.
     pub fn sync_handle_blocking(&mut self, handle: FileHandle) -> StorageResult<()> {
-        forward_call!(mut self.sync_handle_blocking(handle));
         let scope = self.get_sync_scope(handle)?;
         self.check_blocking_sync(scope)?;
         self.emit_sync(scope, SyncCompletion::Blocking);
         Ok(())
     }
 
-    /// Like `fcntl` with `F_OFD_SETLK`: replaces the handle's own locks on `range`, or fails with
-    /// [`StorageError::Locked`]. `0..u64::MAX` is the whole file. Locks do not prevent any access.
     pub fn try_lock_range(
         &mut self,
         handle: FileHandle,
         range: Range<u64>,
         mode: LockMode,
     ) -> StorageResult<()> {
-        forward_call!(mut self.try_lock_range(handle, range, mode));
         let owner = self.world.handler.process;
         (self.get_disk_mut()).set_lock(owner, handle, range, Some(mode))
     }
 
-    /// Like `fcntl` with `F_OFD_GETLK`: returns a lock for which `try_lock_range` would fail.
     pub fn find_conflicting_lock(
         &self,
         handle: FileHandle,
         range: Range<u64>,
         mode: LockMode,
     ) -> StorageResult<Option<(Range<u64>, LockMode)>> {
-        forward_call!(self.find_conflicting_lock(handle, range, mode));
         let file = self.get_open_file(handle)?.file;
         let lock = (self.get_disk()).find_conflicting_lock(handle, file, &range, mode);
         Ok(lock.cloned())
     }
 
-    /// Returns the locks that `handle` holds.
     pub fn list_handle_locks(
         &self,
         handle: FileHandle,
     ) -> StorageResult<Vec<(Range<u64>, LockMode)>> {
-        forward_call!(self.list_handle_locks(handle));
         Ok(self.get_open_file(handle)?.locks.clone())
     }
 
-    /// Releases the parts of the handle's locks that are within `range`.
     pub fn unlock_range(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()> {
-        forward_call!(mut self.unlock_range(handle, range));
         let owner = self.world.handler.process;
         self.get_disk_mut().set_lock(owner, handle, range, None)?;
         self.report_released_lock();

@@ -1,7 +1,7 @@
 //! What sees a message or a segment just before its receiver does: the proxy, and the `isolation`
 //! oracle.
 
-use super::context::Context;
+use super::boundary::Context;
 use super::isolation_state::IsolationState;
 use super::network::EndState;
 use super::payloads::PayloadId;
@@ -120,10 +120,10 @@ impl<E: Engine> Simulation<'_, E> {
             let end = world.get_ends(connection, process).0;
             end.get_stream_mut().received.extend(bytes);
             let stream = StreamId(connection);
-            instance.handle_stream_event(&mut Context { world }, StreamEvent::Readable { stream })
+            instance.handle_stream_event(&mut Context::new(world), StreamEvent::Readable { stream })
         } else {
             let response = ErrorResponse { connection, status };
-            instance.handle_error_response(&mut Context { world }, response)
+            instance.handle_error_response(&mut Context::new(world), response)
         };
         self.finish_event_handler(result)
     }

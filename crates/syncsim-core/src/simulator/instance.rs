@@ -1,6 +1,6 @@
 //! The engine's memory of one process.
 
-use super::context::Context;
+use super::boundary::Context;
 use crate::engine::stream::StreamEvent;
 use crate::engine::{AccessChange, DeviceEvent, Engine, EngineResult, ErrorResponse, Event, Node};
 

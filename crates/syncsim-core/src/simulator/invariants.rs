@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::context::Context;
+use super::boundary::Context;
 use super::instance::Instance;
 use super::simulation::{Abort, Simulation};
 use crate::engine::invariant::{ClientState, EditStatus, Invariant, JsonValue, SystemState};
@@ -121,7 +121,7 @@ impl<E: Engine> Simulation<'_, E> {
             Instance::Stopped => return Ok(None),
         };
         world.enter_read(process, 0);
-        let mut result = node.report_state(&mut Context { world });
+        let mut result = node.report_state(&mut Context::new(world));
         if world.is_operation_deferred(process) {
             result = Err(EngineError::with_kind(
                 "deferred_state",

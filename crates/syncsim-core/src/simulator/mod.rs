@@ -12,6 +12,8 @@ mod access_state;
 mod backend_backups;
 mod backend_pause;
 mod backend_restore;
+#[doc(hidden)]
+pub mod boundary;
 mod client_reader;
 mod clock;
 mod context;
@@ -43,8 +45,6 @@ mod queue;
 mod read_consistency;
 mod reads;
 mod recovery;
-#[doc(hidden)]
-pub mod remote;
 mod revoked_reads;
 mod scheduler;
 mod settlement;
@@ -65,7 +65,7 @@ mod tracer;
 mod versions;
 mod world;
 
-pub use self::context::Context;
+pub use self::boundary::Context;
 pub use self::network::PROMPT_LATENCY;
 pub use self::stages::{Execution, execute_plan};
 pub use self::storage::{FileId, SyncScope};

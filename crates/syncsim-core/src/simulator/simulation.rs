@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use super::context::Context;
+use super::boundary::Context;
 use super::idle::state::IdleState;
 use super::instance::Instance;
 use super::network::EndState;
@@ -269,7 +269,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                     .for_each(|clients| clients.extend(self.implicit_member));
                 let config = BackendConfig { members };
                 let world = &mut self.world;
-                let backend = self.engine.start_backend(&mut Context { world }, &config);
+                let backend = self.engine.start_backend(&mut Context::new(world), &config);
                 backend.map(Instance::Backend)
             }
             NodeId::Client(client) => {
@@ -278,7 +278,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
                     notebooks: self.load_accessible_notebooks(process),
                 };
                 let world = &mut self.world;
-                let instance = self.engine.start_client(&mut Context { world }, &config);
+                let instance = self.engine.start_client(&mut Context::new(world), &config);
                 instance.map(Instance::Client)
             }
         };
@@ -511,9 +511,7 @@ impl<'a, E: Engine> Simulation<'a, E> {
 
     #[inline(always)]
     fn call_handler(&mut self, process: ProcessIndex, event: Event<'_>) -> Result<(), Abort> {
-        let context = &mut Context {
-            world: &mut self.world,
-        };
+        let context = &mut Context::new(&mut self.world);
         let result = self.instances[process].handle_event(context, event);
         self.finish_event_handler(result)
     }

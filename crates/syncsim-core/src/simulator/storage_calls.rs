@@ -1,12 +1,11 @@
-//! The calls of [`Context`] on named files and the key-value store, and the effects of all changes of
+//! The calls of [`WorldContext`] on named files and the key-value store, and the effects of all changes of
 //! the disk.
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::context::Context;
+use super::context::WorldContext;
 use super::handler::Choice;
 use super::pending::{Effect, StorageEffect, StorageOperation, SyncCompletion};
-use super::remote::link::forward_call;
 use super::storage::{Disk, EntryDurability, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope};
 use super::storage_errors::{FailedCall, StorageCall};
 use crate::engine::SyncId;
@@ -16,10 +15,8 @@ pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// Files, the key-value store and syncs. Under the fault `storage_error` these reads never fail, and a
 /// change or a blocking sync that fails calls [`Context::exit_process`].
-impl Context<'_> {
-    /// Opens the file, and creates it if it does not exist.
+impl WorldContext<'_> {
     pub fn open_file(&mut self, name: &str) -> FileId {
-        forward_call!(mut self.open_file(name));
         let entry = self.get_disk().resolve_name(name);
         (self.get_disk().find_entry(entry)).unwrap_or_else(|| {
             self.require_storage_call(StorageCall::Allocation);
@@ -27,31 +24,21 @@ impl Context<'_> {
         })
     }
 
-    /// Returns the file `name`, if it exists.
     pub fn find_file(&self, name: &str) -> Option<FileId> {
-        forward_call!(self.find_file(name));
         self.find_named_file(name).map(|(_, file)| file)
     }
 
-    /// The files of all directories, ascending by path.
     pub fn list_files(&self) -> Vec<String> {
-        forward_call!(self.list_files());
         self.read_disk().list_files()
     }
 
-    /// The whole content, unsynced writes included. A deleted file is empty.
     #[inline]
     pub fn read_file(&self, file: FileId) -> &[u8] {
-        if let Some(link) = &self.world.remote_link {
-            return link.read_file(file);
-        }
         read_linked_file(self.read_disk(), file)
     }
 
-    /// A gap before `offset` is filled with zeros. A file holds at most 1 GiB.
     #[inline]
     pub fn write_file(&mut self, file: FileId, offset: u64, data: &[u8]) {
-        forward_call!(mut self.write_file(file, offset, data));
         let end = offset.saturating_add(data.len() as u64);
         if self.check_file(file, end) {
             self.require_storage_call(self.classify_write(file, end));
@@ -59,35 +46,27 @@ impl Context<'_> {
         }
     }
 
-    /// Writes `data` at the end of `file`.
     #[inline]
     pub fn append_file(&mut self, file: FileId, data: &[u8]) {
-        forward_call!(mut self.append_file(file, data));
         let length = read_linked_file(&self.get_device().disk, file).len();
         self.write_file(file, length as u64, data);
     }
 
-    /// Truncates `file`, or extends it with zeros.
     pub fn set_file_length(&mut self, file: FileId, length: u64) {
-        forward_call!(mut self.set_file_length(file, length));
         if self.check_file(file, length) {
             self.require_storage_call(StorageCall::Change);
             self.set_inode_length(file, length);
         }
     }
 
-    /// Does nothing if there is no such file.
     pub fn delete_file(&mut self, name: &str) {
-        forward_call!(mut self.delete_file(name));
         if let Some((entry, file)) = self.find_named_file(name) {
             self.require_storage_call(StorageCall::Change);
             self.remove_entry(entry, file, name, EntryDurability::AnySync);
         }
     }
 
-    /// Atomically replaces `to`.
     pub fn rename_file(&mut self, from: &str, to: &str) {
-        forward_call!(mut self.rename_file(from, to));
         let Some((source, file)) = self.find_named_file(from) else {
             return self.report_misuse(
                 "missing_file",
@@ -110,36 +89,18 @@ impl Context<'_> {
         self.rename_entry(rename, to, EntryDurability::AnySync);
     }
 
-    /// Returns the value of `key`, including unsynced writes.
     pub fn get_value(&self, key: &[u8]) -> Option<&[u8]> {
-        forward_call!(self.get_value(key));
         self.read_disk().get_value(key)
     }
 
-    /// The entries whose keys start with `prefix`, ascending.
     pub fn scan_prefix<'s>(
         &'s self,
         prefix: &'s [u8],
     ) -> impl Iterator<Item = (&'s [u8], &'s [u8])> {
-        let link = self.world.remote_link.as_deref();
-        let remote_entries = link.map(|link| link.call::<Vec<_>>("scan_prefix", prefix));
-        let entries = link.is_none().then(|| self.read_disk().scan_prefix(prefix));
-        (entries.into_iter().flatten()).chain(remote_entries.into_iter().flatten())
+        self.read_disk().scan_prefix(prefix)
     }
 
-    /// Sets the value of `key`. It is durable only after a sync.
-    pub fn put_value(&mut self, key: &[u8], value: &[u8]) {
-        self.write_batch(&[(key, Some(value))]);
-    }
-
-    /// Removes `key`. The removal is durable only after a sync.
-    pub fn delete_value(&mut self, key: &[u8]) {
-        self.write_batch(&[(key, None)]);
-    }
-
-    /// Atomically puts (`Some`) and deletes (`None`). A crash keeps a prefix of the batches.
     pub fn write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
-        forward_call!(mut self.write_batch(batch));
         self.require_storage_call(Self::classify_batch(batch));
         self.apply_batch(batch);
     }
@@ -177,9 +138,7 @@ impl Context<'_> {
         self.emit_storage_change(operation, KEY_VALUE_FILE, 0, length, content_hash);
     }
 
-    /// Starts a sync of the writes so far. `SyncCompleted` follows.
     pub fn start_sync(&mut self, scope: SyncScope) -> SyncId {
-        forward_call!(mut self.start_sync(scope));
         let sync_number = self.allocate_sync_number();
         if self.check_scope(scope) {
             self.emit_sync(scope, SyncCompletion::Ordered(sync_number));
@@ -187,10 +146,7 @@ impl Context<'_> {
         SyncId(sync_number.into())
     }
 
-    /// Syncs like `fsync`: the process's later effects, and the events of every process of its
-    /// device, wait until the sync completes.
     pub fn sync_blocking(&mut self, scope: SyncScope) {
-        forward_call!(mut self.sync_blocking(scope));
         if self.check_scope(scope) {
             if self
                 .require_storage_call(StorageCall::Sync)
@@ -217,7 +173,7 @@ impl Context<'_> {
 }
 
 /// The changes of the disk, with their effects. The caller has validated the arguments.
-impl Context<'_> {
+impl WorldContext<'_> {
     pub(super) fn create_entry(
         &mut self,
         entry: EntryName<'_>,

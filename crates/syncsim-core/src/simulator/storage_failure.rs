@@ -2,10 +2,9 @@
 
 use std::borrow::Cow;
 
-use super::context::Context;
+use super::context::WorldContext;
 use super::pending::{Cause, DeviceInput, SyncCompletion};
 use super::process::RunningSync;
-use super::remote::link::forward_call;
 use super::storage::SyncScope;
 use super::storage_errors::{FailedCall, StorageCall};
 use super::world::World;
@@ -16,12 +15,9 @@ use crate::plan::StorageFailure;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
-impl Context<'_> {
-    /// Fails while the fault `storage_error` makes reads fail. A host calls it before it answers a
-    /// read from its own copy of the storage.
+impl WorldContext<'_> {
     #[inline]
     pub fn check_storage_read(&self) -> StorageResult<()> {
-        forward_call!(self.check_storage_read());
         let Some(call) = self
             .get_device()
             .storage_errors

@@ -1,13 +1,12 @@
-//! The calls of [`Context`] on listeners and byte streams.
+//! The calls of [`WorldContext`] on listeners and byte streams.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::context::Context;
+use super::context::WorldContext;
 use super::handler::Choice;
 use super::network::{End, EndState};
 use super::pending::Input;
-use super::remote::link::forward_call;
 use crate::engine::stream::{StreamError, StreamId, StreamResult};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
@@ -20,51 +19,34 @@ const HEADER_BYTES: usize = 8;
 
 /// Listeners and byte streams. Their events go to
 /// [`Node::handle_stream_event`](crate::engine::Node::handle_stream_event), and no call blocks.
-impl Context<'_> {
-    /// Accepts every stream to `port`, until the listener is closed or the process ends.
+impl WorldContext<'_> {
     pub fn listen(&mut self, port: u16) -> StreamResult<()> {
-        forward_call!(mut self.listen(port));
         let ports = &mut self.world.processes[self.world.handler.process].listening_ports;
         (ports.insert(port).then_some(())).ok_or(StreamError::AddressInUse)
     }
 
-    /// Refuses further streams to `port`. Those that were accepted stay open.
     pub fn close_listener(&mut self, port: u16) {
-        forward_call!(mut self.close_listener(port));
         let ports = &mut self.world.processes[self.world.handler.process].listening_ports;
         ports.remove(&port);
     }
 
-    /// Either `Connected` or `Failed` follows.
     pub fn connect_stream(&mut self, peer: NodeId, port: u16) -> StreamId {
-        forward_call!(mut self.connect_stream(peer, port));
         let connection = self.connect(peer);
         self.create_stream(connection, port)
     }
 
-    /// Like [`Context::connect_stream`], for the backend's service `name` in the plan's topology.
     pub fn connect_stream_to_service(&mut self, name: &str, port: u16) -> StreamId {
-        forward_call!(mut self.connect_stream_to_service(name, port));
         let connection = self.connect_to_service(name);
         self.create_stream(connection, port)
     }
 
-    /// Returns the names of the backend's services, that of its main process first.
     pub fn list_service_names(&self) -> impl Iterator<Item = &str> {
         let table = &self.world.table;
         let services = table.list_node_processes(NodeId::Backend).iter();
-        let link = self.world.remote_link.as_deref();
-        let remote_names = link.map(|link| link.call::<Vec<_>>("list_service_names", ()));
-        (services.map(|&service| table.rows[service].plan.name.as_str()))
-            .chain(remote_names.into_iter().flatten())
+        services.map(|&service| table.rows[service].plan.name.as_str())
     }
 
-    /// Like `recv`: returns the number of bytes that it put into `buffer`, or 0 at the end of the
-    /// peer's data. The bytes of one write may arrive in parts, or together with those of others.
     pub fn read_stream(&mut self, stream: StreamId, buffer: &mut [u8]) -> StreamResult<usize> {
-        if let Some(link) = &mut self.world.remote_link {
-            return link.read_stream(stream, buffer);
-        }
         let state = self.find_stream_end(stream)?.get_stream_mut();
         if state.received.is_empty() && !state.has_peer_shut_down {
             return Err(state.error.unwrap_or(StreamError::WouldBlock));
@@ -77,10 +59,7 @@ impl Context<'_> {
         Ok(length)
     }
 
-    /// Like `send`: returns how many bytes of `data` it took. If that is not all of them, or the error
-    /// is `WouldBlock`, write the rest after `Writable` or `Connected`.
     pub fn write_stream(&mut self, stream: StreamId, data: &[u8]) -> StreamResult<usize> {
-        forward_call!(mut self.write_stream(stream, data));
         let state = self.find_open_stream_end(stream)?.get_stream_mut();
         let length = data.len().min(state.send_capacity as usize);
         if state.has_shut_down {
@@ -99,9 +78,7 @@ impl Context<'_> {
         Ok(length)
     }
 
-    /// Like `shutdown` with `SHUT_WR`: the peer reads the end of the data, and can still write.
     pub fn shut_down_stream(&mut self, stream: StreamId) -> StreamResult<()> {
-        forward_call!(mut self.shut_down_stream(stream));
         let state = self.find_open_stream_end(stream)?.get_stream_mut();
         if !std::mem::replace(&mut state.has_shut_down, true) {
             self.send(stream.0, &[]);
@@ -109,10 +86,7 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Like `close`: the peer reads the end of the data, and its further writes cause a reset. If
-    /// received bytes are unread, the peer gets a reset instead. No further event follows here.
     pub fn close_stream(&mut self, stream: StreamId) -> StreamResult<()> {
-        forward_call!(mut self.close_stream(stream));
         let state = self.find_stream_end(stream)?.get_stream_mut();
         let reason = if state.received.is_empty() {
             CloseReason::ClosedByPeer
@@ -122,20 +96,15 @@ impl Context<'_> {
         self.release_stream(stream, reason)
     }
 
-    /// Closes the stream with a reset, like `close` with an `SO_LINGER` of 0.
     pub fn reset_stream(&mut self, stream: StreamId) -> StreamResult<()> {
-        forward_call!(mut self.reset_stream(stream));
         self.release_stream(stream, CloseReason::Reset)
     }
 
-    /// Makes this end fail `timeout` after the stream has broken silently. By default only an end
-    /// that writes learns of that.
     pub fn set_stream_keepalive(
         &mut self,
         stream: StreamId,
         timeout: Duration,
     ) -> StreamResult<()> {
-        forward_call!(mut self.set_stream_keepalive(stream, timeout));
         self.find_stream_end(stream)?.get_stream_mut().keepalive = Some(timeout.into());
         let world = &mut *self.world;
         if world.connections[stream.0].is_broken {

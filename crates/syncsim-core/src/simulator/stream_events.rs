@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::context::Context;
+use super::boundary::Context;
 use super::network::EndState;
 use super::payloads::PayloadId;
 use super::pending::{Cause, Input};
@@ -184,7 +184,7 @@ impl<E: Engine> Simulation<'_, E> {
         event: StreamEvent,
     ) -> Result<(), Abort> {
         let world = &mut self.world;
-        let result = self.instances[process].handle_stream_event(&mut Context { world }, event);
+        let result = self.instances[process].handle_stream_event(&mut Context::new(world), event);
         self.finish_event_handler(result)
     }
 }

@@ -3,10 +3,9 @@
 //! A version is named by its age: 0 is the engine under test, and 1 the contract's first previous
 //! version. The plan's `Upgrade` steps alone make a device older.
 
-use super::context::Context;
+use super::context::WorldContext;
 use super::pending::Cause;
 use super::process::Crash;
-use super::remote::link::forward_call;
 use super::world::World;
 use crate::contract::{FaultKind, PreviousVersion, UpgradeOrder};
 use crate::id::NodeId;
@@ -16,11 +15,8 @@ use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 
 /// Versions.
-impl Context<'_> {
-    /// Returns 0 if the running process is the engine under test, 1 if it is the first of the
-    /// contract's `previous_versions`, and so on. It changes only between two starts.
+impl WorldContext<'_> {
     pub fn get_version_age(&self) -> u32 {
-        forward_call!(self.get_version_age());
         let process = self.world.handler.process;
         match self.world.find_previous_version(process) {
             Some(version) if !version.is_separate_build => self.get_device().version.age,
@@ -28,8 +24,6 @@ impl Context<'_> {
         }
     }
 
-    /// Like [`Context::get_version_age`], for the host that selects among separate builds.
-    #[doc(hidden)]
     pub fn get_build_age(&self) -> u32 {
         self.get_device().version.age - self.get_version_age()
     }

@@ -19,7 +19,6 @@ use super::network::{Conditions, Connections, Proxy, ProxyRule};
 use super::payloads::Payloads;
 use super::pending::{Cause, Input, Internal, Pending, PendingKind};
 use super::process::Process;
-use super::remote::link::RemoteLink;
 use super::scheduler::Scheduler;
 use super::timers::Timers;
 use super::tracer::Tracer;
@@ -84,8 +83,6 @@ pub(super) struct World {
     pub(super) missing_api: Option<String>,
     pub(super) tracer: Tracer,
     pub(super) scratch_buffer: Vec<u8>,
-    /// Set in the empty world of a remote engine.
-    pub(super) remote_link: Option<Box<RemoteLink>>,
 }
 
 impl World {
@@ -126,7 +123,6 @@ impl World {
             tracer: Tracer::new(observer),
             table,
             scratch_buffer: Vec::new(),
-            remote_link: None,
         }
     }
 

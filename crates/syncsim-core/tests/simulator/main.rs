@@ -4,7 +4,6 @@ mod crashes;
 mod devices;
 mod edit_activity;
 mod file_system;
-mod forwarded_calls;
 mod idle;
 mod leaks;
 #[cfg(target_os = "linux")]

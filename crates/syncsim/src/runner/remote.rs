@@ -8,7 +8,7 @@ use std::io::{BufReader, BufWriter, Read, Write};
 
 use serde::Serialize;
 use syncsim_core::model::Model;
-use syncsim_core::simulator::remote::{CallChannel, RemoteWorld, TimerNames};
+use syncsim_core::simulator::boundary::{Call, CallChannel, RemoteLink, TimerNames};
 use syncsim_runner::protocol::{LENGTH_PREFIX_BYTES, RunnerError, append_message, decode_value};
 use syncsim_runner::remote::{RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest};
 use syncsim_runner::termination::TerminationCause;
@@ -44,18 +44,19 @@ impl Channel {
 }
 
 impl CallChannel for Channel {
-    fn send_call(&self, name: &str, arguments: &[u8]) {
+    fn send_call(&self, call: Call, arguments: &[u8]) {
+        let name = call.get_name();
         self.send_message(&RemoteMessage::Call { name, arguments });
     }
 
-    fn receive_result(&self) -> Vec<u8> {
+    fn receive_result(&self, bytes: &mut Vec<u8>) {
         let mut input = self.input.borrow_mut();
         let mut prefix = [0; LENGTH_PREFIX_BYTES];
         let result = (self.output.borrow_mut().flush())
             .and_then(|()| input.read_exact(&mut prefix))
             .and_then(|()| {
-                let mut bytes = vec![0; u32::from_le_bytes(prefix) as usize];
-                input.read_exact(&mut bytes).map(|()| bytes)
+                bytes.resize(u32::from_le_bytes(prefix) as usize, 0);
+                input.read_exact(bytes)
             });
         result.unwrap_or_else(|error| abandon_after_error(error))
     }
@@ -64,7 +65,7 @@ impl CallChannel for Channel {
         if self.records_logs {
             run_on_observer_heap(&mut || {
                 let message = get_progress().preserve_counters(|| message.to_string());
-                self.send_call("log", message.as_bytes());
+                self.send_call(Call::log, message.as_bytes());
             });
         }
     }
@@ -110,23 +111,24 @@ pub(super) fn serve_requests<E: Engine>(
     };
     let description = serde_json::json!(description).to_string();
     channel.send_message(&RemoteMessage::Configured(Ok(description)));
-    let mut world = RemoteWorld::new(channel);
+    let mut link = RemoteLink::new(channel);
+    let mut bytes = Vec::new();
     let mut nodes = RemoteNodes {
         engine,
         instances: BTreeMap::new(),
         timer_names: TimerNames::default(),
     };
     loop {
-        let bytes = channel.receive_result();
+        channel.receive_result(&mut bytes);
         let request: RemoteRequest<'_> =
             decode_value(&bytes).unwrap_or_else(|error| abandon_after_error(error));
         if let Some(frame) = &request.frame {
             get_progress().set_frame(frame);
         }
         if matches!(request.handler, RemoteHandler::Stop) {
-            world.remove_instance(request.instance);
+            link.remove_instance(request.instance);
         }
-        let context = &mut world.enter_handler(request.instance);
+        let context = &mut Context::for_remote_handler(&mut link, request.instance);
         let result = nodes.run_handler(context, request.instance, request.handler);
         channel.send_message(&RemoteMessage::Returned(result));
     }

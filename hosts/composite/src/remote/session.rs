@@ -2,7 +2,7 @@
 
 use syncsim::runner::{RunnerError, abandon_execution, report_unsupported_call};
 use syncsim_core::engine::{Context, EngineResult};
-use syncsim_core::simulator::remote::CallServer;
+use syncsim_core::simulator::boundary::{Call, CallServer};
 use syncsim_runner::protocol::append_message;
 use syncsim_runner::remote::{
     RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest, RemoteSetup,
@@ -87,18 +87,32 @@ impl RemoteSession {
             match (self.process.decode_message(&bytes), context.as_deref_mut()) {
                 (RemoteMessage::Returned(result), _) => return result,
                 (RemoteMessage::Call { name, arguments }, Some(context)) => {
-                    let result = self.server.answer_call(context, instance, name, arguments);
-                    self.send_result(&result.unwrap_or_else(|error| {
-                        report_unsupported_call(&format!("a part called `{name}`: {error}"))
-                    }));
+                    self.answer_call(context, instance, name, arguments);
                 }
                 _ => abandon_execution("a remote engine sent a message out of turn"),
             }
         }
     }
 
-    fn send_result(&mut self, result: &[u8]) {
-        if !result.is_empty() {
+    fn answer_call(
+        &mut self,
+        context: &mut Context<'_>,
+        instance: u32,
+        name: &str,
+        arguments: &[u8],
+    ) {
+        let call = Call::from_name(name).unwrap_or_else(|| {
+            report_unsupported_call(&format!("a part called `{name}`, which this release lacks"))
+        });
+        let result = self
+            .server
+            .answer_call(context, instance, call, arguments)
+            .unwrap_or_else(|error| {
+                report_unsupported_call(&format!(
+                    "a part called `{name}` with invalid arguments: {error}"
+                ))
+            });
+        if let Some(result) = result {
             self.buffer.clear();
             self.buffer.extend((result.len() as u32).to_le_bytes());
             self.buffer.extend(result);

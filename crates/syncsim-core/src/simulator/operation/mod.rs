@@ -15,9 +15,8 @@ use std::collections::VecDeque;
 use serde::Serialize;
 
 use self::state::{Attempt, Continuation, Operation, Progress};
-use super::context::Context;
+use super::context::WorldContext;
 use super::pending::{Cause, DeviceInput, Input, OperationEvent};
-use super::remote::link::forward_call;
 use super::world::World;
 use crate::index::ProcessIndex;
 use crate::time::VirtualDuration;
@@ -31,15 +30,8 @@ const MAX_ISOLATION_TIME: VirtualDuration = VirtualDuration::from_secs(10);
 const MAX_FOREIGN_WRITE_ATTEMPT_COUNT: u32 = 32;
 
 /// Reads and edits that wait.
-impl Context<'_> {
-    /// Declares that the running read or `apply_edit` must wait for a timer, a sync or a lock. The
-    /// client gets no message, edit or read until it calls [`Context::complete_operation`].
-    ///
-    /// The result of a deferred read is ignored. After the completion the client is read again: by
-    /// the same call, or by `read_notebook`. A wait of 60 s is the harness error `unsupported`, whose
-    /// message has `description`.
+impl WorldContext<'_> {
     pub fn defer_operation(&mut self, description: &str) {
-        forward_call!(mut self.defer_operation(description));
         let world = &mut *self.world;
         if !world.handler.is_read && !world.handler.is_edit {
             return self.report_misuse(
@@ -56,9 +48,7 @@ impl Context<'_> {
         description.clone_into(&mut operation.description);
     }
 
-    /// Declares that the deferred edit is visible, or that the deferred read can be answered.
     pub fn complete_operation(&mut self) {
-        forward_call!(mut self.complete_operation());
         let world = &mut *self.world;
         let process = world.handler.process;
         match world.processes[process].operation.as_deref_mut() {

@@ -1,12 +1,13 @@
 //! The remote engine's side of forwarded calls.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::call::Call;
 use super::file_delta::FileDelta;
 use crate::engine::stream::{StreamId, StreamResult};
 use crate::plan::ProcessPlan;
@@ -15,29 +16,12 @@ use crate::simulator::storage::FileId;
 /// Carries a remote engine's calls to the [`CallServer`](super::CallServer), in order.
 pub trait CallChannel {
     /// The call may stay in a buffer until the next result is needed.
-    fn send_call(&self, name: &str, arguments: &[u8]);
-    /// Waits for the result of the latest call.
-    fn receive_result(&self) -> Vec<u8>;
+    fn send_call(&self, call: Call, arguments: &[u8]);
+    /// Waits for the result of the latest call, which replaces the content of `result`.
+    fn receive_result(&self, result: &mut Vec<u8>);
     /// Sends the call `log` if a trace is recorded, without a change of the engine's heap.
     fn send_log(&self, message: fmt::Arguments<'_>);
 }
-
-/// Returns from a method of `Context` with the result of the same method in the real world, if the
-/// context is a remote engine's. The form with `mut` is for a method that takes `&mut self`.
-macro_rules! forward_call {
-    (mut $context:ident.$name:ident($($argument:expr),*)) => {
-        if let Some(link) = $context.world.remote_link.as_deref_mut() {
-            return link.call_mut(stringify!($name), ($($argument,)*));
-        }
-    };
-    ($context:ident.$name:ident($($argument:expr),*)) => {
-        if let Some(link) = $context.world.remote_link.as_deref() {
-            return link.call(stringify!($name), ($($argument,)*));
-        }
-    };
-}
-
-pub(in crate::simulator) use forward_call;
 
 type Slot = OnceCell<Vec<u8>>;
 
@@ -84,9 +68,12 @@ impl BufferArena {
     }
 }
 
-pub(in crate::simulator) struct RemoteLink {
+/// What a remote engine has in place of the world.
+pub struct RemoteLink {
     channel: &'static dyn CallChannel,
     instance: u32,
+    /// The encoded arguments of the latest call, and then its result.
+    buffer: RefCell<Vec<u8>>,
     /// The results that the engine may still borrow.
     results: BufferArena,
     /// The index in `results` of each file that the engine has read since its last change.
@@ -101,10 +88,12 @@ fn decode_result<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> T {
 }
 
 impl RemoteLink {
-    pub(super) fn new(channel: &'static dyn CallChannel) -> Self {
+    /// Creates a link that calls over `channel`.
+    pub fn new(channel: &'static dyn CallChannel) -> Self {
         Self {
             channel,
             instance: 0,
+            buffer: RefCell::default(),
             results: BufferArena::default(),
             borrowed_files: RefCell::default(),
             file_contents: RefCell::default(),
@@ -118,34 +107,53 @@ impl RemoteLink {
         self.instance = instance;
     }
 
-    pub(super) fn remove_instance(&mut self, instance: u32) {
+    /// Frees what was kept for `instance`, which has stopped.
+    pub fn remove_instance(&mut self, instance: u32) {
         self.end_borrows();
         (self.file_contents.get_mut()).retain(|&(owner, _), _| owner != instance);
     }
 
-    /// Makes a call whose result the engine may borrow.
+    /// Makes a call that changes nothing, and whose result the engine may borrow.
     #[cold]
     #[inline(never)]
-    pub fn call<'a, T: Deserialize<'a>>(&'a self, name: &str, arguments: impl Serialize) -> T {
-        let result = self.exchange_call(name, &arguments, size_of::<T>() > 0);
-        decode_result(self.results.get_buffer(self.results.insert_buffer(result)))
+    pub(super) fn request_borrowed<'a, T: Deserialize<'a>>(
+        &'a self,
+        call: Call,
+        arguments: impl Serialize,
+    ) -> T {
+        let index = self
+            .results
+            .insert_buffer(self.exchange_call(call, &arguments).clone());
+        decode_result(self.results.get_buffer(index))
     }
 
     /// Makes a call that may change what the engine has read.
     #[cold]
     #[inline(never)]
-    pub fn call_mut<T: DeserializeOwned>(&mut self, name: &str, arguments: impl Serialize) -> T {
+    pub(super) fn request<T: DeserializeOwned>(
+        &mut self,
+        call: Call,
+        arguments: impl Serialize,
+    ) -> T {
         self.end_borrows();
-        decode_result(&self.exchange_call(name, &arguments, size_of::<T>() > 0))
+        decode_result(&self.exchange_call(call, &arguments))
+    }
+
+    /// Like `request`, for a call without a result. It needs no round trip.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn post(&mut self, call: Call, arguments: impl Serialize) {
+        self.end_borrows();
+        self.send_call(call, &arguments);
     }
 
     #[cold]
-    pub fn read_file(&self, file: FileId) -> &[u8] {
+    pub(super) fn read_file(&self, file: FileId) -> &[u8] {
         let mut borrowed_files = self.borrowed_files.borrow_mut();
         let index = borrowed_files.entry(file).or_insert_with(|| {
             let content = (self.file_contents.borrow_mut()).remove(&(self.instance, file));
             let mut content = content.unwrap_or_default();
-            let result = self.exchange_call("read_file", &file, true);
+            let result = self.exchange_call(Call::read_file, &file);
             decode_result::<FileDelta<'_>>(&result).apply_to(&mut content);
             self.results.insert_buffer(content)
         });
@@ -153,8 +161,12 @@ impl RemoteLink {
     }
 
     #[cold]
-    pub fn read_stream(&mut self, stream: StreamId, buffer: &mut [u8]) -> StreamResult<usize> {
-        let bytes: StreamResult<Vec<u8>> = self.call_mut("read_stream", (stream, buffer.len()));
+    pub(super) fn read_stream(
+        &mut self,
+        stream: StreamId,
+        buffer: &mut [u8],
+    ) -> StreamResult<usize> {
+        let bytes: StreamResult<Vec<u8>> = self.request(Call::read_stream, (stream, buffer.len()));
         bytes.map(|bytes| {
             buffer[..bytes.len()].copy_from_slice(&bytes);
             bytes.len()
@@ -162,11 +174,12 @@ impl RemoteLink {
     }
 
     #[cold]
-    pub fn get_process_plan(&self) -> &ProcessPlan {
+    pub(super) fn get_process_plan(&self) -> &ProcessPlan {
         self.process_plan.get_or_init(|| {
             // JSON lets the plan of a later release have further fields.
             let mut fields: serde_json::Map<_, _> =
-                serde_json::from_str(self.call("get_process_plan", ())).expect("it is an object");
+                serde_json::from_str(self.request_borrowed(Call::get_process_plan, ()))
+                    .expect("it is an object");
             let known_fields = serde_json::json!(ProcessPlan::default());
             fields.retain(|name, _| known_fields.get(name).is_some());
             serde_json::from_value(fields.into()).expect("a field of a plan keeps its type")
@@ -174,22 +187,30 @@ impl RemoteLink {
     }
 
     #[cold]
-    pub fn log(&self, message: fmt::Arguments<'_>) {
+    pub(super) fn log(&self, message: fmt::Arguments<'_>) {
         self.channel.send_log(message);
     }
 
-    /// A call without a result needs no round trip.
-    fn exchange_call(&self, name: &str, arguments: &impl Serialize, has_result: bool) -> Vec<u8> {
-        let arguments = postcard::to_stdvec(arguments).expect("arguments serialize");
-        self.channel.send_call(name, &arguments);
-        match has_result {
-            true => self.channel.receive_result(),
-            false => Vec::new(),
-        }
+    fn send_call(&self, call: Call, arguments: &impl Serialize) {
+        let mut buffer = self.buffer.take();
+        buffer.clear();
+        let buffer = postcard::to_extend(arguments, buffer).expect("arguments serialize");
+        self.channel.send_call(call, &buffer);
+        self.buffer.replace(buffer);
+    }
+
+    fn exchange_call(&self, call: Call, arguments: &impl Serialize) -> RefMut<'_, Vec<u8>> {
+        self.send_call(call, arguments);
+        let mut result = self.buffer.borrow_mut();
+        self.channel.receive_result(&mut result);
+        result
     }
 
     /// The exclusive reference proves that the engine holds no result any more.
     fn end_borrows(&mut self) {
+        if self.results.buffer_count.get() == 0 {
+            return;
+        }
         for (file, index) in std::mem::take(self.borrowed_files.get_mut()) {
             let content = self.results.take_buffer(index);
             (self.file_contents.get_mut()).insert((self.instance, file), content);

@@ -1,0 +1,20 @@
+//! The calls that an engine makes: their declaration, and how they reach the world.
+//!
+//! A [`Context`] of a linked engine calls the world directly. An engine that is not linked with the
+//! simulator is a *remote engine*: its context encodes each call on a [`RemoteLink`], and a
+//! [`CallServer`] beside the world answers it.
+
+mod call;
+mod calls;
+mod context;
+mod file_delta;
+mod link;
+mod server;
+mod timer_names;
+
+pub use self::call::Call;
+pub use self::calls::types;
+pub use self::context::Context;
+pub use self::link::{CallChannel, RemoteLink};
+pub use self::server::CallServer;
+pub use self::timer_names::TimerNames;
