@@ -18,17 +18,17 @@ pub(super) struct Insertion {
     pub right: Option<Neighbor>,
 }
 
-/// Returns the first of `insertions`, which are in execution order, that a read shows out of order.
+/// Returns those of `insertions`, which are in execution order, that a read shows out of order.
 /// `positions` has the position in that read of each atom.
 ///
 /// An engine may put an insertion anywhere while it lacks the text around it. So an insertion is
 /// checked only if the read shows some text of its neighbors' insertions, and of theirs in turn.
-pub(super) fn find_misordered_insertion<'a>(
+pub(super) fn list_misordered_insertions<'a>(
     insertions: &'a [Insertion],
-    positions: &[Option<u32>],
-) -> Option<&'a Insertion> {
+    positions: &'a [Option<u32>],
+) -> impl Iterator<Item = &'a Insertion> {
     let mut is_anchor = Vec::with_capacity(insertions.len());
-    insertions.iter().find(|insertion| {
+    insertions.iter().filter(move |insertion| {
         let own_positions = &positions[insertion.atoms.clone()];
         let is_anchored = [insertion.left, insertion.right]
             .into_iter()
@@ -70,7 +70,8 @@ mod tests {
         for (position, &atom) in (0..).zip(shown_atoms) {
             positions[atom] = Some(position);
         }
-        find_misordered_insertion(&insertions, &positions).map(|insertion| insertion.cell)
+        let first = list_misordered_insertions(&insertions, &positions).next();
+        first.map(|insertion| insertion.cell)
     }
 
     #[test]

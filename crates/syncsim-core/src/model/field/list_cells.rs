@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::cells::CounterCells;
-use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
+use super::insertion_order::{Insertion, Neighbor, list_misordered_insertions};
 use super::placements::{EditOrder, ListEdit, Placements};
 use crate::id::{ClientId, EditId};
 use crate::model::history::ElementIndex;
 use crate::model::schema::edit::Change;
 use crate::model::schema::item::{Element, ElementId};
 use crate::model::view::cell::{CellKind, Value};
-use crate::model::view::item::{InvalidValue, ItemCells};
+use crate::model::view::item::{InvalidValue, ItemCells, Misordering};
 
 struct ElementCells {
     /// `None` in a list of counters.
@@ -221,6 +221,7 @@ impl ListCells {
         name: &str,
         list: &[Element],
         values: &mut [Value],
+        misorderings: &mut Vec<Misordering>,
     ) -> Result<(), InvalidValue> {
         let mut positions = vec![None; self.insertions.len()];
         let get_edit = |insertion: &Insertion| table.cells[insertion.cell].writes[0].origin.edit;
@@ -267,11 +268,10 @@ impl ListCells {
         for (position, insertion) in positions.iter_mut().zip(&self.insertions) {
             position.take_if(|_| table.cells[insertion.cell].has_write(Value::ABSENT));
         }
-        find_misordered_insertion(&self.insertions, &positions).map_or(Ok(()), |insertion| {
-            Err(InvalidValue::MisorderedList(
-                name.into(),
-                get_edit(insertion),
-            ))
-        })
+        for insertion in list_misordered_insertions(&self.insertions, &positions) {
+            let value = InvalidValue::MisorderedList(name.into(), get_edit(insertion));
+            misorderings.push((insertion.cell, value));
+        }
+        Ok(())
     }
 }

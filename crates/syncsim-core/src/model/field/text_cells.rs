@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::atom::{Alphabet, Atom, find_previous_boundary, split_tokens};
 use super::inserted_text::InsertedText;
-use super::insertion_order::{Insertion, Neighbor, find_misordered_insertion};
+use super::insertion_order::{Insertion, Neighbor, list_misordered_insertions};
 use crate::id::EditId;
 use crate::model::history::quote_text;
 use crate::model::view::cell::{CellKind, Value};
-use crate::model::view::item::{InvalidValue, ItemCells};
+use crate::model::view::item::{InvalidValue, ItemCells, Misordering};
 use crate::model::view::reader::Reader;
 
 /// The atoms of one insertion.
@@ -133,6 +133,7 @@ impl TextCells {
         reader: &Reader,
         body: &str,
         values: &mut [Value],
+        misorderings: &mut Vec<Misordering>,
     ) -> Result<(), InvalidValue> {
         let mut positions = vec![None; self.is_atom_deleted.len()];
         let mut fragments = Vec::new();
@@ -164,12 +165,10 @@ impl TextCells {
                 .for_each(|cell| values[cell] = Value::UNDETERMINED);
             return Ok(());
         }
-        if let Some(insertion) = find_misordered_insertion(&self.insertions, &positions) {
-            let edit = table.cells[insertion.cell].writes[0].origin.edit;
-            return Err(InvalidValue::MisorderedText(
-                format!("{name} {}", quote_text(body)),
-                edit,
-            ));
+        for &Insertion { cell, .. } in list_misordered_insertions(&self.insertions, &positions) {
+            let edit = table.cells[cell].writes[0].origin.edit;
+            let description = format!("{name} {}", quote_text(body));
+            misorderings.push((cell, InvalidValue::MisorderedText(description, edit)));
         }
         let is_shown = |atom: usize| positions[atom].is_some();
         for Insertion { cell, atoms, .. } in &self.insertions {

@@ -8,7 +8,7 @@ use crate::contract::schema::{Collection, Field, FieldPolicy, FieldType};
 use crate::model::record::{Operation, Record};
 use crate::model::schema::edit::Change;
 use crate::model::view::cell::{CellKind, Value};
-use crate::model::view::item::{InvalidValue, ItemCells, PRESENCE_CELL};
+use crate::model::view::item::{InvalidValue, ItemCells, Misordering, PRESENCE_CELL};
 use crate::model::view::reader::Reader;
 
 /// Before an edit, only the registers and the parent of an item are checked if a field is larger.
@@ -133,6 +133,7 @@ pub(in crate::model) fn read_cells<I: Record>(
     reader: &Reader,
     item: &I,
     values: &mut [Value],
+    misorderings: &mut Vec<Misordering>,
 ) -> Result<(), InvalidValue> {
     if let Some(part) = item.describe_undeclared_part(&table.collection) {
         return Err(InvalidValue::Unknown(part));
@@ -158,9 +159,12 @@ pub(in crate::model) fn read_cells<I: Record>(
                 counter.read_counter(table, name, item.read_counter(field), values)?;
             }
             FieldCells::Text(text) => {
-                text.read_text(table, name, reader, item.read_string(field), values)?
+                let body = item.read_string(field);
+                text.read_text(table, name, reader, body, values, misorderings)?
             }
-            FieldCells::List(list) => list.read_list(table, name, item.read_list(field), values)?,
+            FieldCells::List(list) => {
+                list.read_list(table, name, item.read_list(field), values, misorderings)?
+            }
         }
     }
     Ok(())
@@ -204,7 +208,14 @@ mod tests {
             last_input_at: VirtualTime(0),
         };
         cells
-            .read_text(&table, "body", &reader, body, &mut [Value::ABSENT])
+            .read_text(
+                &table,
+                "body",
+                &reader,
+                body,
+                &mut [Value::ABSENT],
+                &mut Vec::new(),
+            )
             .err()
     }
 

@@ -13,7 +13,7 @@ use crate::model::history::quote_text;
 /// The index of the cell that tells whether the item exists.
 pub(crate) const PRESENCE_CELL: usize = 0;
 
-/// What no read may show at any time.
+/// What a read must not show.
 pub(crate) enum InvalidValue {
     /// No edit created the item in that notebook.
     UnknownItem,
@@ -28,6 +28,10 @@ pub(crate) enum InvalidValue {
     /// Each item's parent is the next one, and that of the last is the first.
     ParentCycle(Vec<ItemId>),
 }
+
+/// The cell of an insertion that a read shows out of order, and the description of that. It is invalid
+/// unless a neighbor of the insertion turns out to be lost.
+pub(crate) type Misordering = (usize, InvalidValue);
 
 pub(crate) struct ItemCells {
     /// The number of items of `notebook` whose first edit was earlier.
@@ -194,6 +198,18 @@ impl ItemCells {
     fn record_conflict(&mut self) {
         let index = self.get_origin().index;
         self.first_conflict_index.get_or_insert(index);
+    }
+
+    /// Returns the index and the edit of each cell that the cell `index` refers to, also indirectly.
+    pub fn list_dependencies(&self, index: usize) -> impl Iterator<Item = (usize, Origin)> {
+        let mut visited = BTreeSet::new();
+        let mut pending = self.cells[index].dependencies.clone();
+        std::iter::from_fn(move || {
+            let index =
+                std::iter::from_fn(|| pending.pop()).find(|&index| visited.insert(index))?;
+            pending.extend(&self.cells[index].dependencies);
+            Some((index, self.cells[index].writes[0].origin))
+        })
     }
 
     /// Returns true if there is a conflict among the first `edit_count` edits.

@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 pub(crate) use self::cell::{Cell, CellKind, Origin, Value, Write};
+use self::item::Misordering;
 pub(crate) use self::item::{InvalidValue, ItemCells, PRESENCE_CELL};
 pub(crate) use self::reader::Reader;
 use super::field::view::{FieldCells, create_field_cells};
@@ -52,8 +53,14 @@ pub struct ViewSchema<M: Model> {
 type ApplyEdit<E, I> = fn(&E, Option<I>) -> Option<I>;
 type RecordEdit<I> = fn(&mut ItemCells, &mut [FieldCells], &Operation, Option<&I>);
 type FindCycle<M> = fn(&[Rc<Collection>], &NotebookState<M>) -> Option<Vec<ItemId>>;
-type ReadCells<I> =
-    fn(&ItemCells, &[FieldCells], &Reader, &I, &mut [Value]) -> Result<(), InvalidValue>;
+type ReadCells<I> = fn(
+    &ItemCells,
+    &[FieldCells],
+    &Reader,
+    &I,
+    &mut [Value],
+    &mut Vec<Misordering>,
+) -> Result<(), InvalidValue>;
 
 /// What one read showed of one item.
 pub(crate) struct ItemRead {
@@ -89,6 +96,8 @@ pub(crate) struct ViewLog {
     values: Vec<Value>,
     /// The first read that is wrong whatever happens later.
     pub invalid_read: Option<(Reader, ItemId, InvalidValue)>,
+    /// By item and cell, the first read that showed an insertion out of order.
+    pub misordered_reads: BTreeMap<(ItemId, usize), (Reader, InvalidValue)>,
 }
 
 impl ViewLog {
@@ -267,6 +276,7 @@ impl ViewLog {
             .get(&id)
             .filter(|cells| cells.notebook == reader.notebook);
         let start = self.values.len();
+        let mut misorderings = Vec::new();
         let result = match (cells, item) {
             (None, None) => return,
             (None, Some(_)) => Err(InvalidValue::UnknownItem),
@@ -284,10 +294,14 @@ impl ViewLog {
                 };
                 self.values.resize(start + cell_count, Value::ABSENT);
                 self.values[start + PRESENCE_CELL] = Value::PRESENT;
-                (schema.read_cells)(cells, field_cells, &reader, item, &mut self.values[start..])
+                let values = &mut self.values[start..];
+                (schema.read_cells)(cells, field_cells, &reader, item, values, &mut misorderings)
                     .map(|()| cells.index)
             }
         };
+        for (cell, value) in misorderings {
+            (self.misordered_reads.entry((id, cell))).or_insert((reader, value));
+        }
         match result {
             Ok(item_index) => {
                 self.push_read(reader, item_index, start as u32..self.values.len() as u32)

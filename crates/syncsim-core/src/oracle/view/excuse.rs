@@ -3,13 +3,12 @@
 //! The ledger has the excuse of each edit, `resync` that of the reader's replica, and `conflict` those
 //! that other edits provide.
 
-use std::collections::BTreeSet;
-
-use super::ReadContext;
 use super::expectation::Expectation;
+use super::resync::ReplicaExcuse;
+use super::{Evidence, ReadContext};
 use crate::contract::{ConflictScope, RestorePolicy};
 use crate::excuse::ExcuseReason;
-use crate::model::view::{Cell, CellKind, Origin, PRESENCE_CELL, Value, Write};
+use crate::model::view::{CellKind, Origin, PRESENCE_CELL, Reader, Value, Write};
 
 impl ReadContext<'_> {
     /// Returns why the cell `index` may have `value` in spite of `expectation`, although no write
@@ -32,7 +31,7 @@ impl ReadContext<'_> {
                 PRESENCE_CELL => None,
                 _ => self.find_item_conflict(cell, expectation, value),
             })
-            .or_else(|| self.find_dependency_loss(cell, expectation))
+            .or_else(|| self.find_dependency_loss(index, expectation))
             .or_else(|| is_invalid_move().then_some(ExcuseReason::InvalidMove))
     }
 
@@ -44,24 +43,8 @@ impl ReadContext<'_> {
         })
     }
 
-    /// Returns why the edit may be gone from every replica.
     fn find_destruction(&self, origin: Origin) -> Option<ExcuseReason> {
-        let record = &self.evidence.ledger.get_records()[origin.index as usize];
-        if record.rejected_at.is_some() {
-            return Some(ExcuseReason::Rejection);
-        }
-        let excuse = record.excuse?;
-        let has_ended = match excuse.reason {
-            // Only a read of the restarted author makes it expect the edit, so the edit has survived.
-            ExcuseReason::Crash | ExcuseReason::DiskReplacement => {
-                record.process == self.reader.process
-                    && record.disk_replacement_count == self.reader.disk_replacement_count
-            }
-            ExcuseReason::BackendRestore => (self.replica_excuse)
-                .is_some_and(|replica| origin.index < replica.edit_count && replica.end.is_some()),
-            _ => false,
-        };
-        (excuse.start <= self.reader.time && !has_ended).then_some(excuse.reason)
+        (self.evidence).find_destruction(&self.reader, origin, self.replica_excuse)
     }
 
     /// Returns why the reader may lack the item, or the version of it that has the expected write.
@@ -111,29 +94,19 @@ impl ReadContext<'_> {
     }
 
     /// Returns why the reader need not have text that the edit refers to, also indirectly.
-    fn find_dependency_loss(&self, cell: &Cell, expectation: Expectation) -> Option<ExcuseReason> {
+    fn find_dependency_loss(&self, index: usize, expectation: Expectation) -> Option<ExcuseReason> {
+        let cell = &self.item.cells[index];
         // The edit was acknowledged, but the text around it may have been in a cache that was lost.
         let is_recovered =
             matches!(expectation, Expectation::Own(index) if !self.has_made(&cell.writes[index]));
-        let mut visited = BTreeSet::new();
-        let mut pending = cell.dependencies.clone();
-        while let Some(index) = pending.pop() {
-            if !visited.insert(index) {
-                continue;
-            }
-            let dependency = &self.item.cells[index];
-            let origin = dependency.writes[0].origin;
-            if let Some(reason) = self.find_loss(origin) {
-                return Some(reason);
-            }
-            if (is_recovered || self.may_be_uploaded_again(origin))
-                && !self.is_expected(self.id, index)
-            {
-                return Some(ExcuseReason::MissingDependency);
-            }
-            pending.extend(&dependency.dependencies);
-        }
-        None
+        (self.item.list_dependencies(index)).find_map(|(index, origin)| {
+            let may_be_missing = || {
+                (is_recovered || self.may_be_uploaded_again(origin))
+                    && !self.is_expected(self.id, index)
+            };
+            (self.find_loss(origin))
+                .or_else(|| may_be_missing().then_some(ExcuseReason::MissingDependency))
+        })
     }
 
     /// Returns true if a restore before the read may have lost the edit. It can then return at any time,
@@ -142,5 +115,32 @@ impl ReadContext<'_> {
         let record = &self.evidence.ledger.get_records()[origin.index as usize];
         let restores = &self.evidence.restores[..self.reader.restore_count as usize];
         (restores.iter()).any(|restore| restore.may_lose_edit(origin.index, record))
+    }
+}
+
+impl Evidence<'_> {
+    /// Returns why the edit may be gone from every replica.
+    pub(super) fn find_destruction(
+        &self,
+        reader: &Reader,
+        origin: Origin,
+        replica_excuse: Option<ReplicaExcuse>,
+    ) -> Option<ExcuseReason> {
+        let record = &self.ledger.get_records()[origin.index as usize];
+        if record.rejected_at.is_some() {
+            return Some(ExcuseReason::Rejection);
+        }
+        let excuse = record.excuse?;
+        let has_ended = match excuse.reason {
+            // Only a read of the restarted author makes it expect the edit, so the edit has survived.
+            ExcuseReason::Crash | ExcuseReason::DiskReplacement => {
+                record.process == reader.process
+                    && record.disk_replacement_count == reader.disk_replacement_count
+            }
+            ExcuseReason::BackendRestore => replica_excuse
+                .is_some_and(|replica| origin.index < replica.edit_count && replica.end.is_some()),
+            _ => false,
+        };
+        (excuse.start <= reader.time && !has_ended).then_some(excuse.reason)
     }
 }

@@ -7,6 +7,7 @@
 mod conflict;
 mod excuse;
 mod expectation;
+mod invalid_read;
 mod own_edits;
 mod report;
 mod resync;
@@ -118,10 +119,10 @@ fn check_log(
     excused_counts: &mut BTreeMap<ExcuseReason, u64>,
 ) -> Result<(), Box<Violation>> {
     let log = evidence.view_log;
-    if let Some((reader, id, value)) = &log.invalid_read
+    if let Some((reader, id, value)) = invalid_read::find_invalid_read(evidence)
         && evidence.contract.is_check_enabled(Check::InvalidRead)
     {
-        return Err(report::report_invalid_value(evidence, reader, *id, value));
+        return Err(report::report_invalid_value(evidence, reader, id, value));
     }
     let notebook_items = log.group_items_by_notebook();
     let mut shown_writes = ShownWrites::new();

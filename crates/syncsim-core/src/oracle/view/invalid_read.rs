@@ -1,0 +1,26 @@
+//! The reads that no order of arrival explains.
+
+use super::Evidence;
+use crate::id::ItemId;
+use crate::model::view::{InvalidValue, Reader};
+
+/// Returns the earliest read with a value that no edit wrote, or with an insertion out of order.
+///
+/// An engine may position an insertion anywhere if one of its neighbors is rejected or lost, and a client
+/// that has not learned of that yet still shows both.
+pub(super) fn find_invalid_read<'a>(
+    evidence: Evidence<'a>,
+) -> Option<(&'a Reader, ItemId, &'a InvalidValue)> {
+    let log = evidence.view_log;
+    let misordered_reads = (log.misordered_reads.iter())
+        .filter(|&(&(id, cell), (reader, _))| {
+            !log.items[&id]
+                .list_dependencies(cell)
+                .any(|(_, origin)| evidence.find_destruction(reader, origin, None).is_some())
+        })
+        .map(|(&(id, _), (reader, value))| (reader, id, value));
+    (log.invalid_read.iter())
+        .map(|(reader, id, value)| (reader, *id, value))
+        .chain(misordered_reads)
+        .min_by_key(|(reader, ..)| reader.time)
+}
