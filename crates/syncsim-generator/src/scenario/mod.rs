@@ -57,7 +57,7 @@ impl ScenarioError {
 }
 
 impl Scenario {
-    pub const PRESET_NAMES: [&str; 2] = ["release", "quick"];
+    pub const PRESET_NAMES: [&str; 3] = ["release", "quick", "wide"];
 
     /// Parses and validates the text of a scenario file.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
@@ -114,6 +114,7 @@ impl Scenario {
         match name {
             "release" => Some(include_str!("presets/release.toml")),
             "quick" => Some(include_str!("presets/quick.toml")),
+            "wide" => Some(include_str!("presets/wide.toml")),
             _ => None,
         }
     }
