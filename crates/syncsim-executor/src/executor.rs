@@ -27,6 +27,8 @@ use crate::{Build, ExecutorError, PlanSource};
 pub struct Executor {
     pub(crate) build: Build,
     pub(crate) session: Session,
+    /// The CPU time of the further runners of its shrinks.
+    pub(crate) prefetch_cpu_micros: u64,
     mechanisms: Vec<MechanismStatus>,
     shows_output: bool,
     locates_hang: bool,
@@ -127,6 +129,7 @@ impl Executor {
         Ok(Self {
             build: build.clone(),
             session: Session::start(runner, build.get_configuration(), platform, report.level)?,
+            prefetch_cpu_micros: 0,
             mechanisms: report.mechanisms,
             shows_output: false,
             locates_hang: true,
@@ -145,7 +148,7 @@ impl Executor {
 
     /// Returns the CPU time of all executions so far, including those of the shrinker.
     pub fn get_total_cpu_micros(&self) -> u64 {
-        self.session.get_total_cpu_micros()
+        self.session.get_total_cpu_micros() + self.prefetch_cpu_micros
     }
 
     /// Whether `execute` and `trace` copy what the engine prints to this process's stderr, with a

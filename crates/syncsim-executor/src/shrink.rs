@@ -6,19 +6,42 @@ use syncsim_core::result::ExecutionResult;
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
 use syncsim_runner::session::Session;
 use syncsim_runner::{Attempt, ExecutionLimits, FailedAttempt};
-use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, shrink_plan};
+use syncsim_shrink::{
+    CandidateExecutor, Recording, ShrinkOptions, ShrinkOutcome, ShrinkState, hash_plan,
+    resume_shrink,
+};
 
 use crate::executor::create_settings;
+use crate::prefetch::Prefetcher;
 use crate::{Executor, ExecutorError, PlanSource};
 
-/// A candidate may use this multiple of the original plan's CPU time, plus the margin.
-const CANDIDATE_TIMEOUT_FACTOR: u64 = 20;
-const CANDIDATE_TIMEOUT_MARGIN_MILLIS: u64 = 5_000;
+/// Candidates are prefetched only while they take this long on average. A prediction and the start
+/// of further runners cost more than faster ones (journal/parallel-shrinking.md).
+const MIN_PREFETCH_CPU_MICROS: u64 = 10_000;
 
 /// The inner error means that the original or the shrunk plan gave no result, or that a candidate
 /// was killed.
 pub(crate) type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
 pub(crate) type Interruption = Result<FailedAttempt, ExecutorError>;
+
+/// The caller's side of a running shrink.
+pub trait ShrinkControl {
+    /// Returns how many executions may run at once now.
+    fn get_job_count(&mut self) -> usize;
+
+    /// Called before each candidate.
+    fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan);
+}
+
+struct SingleJob;
+
+impl ShrinkControl for SingleJob {
+    fn get_job_count(&mut self) -> usize {
+        1
+    }
+
+    fn save_progress(&mut self, _: &ShrinkState, _: &Plan) {}
+}
 
 impl Executor {
     /// The inner error is a failed attempt, which says nothing about the failure.
@@ -29,8 +52,13 @@ impl Executor {
         options: ShrinkOptions,
     ) -> ShrinkResult {
         let plan = self.resolve_plan(source)?;
-        let mut candidates = Candidates::new(&mut self.session, create_settings(limits));
-        convert_interruption(shrink_plan(&mut candidates, &plan, options))
+        self.resume_shrink(
+            &plan,
+            limits,
+            options,
+            ShrinkState::default(),
+            &mut SingleJob,
+        )
     }
 
     /// Returns false if `plan` has a step that the build's version of syncsim does not know.
@@ -53,7 +81,30 @@ impl Executor {
         execute_plan(&mut self.session, plan, create_settings(limits), recording)
     }
 
-    pub(crate) fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
+    /// Like [`Executor::shrink`], from `state` and on the cores that `control` allows. Neither changes the outcome.
+    pub fn resume_shrink(
+        &mut self,
+        plan: &Plan,
+        limits: ExecutionLimits,
+        options: ShrinkOptions,
+        state: ShrinkState,
+        control: &mut dyn ShrinkControl,
+    ) -> ShrinkResult {
+        let settings = create_settings(limits);
+        let mut candidates = Candidates {
+            prefetcher: Prefetcher::new(self, settings),
+            executor: self,
+            settings,
+            control,
+            next_plan_hash: None,
+            mean_cpu_micros: 0,
+        };
+        let outcome = resume_shrink(&mut candidates, plan, options, state);
+        candidates.executor.prefetch_cpu_micros += candidates.prefetcher.get_cpu_micros();
+        convert_interruption(outcome)
+    }
+
+    pub fn resolve_plan(&mut self, source: PlanSource<'_>) -> Result<Plan, ExecutorError> {
         match source {
             PlanSource::Seed(scenario, seed) => self.generate_plan(scenario, seed),
             PlanSource::Plan(plan) => Ok(plan.clone()),
@@ -83,27 +134,21 @@ pub(crate) fn execute_plan(
 }
 
 struct Candidates<'a> {
-    session: &'a mut Session,
+    executor: &'a mut Executor,
     settings: TaskSettings,
-    /// Derived from the CPU time of the original plan.
-    candidate_timeout_millis: Option<u64>,
-}
-
-impl<'a> Candidates<'a> {
-    fn new(session: &'a mut Session, settings: TaskSettings) -> Self {
-        Self {
-            session,
-            settings,
-            candidate_timeout_millis: None,
-        }
-    }
+    control: &'a mut dyn ShrinkControl,
+    prefetcher: Prefetcher,
+    /// `None` until the first prediction.
+    next_plan_hash: Option<u128>,
+    /// Of the latest candidates.
+    mean_cpu_micros: u64,
 }
 
 impl CandidateExecutor for Candidates<'_> {
     type Error = Interruption;
 
     fn get_contract(&self) -> Contract {
-        self.session.get_description().contract.clone()
+        self.executor.get_description().contract.clone()
     }
 
     fn execute_candidate(
@@ -111,15 +156,24 @@ impl CandidateExecutor for Candidates<'_> {
         plan: &Plan,
         recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
-        if !self.session.is_plan_supported(plan) {
+        if !self.executor.session.is_plan_supported(plan) {
             return Ok(None);
         }
-        let mut settings = self.settings;
-        let limit_millis = &mut settings.limits.cpu_timeout_millis;
-        *limit_millis = (*limit_millis).min(self.candidate_timeout_millis.unwrap_or(u64::MAX));
-        let attempt = execute_plan(self.session, plan, settings, recording);
-        match attempt.map_err(Err)? {
-            Attempt::Completed(report) => Ok(Some(report.result)),
+        let may_be_prefetched = self.next_plan_hash.is_some() && recording.is_none();
+        let prefetched = may_be_prefetched.then(|| {
+            self.prefetcher
+                .take_attempt(hash_plan(plan), &self.executor.get_abort_handle())
+        });
+        let attempt = match prefetched.flatten() {
+            Some(attempt) => attempt,
+            None => execute_plan(&mut self.executor.session, plan, self.settings, recording)
+                .map_err(Err)?,
+        };
+        match attempt {
+            Attempt::Completed(report) => {
+                self.mean_cpu_micros = (3 * self.mean_cpu_micros + report.cpu_micros) / 4;
+                Ok(Some(report.result))
+            }
             // A candidate that hangs does not fail in the same way. But a kill says nothing about
             // the candidate, and rejecting it would make the shrunk plan depend on the host.
             Attempt::Failed(attempt) if attempt.cause.is_timeout() => Ok(None),
@@ -131,16 +185,33 @@ impl CandidateExecutor for Candidates<'_> {
         &mut self,
         plan: &Plan,
     ) -> Result<Option<ExecutionResult>, Interruption> {
-        let attempt = (self.session).execute_to_end(PlanSource::Plan(plan), self.settings, |_| {});
-        match attempt.map_err(Err)? {
-            Attempt::Completed(report) => {
-                self.candidate_timeout_millis.get_or_insert(
-                    report.cpu_micros / 1_000 * CANDIDATE_TIMEOUT_FACTOR
-                        + CANDIDATE_TIMEOUT_MARGIN_MILLIS,
-                );
-                Ok(Some(report.result))
-            }
+        match execute_plan(&mut self.executor.session, plan, self.settings, None).map_err(Err)? {
+            Attempt::Completed(report) => Ok(Some(report.result)),
             Attempt::Failed(attempt) => Err(Ok(attempt)),
         }
+    }
+
+    fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
+        if self.mean_cpu_micros < MIN_PREFETCH_CPU_MICROS {
+            return 0;
+        }
+        match self
+            .prefetcher
+            .has_attempt(*self.next_plan_hash.insert(hash_plan(plan)))
+        {
+            true => 0,
+            false => self.control.get_job_count().saturating_sub(1),
+        }
+    }
+
+    fn prefetch_candidates(&mut self, mut plans: Vec<Plan>) {
+        plans.retain(|plan| self.executor.session.is_plan_supported(plan));
+        self.prefetcher
+            .replace_plans(self.next_plan_hash.unwrap_or_default(), plans);
+    }
+
+    fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) -> Result<(), Interruption> {
+        self.control.save_progress(state, best_plan);
+        Ok(())
     }
 }

@@ -1,19 +1,24 @@
 //! The shrinker: a deterministic search for the smallest plan that fails in the same way.
 
 mod candidate;
+mod driver;
 mod passes;
+mod prediction;
 mod recording;
 mod reduction;
 mod search;
+mod state;
+mod verification;
 
 use serde::{Deserialize, Serialize};
 use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
-use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
+use syncsim_runner::failure::ShrunkFailure;
 
+use self::driver::Driver;
 pub use self::recording::{ExecutedEdit, Recording};
-use self::search::{Execute, ExecutionKind, Mismatch, Search, Stopped};
+pub use self::state::{ShrinkState, hash_plan};
 
 /// Executes candidate plans for the shrinker.
 pub trait CandidateExecutor {
@@ -37,6 +42,24 @@ pub trait CandidateExecutor {
     ) -> Result<Option<ExecutionResult>, Self::Error> {
         self.execute_candidate(plan, None)
     }
+
+    /// Returns how many other candidates could run while the search waits for the result of `plan`.
+    fn get_prefetch_count(&mut self, _plan: &Plan) -> usize {
+        0
+    }
+
+    /// Announces the candidates that may follow the next one, the most probable first, in place of
+    /// those of the previous call. `execute_candidate` must return the same with and without it.
+    fn prefetch_candidates(&mut self, _plans: Vec<Plan>) {}
+
+    /// Called before each execution of a candidate, with the state from which [`resume_shrink`] continues.
+    fn save_progress(
+        &mut self,
+        _state: &ShrinkState,
+        _best_plan: &Plan,
+    ) -> Result<(), Self::Error> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,43 +82,26 @@ pub fn shrink_plan<X: CandidateExecutor>(
     plan: &Plan,
     options: ShrinkOptions,
 ) -> Result<ShrinkOutcome, X::Error> {
-    let contract = executor.get_contract();
-    let mut executor_error = None;
-    let mut execute = |plan: &Plan, kind: ExecutionKind<'_>| {
-        if executor_error.is_some() {
-            return Err(Stopped);
-        }
-        let result = match kind {
-            ExecutionKind::Candidate(faults) => executor.execute_candidate(plan, faults),
-            ExecutionKind::FailingPlan => executor.execute_failing_plan(plan),
-        };
-        result.map_err(|error| {
-            executor_error = Some(error);
-            Stopped
-        })
+    resume_shrink(executor, plan, options, ShrinkState::default())
+}
+
+/// Like [`shrink_plan`], without repeating the executions that `state` has.
+pub fn resume_shrink<X: CandidateExecutor>(
+    executor: &mut X,
+    plan: &Plan,
+    options: ShrinkOptions,
+    state: ShrinkState,
+) -> Result<ShrinkOutcome, X::Error> {
+    let mut driver = Driver {
+        executor,
+        state,
+        event_count: 0,
+        execution_count: 0,
     };
-    let outcome = match run_search(&mut execute, contract, plan, options) {
+    Ok(match driver.shrink_plan(plan, options)? {
         Ok(shrunk_failure) => ShrinkOutcome::Shrunk(Box::new(shrunk_failure)),
         Err(mismatch) => ShrinkOutcome::Nondeterministic {
             message: mismatch.to_string(),
         },
-    };
-    executor_error.map_or(Ok(outcome), Err)
-}
-
-fn run_search(
-    execute: &mut Execute<'_>,
-    contract: Contract,
-    plan: &Plan,
-    options: ShrinkOptions,
-) -> Result<ShrunkFailure, Mismatch> {
-    let mut search = Search::start(execute, contract, plan, options)?;
-    let status = if search.run_with_budget(100, |search| passes::run_passes(search, options)) {
-        ShrinkStatus::Complete
-    } else {
-        search.renew_budget();
-        search.run_with_budget(100, passes::restate_edits);
-        ShrinkStatus::Partial
-    };
-    search.verify_result(status)
+    })
 }

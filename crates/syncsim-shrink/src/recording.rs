@@ -1,11 +1,12 @@
 //! What the search can learn from an execution besides its result.
 
+use serde::{Deserialize, Serialize};
 use syncsim_core::contract::EditKind;
 use syncsim_core::id::{EditId, ItemId};
 use syncsim_core::trace::{FiredFault, TraceEvent, TraceRecord};
 
 /// An edit as the engine received it, which may differ from the plan's intent.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExecutedEdit {
     pub id: EditId,
     pub kind: EditKind,
@@ -13,7 +14,7 @@ pub struct ExecutedEdit {
 }
 
 /// Receives the observations of one execution.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recording {
     FiredFaults(Vec<FiredFault>),
     /// It needs the trace.

@@ -1,19 +1,19 @@
 //! The state of one search: the best plan so far, the acceptance rule and the budget.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use syncsim_core::contract::Contract;
 use syncsim_core::id::StepId;
 use syncsim_core::plan::{Plan, Step};
 use syncsim_core::random::RandomKey;
-use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation, Witness};
+use syncsim_core::result::Witness;
 use syncsim_core::trace::FiredFault;
-use syncsim_runner::failure::{ShrinkStatus, ShrunkFailure};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::ShrinkOptions;
 use super::candidate::has_permitted_edit;
 use super::recording::{ExecutedEdit, Recording};
+use super::state::{Execution, Symptom, hash_plan};
 
 /// The work of an execution is its event count plus these costs, which are in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
@@ -24,87 +24,114 @@ const BASE_WORK_BUDGET: u64 = 40_000_000;
 const THOROUGH_BUDGET_FACTOR: u64 = 3;
 /// Making a partial plan readable may use this multiple of the best plan's work.
 const FINAL_BUDGET_FACTOR: u64 = 40;
-/// A candidate may take this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`. Without a
-/// limit, deleting one suspension could add months of heartbeats.
+/// A candidate may take this multiple of the best plan's events, plus `BASE_EVENT_LIMIT`, rounded up
+/// to three binary digits. Without a limit, deleting one suspension could add months of heartbeats.
 const EVENT_LIMIT_FACTOR: u64 = 3;
 const BASE_EVENT_LIMIT: u64 = 20_000;
 
-/// The budget has ended or would end in vain, or the executor has failed.
+/// The budget has ended or cannot suffice, or the executor has failed.
+#[derive(Clone)]
 pub(super) struct Stopped;
 
 pub(super) type SearchResult<T = ()> = Result<T, Stopped>;
-pub(super) enum ExecutionKind<'a> {
-    Candidate(Option<&'a mut Recording>),
-    FailingPlan,
+
+/// One execution that the search needs.
+pub(super) struct Request<'a> {
+    /// The number of earlier executions, including that of the original plan.
+    pub index: usize,
+    pub plan: &'a Plan,
+    pub recording: Option<Recording>,
+    pub best: &'a FailingPlan,
+    /// The attempts that this search has made so far.
+    pub attempts: &'a [Attempt],
 }
 
-pub(super) type Execute<'a> =
-    dyn FnMut(&Plan, ExecutionKind<'_>) -> SearchResult<Option<ExecutionResult>> + 'a;
+pub(super) type Execute<'a> = dyn FnMut(Request<'_>) -> SearchResult<Execution> + 'a;
 
 #[derive(Clone)]
-struct FailingPlan {
-    plan: Plan,
-    violation: Violation,
-    event_count: u64,
+pub(super) struct FailingPlan {
+    pub plan: Plan,
+    pub symptom: Symptom,
+    pub event_count: u64,
+}
+
+impl FailingPlan {
+    /// Returns `None` unless `execution` failed.
+    pub fn new(plan: Plan, execution: Execution) -> Option<Self> {
+        Some(Self {
+            plan,
+            symptom: execution.symptom?,
+            event_count: execution.event_count?,
+        })
+    }
+}
+
+/// The effect of one call of [`Search::try_plan`].
+#[derive(Clone)]
+pub(super) struct Attempt {
+    /// `None` if there was no new and valid candidate.
+    pub plan_hash: Option<u128>,
+    pub accepted_plan: SearchResult<Option<Rc<FailingPlan>>>,
+    remaining_work: u64,
+    execution_count: usize,
+}
+
+/// What a search starts from.
+pub(super) struct Origin {
+    pub contract: Contract,
+    pub failing_plan: Rc<FailingPlan>,
+    pub plan_hash: u128,
+    pub options: ShrinkOptions,
 }
 
 pub(super) struct Search<'a, 'e> {
     execute: &'a mut Execute<'e>,
-    pub contract: Contract,
-    best: FailingPlan,
+    pub contract: &'a Contract,
+    best: Rc<FailingPlan>,
     /// The last plan before a pass added steps, unless the best plan has become as small again.
-    smaller_plan: Option<FailingPlan>,
+    smaller_plan: Option<Rc<FailingPlan>>,
     /// The hashes of all executed plans. No plan is accepted twice, so the passes cannot cycle.
     tried_plans: BTreeSet<u128>,
+    /// The attempts of an equal search, which this one repeats without building their plans.
+    known_attempts: std::slice::Iter<'a, Attempt>,
+    attempts: Vec<Attempt>,
     next_step_id: u32,
     random_key: RandomKey,
     remaining_work: u64,
     /// The part of `remaining_work` that the running pass must leave to the later ones.
     reserved_work: u64,
-    execution_count: u32,
-    event_count: u64,
+    execution_count: usize,
 }
 
 impl<'a, 'e> Search<'a, 'e> {
-    /// Executes the original plan. The error says how it ended if it did not fail.
-    pub fn start(
+    pub fn new(
         execute: &'a mut Execute<'e>,
-        contract: Contract,
-        plan: &Plan,
-        options: ShrinkOptions,
-    ) -> Result<Self, Mismatch> {
-        let result = execute(plan, ExecutionKind::FailingPlan).ok().flatten();
-        let Some(ExecutionResult {
-            outcome: Outcome::Fail(violation),
-            event_count,
-            ..
-        }) = result
-        else {
-            return Err(Mismatch::OriginalPlan(Box::new(result)));
-        };
-        let factor = if options.is_thorough {
+        origin: &'a Origin,
+        known_attempts: &'a [Attempt],
+    ) -> Self {
+        let FailingPlan {
+            plan, event_count, ..
+        } = &*origin.failing_plan;
+        let factor = if origin.options.is_thorough {
             THOROUGH_BUDGET_FACTOR
         } else {
             1
         };
-        Ok(Self {
+        Self {
             execute,
-            contract,
-            best: FailingPlan {
-                plan: plan.clone(),
-                violation: *violation,
-                event_count,
-            },
+            contract: &origin.contract,
+            best: origin.failing_plan.clone(),
             smaller_plan: None,
-            tried_plans: BTreeSet::from([hash_plan(plan)]),
+            tried_plans: BTreeSet::from([origin.plan_hash]),
+            known_attempts: known_attempts.iter(),
+            attempts: Vec::new(),
             next_step_id: find_unused_step_id(plan),
             random_key: RandomKey::from_seed(plan.seed).derive_named("shrinking"),
             remaining_work: factor
-                * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, event_count)),
+                * (BASE_WORK_BUDGET + WORK_BUDGET_FACTOR * compute_work(plan, *event_count)),
             reserved_work: 0,
             execution_count: 1,
-            event_count,
-        })
+        }
     }
 
     pub fn get_plan(&self) -> &Plan {
@@ -112,7 +139,7 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 
     pub fn get_witness(&self) -> &Witness {
-        &self.best.violation.witness
+        &self.best.symptom.witness
     }
 
     pub fn get_witness_step(&self) -> Option<&Step> {
@@ -154,13 +181,12 @@ impl<'a, 'e> Search<'a, 'e> {
     /// Tries a copy of the best plan that `change_plan` has changed. Returns true if it is the new
     /// best plan: it keeps the witness edit and fails the same oracle with the same failure kind.
     pub fn try_change(&mut self, change_plan: impl FnOnce(&mut Plan)) -> SearchResult<bool> {
-        let mut candidate = self.best.plan.clone();
-        change_plan(&mut candidate);
-        let witness = self.get_witness_step().map(|step| step.id);
-        if witness.is_some_and(|id| candidate.find_step(id).is_none()) {
-            return Ok(false);
-        }
-        self.try_plan(candidate)
+        self.try_plan(|search| {
+            let mut candidate = search.best.plan.clone();
+            change_plan(&mut candidate);
+            let witness = search.get_witness_step();
+            (witness.is_none_or(|step| candidate.find_step(step.id).is_some())).then_some(candidate)
+        })
     }
 
     /// Like [`Search::try_change`] for one step, which need not exist any more.
@@ -177,34 +203,56 @@ impl<'a, 'e> Search<'a, 'e> {
     }
 
     /// Like [`Search::try_change`], without the rule about the witness edit.
-    pub fn try_plan(&mut self, mut candidate: Plan) -> SearchResult<bool> {
-        candidate.steps.sort_by_key(|step| step.at);
-        // Without an edit the plan would be a harness error on a correct engine, not a pass.
-        let has_edit = has_permitted_edit(&candidate);
-        if !has_edit
-            || candidate.validate().is_err()
-            || !self.tried_plans.insert(hash_plan(&candidate))
-        {
-            return Ok(false);
-        }
-        match self.execute_bounded(&mut candidate, None)? {
-            Some(ExecutionResult {
-                outcome: Outcome::Fail(violation),
-                event_count,
-                ..
-            }) if self.best.violation.is_same_failure(&violation) => {
-                self.replace_best(FailingPlan {
-                    plan: candidate,
-                    violation: *violation,
-                    event_count,
-                });
-                Ok(true)
+    pub fn try_plan(
+        &mut self,
+        create_plan: impl FnOnce(&Self) -> Option<Plan>,
+    ) -> SearchResult<bool> {
+        let attempt = match self.known_attempts.next() {
+            Some(attempt) => attempt.clone(),
+            None => {
+                let attempt = self.make_attempt(create_plan(self));
+                self.attempts.push(attempt.clone());
+                attempt
             }
-            _ => Ok(false),
+        };
+        self.tried_plans.extend(attempt.plan_hash);
+        self.remaining_work = attempt.remaining_work;
+        self.execution_count = attempt.execution_count;
+        let Some(failing_plan) = attempt.accepted_plan? else {
+            return Ok(false);
+        };
+        self.replace_best(failing_plan);
+        Ok(true)
+    }
+
+    fn make_attempt(&mut self, mut candidate: Option<Plan>) -> Attempt {
+        if let Some(candidate) = &mut candidate {
+            candidate.steps.sort_by_key(|step| step.at);
+        }
+        // Without an edit the plan would be a harness error on a correct engine, not a pass.
+        let (plan_hash, candidate) = candidate
+            .filter(|plan| plan.steps.iter().any(is_edit) && plan.validate().is_ok())
+            .map(|plan| (hash_plan(&plan), plan))
+            .filter(|(hash, _)| !self.tried_plans.contains(hash))
+            .unzip();
+        Attempt {
+            plan_hash,
+            accepted_plan: candidate.map_or(Ok(None), |plan| self.judge_candidate(plan)),
+            remaining_work: self.remaining_work,
+            execution_count: self.execution_count,
         }
     }
 
-    fn replace_best(&mut self, failing_plan: FailingPlan) {
+    fn judge_candidate(&mut self, mut plan: Plan) -> SearchResult<Option<Rc<FailingPlan>>> {
+        let execution = self.execute_bounded(&mut plan, None)?;
+        let failing_plan = FailingPlan::new(plan, execution);
+        Ok(
+            (failing_plan.filter(|failing| self.best.symptom.is_same_failure(&failing.symptom)))
+                .map(Rc::new),
+        )
+    }
+
+    fn replace_best(&mut self, failing_plan: Rc<FailingPlan>) {
         self.next_step_id = self
             .next_step_id
             .max(find_unused_step_id(&failing_plan.plan));
@@ -212,7 +260,7 @@ impl<'a, 'e> Search<'a, 'e> {
         self.keep_if_smaller(Some(previous));
     }
 
-    fn keep_if_smaller(&mut self, failing_plan: Option<FailingPlan>) {
+    fn keep_if_smaller(&mut self, failing_plan: Option<Rc<FailingPlan>>) {
         let plans = self.smaller_plan.take().into_iter().chain(failing_plan);
         self.smaller_plan = plans
             .min_by_key(|failing| failing.plan.steps.len())
@@ -256,21 +304,23 @@ impl<'a, 'e> Search<'a, 'e> {
 
     /// Executes `plan` only to learn which faults fire in it.
     pub fn list_fired_faults(&mut self, mut plan: Plan) -> SearchResult<Vec<FiredFault>> {
-        let mut recording = Recording::FiredFaults(Vec::new());
-        self.execute_bounded(&mut plan, Some(&mut recording))?;
-        match recording {
-            Recording::FiredFaults(faults) => Ok(faults),
-            Recording::Edits(_) => Err(Stopped),
+        let execution =
+            self.execute_bounded(&mut plan, Some(Recording::FiredFaults(Vec::new())))?;
+        match execution.recording {
+            Some(Recording::FiredFaults(faults)) => Ok(faults),
+            _ => Err(Stopped),
         }
     }
 
     /// Executes the best plan only to learn which edits the engine receives.
     pub fn list_executed_edits(&mut self) -> SearchResult<Vec<ExecutedEdit>> {
-        let mut recording = Recording::Edits(Vec::new());
-        self.execute_bounded(&mut self.best.plan.clone(), Some(&mut recording))?;
-        match recording {
-            Recording::Edits(edits) => Ok(edits),
-            Recording::FiredFaults(_) => Err(Stopped),
+        let execution = self.execute_bounded(
+            &mut self.best.plan.clone(),
+            Some(Recording::Edits(Vec::new())),
+        )?;
+        match execution.recording {
+            Some(Recording::Edits(edits)) => Ok(edits),
+            _ => Err(Stopped),
         }
     }
 
@@ -283,86 +333,36 @@ impl<'a, 'e> Search<'a, 'e> {
     fn execute_bounded(
         &mut self,
         plan: &mut Plan,
-        recording: Option<&mut Recording>,
-    ) -> SearchResult<Option<ExecutionResult>> {
+        recording: Option<Recording>,
+    ) -> SearchResult<Execution> {
         if self.remaining_work <= self.reserved_work {
             return Err(Stopped);
         }
         let original_limit = plan.event_limit;
-        let event_limit =
-            original_limit.min(BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count);
-        plan.event_limit = event_limit;
-        let result = self.execute_counted(plan, ExecutionKind::Candidate(recording))?;
+        // With a round limit, a predicted candidate rarely depends on the event count of an earlier one.
+        let event_limit = BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count;
+        plan.event_limit = original_limit.min(event_limit.next_multiple_of(1 << (event_limit.ilog2() - 2)));
+        let execution = (self.execute)(Request {
+            index: self.execution_count,
+            plan,
+            recording,
+            best: &self.best,
+            attempts: &self.attempts,
+        })?;
         plan.event_limit = original_limit;
-        // An execution without a result has used a whole CPU timeout.
-        let work = result
-            .as_ref()
-            .map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |result| {
-                compute_work(plan, result.event_count)
+        self.execution_count += 1;
+        // An execution without a result has used a whole timeout.
+        let work = (execution.event_count)
+            .map_or(self.remaining_work / 4 + BASE_WORK_BUDGET / 16, |count| {
+                compute_work(plan, count)
             });
         self.remaining_work = self.remaining_work.saturating_sub(work);
-        Ok(result)
+        Ok(execution)
     }
 
-    fn execute_counted(
-        &mut self,
-        plan: &Plan,
-        kind: ExecutionKind<'_>,
-    ) -> SearchResult<Option<ExecutionResult>> {
-        let result = (self.execute)(plan, kind)?;
-        self.execution_count += 1;
-        let event_count = result.as_ref().map_or(0, |result| result.event_count);
-        self.event_count = self.event_count.saturating_add(event_count);
-        Ok(result)
+    pub fn into_best(self) -> FailingPlan {
+        Rc::unwrap_or_clone(self.best)
     }
-
-    /// Executes the best plan twice. The error says how the executions differed.
-    pub fn verify_result(mut self, status: ShrinkStatus) -> Result<ShrunkFailure, Mismatch> {
-        let plan = self.best.plan.clone();
-        let [first, second] = [(); 2].map(|()| {
-            self.execute_counted(&plan, ExecutionKind::FailingPlan)
-                .ok()
-                .flatten()
-        });
-        if let (Some(first), Some(second)) = (&first, &second)
-            && first.get_fingerprint() == second.get_fingerprint()
-            && let (Outcome::Fail(violation), Outcome::Fail(repetition)) =
-                (&first.outcome, &second.outcome)
-            && self.best.violation.is_same_failure(violation)
-            && self.best.violation.is_same_failure(repetition)
-        {
-            return Ok(ShrunkFailure {
-                status,
-                plan,
-                violation: (**violation).clone(),
-                trace_hash: first.trace_hash,
-                execution_count: self.execution_count,
-                event_count: self.event_count,
-            });
-        }
-        Err(Mismatch::ShrunkPlan {
-            step_count: plan.steps.len(),
-            oracle: self.best.violation.oracle,
-            results: Box::new([first, second]),
-        })
-    }
-}
-
-/// An execution that contradicts an earlier failure. A result is `None` if the execution had none.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Mismatch {
-    #[error("the original plan did not fail again; it {}", describe_result(.0))]
-    OriginalPlan(Box<Option<ExecutionResult>>),
-    #[error(
-        "a plan of {step_count} steps failed `{oracle}` while shrinking; its next execution {}, and the one after that {}",
-        describe_result(&results[0]),
-        describe_result(&results[1])
-    )]
-    ShrunkPlan {
-        step_count: usize,
-        oracle: Oracle,
-        results: Box<[Option<ExecutionResult>; 2]>,
-    },
 }
 
 fn find_unused_step_id(plan: &Plan) -> u32 {
@@ -372,25 +372,4 @@ fn find_unused_step_id(plan: &Plan) -> u32 {
 
 fn compute_work(plan: &Plan, event_count: u64) -> u64 {
     WORK_PER_EXECUTION + WORK_PER_STEP * plan.steps.len() as u64 + event_count
-}
-
-fn hash_plan(plan: &Plan) -> u128 {
-    xxh3_128(&postcard::to_stdvec(plan).expect("a plan has a postcard encoding"))
-}
-
-fn describe_result(result: &Option<ExecutionResult>) -> String {
-    let Some(ExecutionResult {
-        outcome,
-        trace_hash,
-        ..
-    }) = result
-    else {
-        return "gave no result".to_owned();
-    };
-    let outcome = match outcome {
-        Outcome::Pass => "passed".to_owned(),
-        Outcome::Fail(violation) => format!("failed `{}` ({})", violation.oracle, violation.kind),
-        Outcome::HarnessError(error) => format!("was the harness error `{}`", error.reason),
-    };
-    format!("{outcome} with the trace hash {trace_hash}")
 }

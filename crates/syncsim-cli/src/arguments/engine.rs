@@ -142,11 +142,15 @@ pub struct JobArgument {
 }
 
 impl JobArgument {
+    pub fn get_count(&self) -> usize {
+        self.jobs.unwrap_or_else(count_cores) as usize
+    }
+
     /// Sizes the pool of this process's parallel iterators.
     pub fn start_thread_pool(&self) -> CliResult<()> {
-        let job_count = self.jobs.unwrap_or_else(count_cores);
+        let job_count = self.get_count();
         rayon::ThreadPoolBuilder::new()
-            .num_threads(job_count as usize)
+            .num_threads(job_count)
             .build_global()
             .map_err(|error| {
                 CliError::Incomplete(format!("cannot start {job_count} threads: {error}"))

@@ -78,6 +78,8 @@ pub struct ShrinkArguments {
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]
+    pub jobs: JobArgument,
+    #[command(flatten)]
     pub plan: PlanArguments,
 }
 

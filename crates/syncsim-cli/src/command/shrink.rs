@@ -3,17 +3,19 @@
 use std::path::Path;
 
 use syncsim_core::id::TraceHash;
-use syncsim_core::result::Outcome;
-use syncsim_executor::{Build, PlanSource};
+use syncsim_core::result::{ExecutionResult, Outcome};
+use syncsim_executor::Build;
 use syncsim_report::text::{escape_lines, format_quantity};
 use syncsim_runner::FailedAttempt;
 use syncsim_runner::failure::{Failure, ShrinkStatus, ShrunkFailure};
-use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
 
 use crate::arguments::ShrinkArguments;
 use crate::error::{CliError, CliResult, ExitStatus};
 use crate::output::{AtomicFile, BUILDS_DIRECTORY_NAME, check_output_path, write_file_atomically};
-use crate::replay::{Replay, ReplaySubject, SubjectLoader, find_saved_build, format_replay};
+use crate::replay::{
+    Replay, ReplaySubject, ShrinkProgress, SubjectLoader, find_saved_build, format_replay,
+};
 use crate::terminal::{print_diagnostic, print_line};
 
 const OPTIONS: ShrinkOptions = ShrinkOptions { is_thorough: true };
@@ -35,9 +37,11 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
     let mut file = AtomicFile::create_with_parents(&path)?;
     let replay = Replay::execute(&subject, false)?;
     let (violation, trace_hash, shrunk) = match (replay.outcome, replay.result) {
-        (Outcome::Fail(violation), Some(result)) => {
-            (*violation, result.trace_hash, shrink_failure(&subject)?)
-        }
+        (Outcome::Fail(violation), Some(result)) => (
+            *violation,
+            result.trace_hash,
+            shrink_failure(&subject, &result, &path, arguments.jobs.get_count())?,
+        ),
         (Outcome::HarnessError(error), None) => {
             print_diagnostic(escape_lines(
                 &format!("{}\nShrinking it as a hang.", error.message),
@@ -96,23 +100,35 @@ pub fn run_shrink(arguments: &ShrinkArguments) -> CliResult<ExitStatus> {
 }
 
 /// Continues a partial result with a new budget, and never replaces a plan with a longer one.
-fn shrink_failure(subject: &ReplaySubject) -> CliResult<ShrunkFailure> {
+fn shrink_failure(
+    subject: &ReplaySubject,
+    original_result: &ExecutionResult,
+    path: &Path,
+    job_count: usize,
+) -> CliResult<ShrunkFailure> {
     let saved_failure = subject
         .saved_failure
         .as_ref()
         .filter(|_| subject.is_saved_build() == Some(true));
     let previous = saved_failure.and_then(|(_, failure)| failure.shrunk_failure.as_ref());
-    let source = match previous {
+    let engine = &subject.engine;
+    let (plan, initial_state) = match previous {
         Some(previous) if previous.status == ShrinkStatus::Partial => {
-            PlanSource::Plan(&previous.plan)
+            (previous.plan.clone(), ShrinkState::default())
         }
-        _ => subject.get_plan_source(),
+        _ => {
+            let plan =
+                engine.use_executor(|executor| executor.resolve_plan(subject.get_plan_source()))?;
+            let state = ShrinkState::from_original_result(&plan, original_result);
+            (plan, state)
+        }
     };
-    let shrunk = extract_shrunk_failure(
-        subject
-            .engine
-            .use_executor(|executor| executor.shrink(source, subject.limits, OPTIONS))?,
-    )?;
+    let mut progress = ShrinkProgress::new(path, &engine.build, &plan, job_count);
+    let state = progress.load_state().unwrap_or(initial_state);
+    let shrunk = extract_shrunk_failure(engine.use_executor(|executor| {
+        executor.resume_shrink(&plan, subject.limits, OPTIONS, state, &mut progress)
+    })?)?;
+    progress.remove_state();
     let shorter_previous =
         previous.filter(|previous| previous.plan.steps.len() < shrunk.plan.steps.len());
     Ok(shorter_previous.cloned().unwrap_or(shrunk))

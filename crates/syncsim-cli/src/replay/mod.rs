@@ -1,6 +1,7 @@
 //! Executes one plan on this machine, for `replay`, `shrink`, `trace`, `check` and the report.
 
 mod filter;
+mod shrink_progress;
 mod subject;
 mod text;
 mod verification;
@@ -14,6 +15,7 @@ use syncsim_runner::failure::ShrunkFailure;
 use syncsim_runner::{Attempt, ExecutionLimits};
 
 pub use self::filter::TraceFilter;
+pub use self::shrink_progress::ShrinkProgress;
 pub use self::subject::{ReplaySubject, SubjectLoader, find_saved_build};
 pub use self::text::{format_divergence, format_finding, format_replay, format_replay_line};
 pub use self::verification::{DIVERGENCE_ATTEMPT_COUNT, Replay, ReplayJson};

@@ -15,7 +15,7 @@ const MAX_ROUND_COUNT: usize = 3;
 /// Only this many edits of a round are tried on their own.
 const MAX_SINGLE_EDIT_COUNT: usize = 16;
 
-pub(crate) fn restate_edits(search: &mut Search<'_, '_>) -> SearchResult {
+pub(super) fn restate_edits(search: &mut Search<'_, '_>) -> SearchResult {
     for _ in 0..MAX_ROUND_COUNT {
         let previous_plan = search.get_plan().clone();
         let mut edits = search.list_executed_edits()?;

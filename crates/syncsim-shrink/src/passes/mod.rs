@@ -29,7 +29,9 @@ mod truncation;
 mod weaker_faults;
 mod witness;
 
-pub(super) use self::executed_edits::restate_edits;
+use syncsim_runner::failure::ShrinkStatus;
+
+use self::executed_edits::restate_edits;
 use super::ShrinkOptions;
 use super::search::{Search, SearchResult};
 
@@ -44,7 +46,16 @@ const MAX_ACCEPTABLE_STEP_COUNT: usize = 36;
 const COARSE_BUDGET_PERCENT: u64 = 30;
 const FINE_BUDGET_PERCENT: u64 = 50;
 
-pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
+pub(super) fn run_passes(search: &mut Search<'_, '_>, options: ShrinkOptions) -> ShrinkStatus {
+    if search.run_with_budget(100, |search| reduce_plan(search, options)) {
+        return ShrinkStatus::Complete;
+    }
+    search.renew_budget();
+    search.run_with_budget(100, restate_edits);
+    ShrinkStatus::Partial
+}
+
+fn reduce_plan(search: &mut Search<'_, '_>, options: ShrinkOptions) -> SearchResult {
     witness::slice_to_witness(search)?;
     search.run_with_budget(COARSE_BUDGET_PERCENT, reduce_large_plan);
     loop {

@@ -12,9 +12,11 @@ use crate::search::{Search, SearchResult};
 
 pub(super) fn renumber_ids(search: &mut Search<'_, '_>) -> SearchResult {
     for renumber in [renumber_clients, renumber_notebooks, renumber_steps] {
-        let mut plan = search.get_plan().clone();
-        renumber(&mut plan);
-        search.try_plan(plan)?;
+        search.try_plan(|search| {
+            let mut plan = search.get_plan().clone();
+            renumber(&mut plan);
+            Some(plan)
+        })?;
     }
     Ok(())
 }

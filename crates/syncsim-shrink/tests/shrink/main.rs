@@ -1,6 +1,8 @@
 //! The shrinker's guarantees, on executors that judge a plan by a predicate.
 
 mod costly_passes;
+mod prediction;
+mod resumption;
 
 use std::collections::BTreeSet;
 

@@ -40,10 +40,13 @@ fn try_samples(search: &mut Search<'_, '_>) -> SearchResult {
         && let Some((work, size)) = work_by_size.iter_mut().min()
     {
         let mut choices = Choices::new(search.generate_random_key());
-        let mut plan = selection::select_steps(search, *size, &mut choices);
-        stress::add_stress(search, &mut plan, &mut choices);
+        let create_sample = |search: &Search<'_, '_>| {
+            let mut plan = selection::select_steps(search, *size, &mut choices);
+            stress::add_stress(search, &mut plan, &mut choices);
+            (plan.steps.len() < step_count).then_some(plan)
+        };
         let previous_work = search.get_remaining_work();
-        if plan.steps.len() < step_count && search.try_plan(plan)? {
+        if search.try_plan(create_sample)? {
             break;
         }
         let sample_work = previous_work - search.get_remaining_work();

@@ -1,0 +1,75 @@
+//! Shows and saves the progress of `syncsim shrink`, so that the same command continues after an interruption.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use syncsim_core::plan::Plan;
+use syncsim_executor::{Build, ShrinkControl};
+use syncsim_report::text::format_quantity;
+use syncsim_shrink::{ShrinkState, hash_plan};
+
+use crate::output::{TEMPORARY_FILE_PREFIX, write_file_atomically};
+use crate::terminal::{print_diagnostic, print_warning};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+
+pub struct ShrinkProgress {
+    state_path: PathBuf,
+    job_count: usize,
+    save_time: Instant,
+}
+
+impl ShrinkProgress {
+    /// The state of shrinking `plan` on `build` is kept beside `failure_path`.
+    pub fn new(failure_path: &Path, build: &Build, plan: &Plan, job_count: usize) -> Self {
+        let name = format!(
+            "{TEMPORARY_FILE_PREFIX}shrink-{}-{:032x}",
+            build.get_digest(),
+            hash_plan(plan)
+        );
+        Self {
+            state_path: failure_path.with_file_name(name),
+            job_count,
+            save_time: Instant::now(),
+        }
+    }
+
+    pub fn load_state(&self) -> Option<ShrinkState> {
+        let state = ShrinkState::from_bytes(&std::fs::read(&self.state_path).ok()?)?;
+        print_diagnostic(format_args!(
+            "Continuing after {}",
+            format_executions(&state)
+        ));
+        Some(state)
+    }
+
+    pub fn remove_state(self) {
+        // A short search has saved none.
+        let _ = std::fs::remove_file(self.state_path);
+    }
+}
+
+fn format_executions(state: &ShrinkState) -> String {
+    format_quantity(state.get_execution_count() as u64, "execution")
+}
+
+impl ShrinkControl for ShrinkProgress {
+    fn get_job_count(&mut self) -> usize {
+        self.job_count
+    }
+
+    fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) {
+        if self.save_time.elapsed() < SAVE_INTERVAL {
+            return;
+        }
+        if let Err(error) = write_file_atomically(&self.state_path, &state.to_bytes()) {
+            print_warning(error);
+        }
+        let steps = format_quantity(best_plan.steps.len() as u64, "step");
+        print_diagnostic(format_args!(
+            "Shrinking: {steps} after {}",
+            format_executions(state)
+        ));
+        self.save_time = Instant::now();
+    }
+}

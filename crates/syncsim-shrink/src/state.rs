@@ -1,0 +1,124 @@
+//! The saved state of a search: the results of its executions, in order.
+//!
+//! The search is a function of these results. So it resumes by starting again and reading them,
+//! which needs neither its plans nor the position within a pass.
+
+use serde::{Deserialize, Serialize};
+use syncsim_core::plan::Plan;
+use syncsim_core::result::{ExecutionResult, Oracle, Outcome, Violation, Witness};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::recording::Recording;
+
+/// Rises when the encoding of [`ShrinkState`] changes.
+const STATE_VERSION: u32 = 1;
+
+/// Identifies a plan within one release.
+pub fn hash_plan(plan: &Plan) -> u128 {
+    xxh3_128(&postcard::to_stdvec(plan).expect("a plan has a postcard encoding"))
+}
+
+/// What the search uses of a violation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Symptom {
+    pub oracle: Oracle,
+    pub kind: String,
+    pub witness: Witness,
+}
+
+impl Symptom {
+    pub fn is_same_failure(&self, other: &Self) -> bool {
+        self.oracle == other.oracle && self.kind == other.kind
+    }
+}
+
+impl From<&Violation> for Symptom {
+    fn from(violation: &Violation) -> Self {
+        Self {
+            oracle: violation.oracle,
+            kind: violation.kind.clone(),
+            witness: violation.witness.clone(),
+        }
+    }
+}
+
+/// What the search uses of an execution.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Execution {
+    /// `None` if it ended without a result.
+    pub event_count: Option<u64>,
+    pub symptom: Option<Symptom>,
+    pub recording: Option<Recording>,
+}
+
+impl Execution {
+    pub fn new(result: Option<&ExecutionResult>, recording: Option<Recording>) -> Self {
+        let symptom = result.and_then(|result| match &result.outcome {
+            Outcome::Fail(violation) => Some(Symptom::from(&**violation)),
+            _ => None,
+        });
+        Self {
+            event_count: result.map(|result| result.event_count),
+            symptom,
+            recording,
+        }
+    }
+}
+
+/// The progress of one search. A search that resumes from it has the outcome of an uninterrupted one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShrinkState {
+    /// Each execution with the hash of its plan.
+    executions: Vec<(u128, Execution)>,
+}
+
+impl ShrinkState {
+    /// Returns the state after `plan` has failed with `result`, so that it is not executed again.
+    pub fn from_original_result(plan: &Plan, result: &ExecutionResult) -> Self {
+        Self {
+            executions: vec![(hash_plan(plan), Execution::new(Some(result), None))],
+        }
+    }
+
+    pub fn get_execution_count(&self) -> usize {
+        self.executions.len()
+    }
+
+    /// Returns a versioned encoding with a checksum. It is valid only for the same build and limits.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(&(STATE_VERSION, &self.executions))
+            .expect("a state has a postcard encoding");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Returns `None` for damaged bytes and for another version. The search then starts over.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        if xxh3_64(content) != u64::from_le_bytes(*checksum) {
+            return None;
+        }
+        let (STATE_VERSION, content) = postcard::take_from_bytes(content).ok()? else {
+            return None;
+        };
+        Some(Self {
+            executions: postcard::from_bytes(content).ok()?,
+        })
+    }
+
+    pub(crate) fn get_execution(&self, index: usize) -> &Execution {
+        &self.executions[index].1
+    }
+
+    /// Returns the execution at `index`, if it is of the plan with `plan_hash`.
+    pub(crate) fn find_execution(&self, index: usize, plan_hash: u128) -> Option<&Execution> {
+        let (hash, execution) = self.executions.get(index)?;
+        (*hash == plan_hash).then_some(execution)
+    }
+
+    /// Replaces the executions from `index` on, which exist only if the passes have changed.
+    pub(crate) fn set_execution(&mut self, index: usize, plan_hash: u128, execution: Execution) {
+        self.executions.truncate(index);
+        self.executions.push((plan_hash, execution));
+    }
+}

@@ -1,0 +1,58 @@
+//! Predicted candidates are those that follow, and change no outcome.
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use syncsim_core::contract::Contract;
+use syncsim_core::plan::Plan;
+use syncsim_shrink::{CandidateExecutor, Recording, ShrinkOptions, shrink_plan};
+
+use crate::{Judgment, count_edits, create_plan, expect_shrunk, fail_if, run_shrinker};
+
+struct PrefetchingExecutor {
+    min_edit_count: usize,
+    prefetch_count: usize,
+    prefetched_plans: Vec<Plan>,
+    /// The executions that were not prefetched.
+    miss_count: u32,
+}
+
+impl CandidateExecutor for PrefetchingExecutor {
+    type Error = &'static str;
+
+    fn get_contract(&self) -> Contract {
+        Contract::default()
+    }
+
+    fn execute_candidate(&mut self, plan: &Plan, _: Option<&mut Recording>) -> Judgment {
+        self.miss_count += u32::from(!self.prefetched_plans.contains(plan));
+        fail_if(count_edits(plan) >= self.min_edit_count)
+    }
+
+    fn get_prefetch_count(&mut self, plan: &Plan) -> usize {
+        if self.prefetched_plans.contains(plan) {
+            0
+        } else {
+            self.prefetch_count
+        }
+    }
+
+    fn prefetch_candidates(&mut self, plans: Vec<Plan>) {
+        assert!(plans.len() <= self.prefetch_count);
+        plans.iter().for_each(|plan| plan.validate().unwrap());
+        self.prefetched_plans = plans;
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 16, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn most_candidates_are_predicted_and_the_outcome_stays(seed: u64, min_edit_count in 2_usize..8, prefetch_count in 7_usize..32) {
+        let plan = create_plan(seed);
+        let expected = expect_shrunk(run_shrinker(&plan, |plan| fail_if(count_edits(plan) >= min_edit_count)));
+        let mut executor = PrefetchingExecutor { min_edit_count, prefetch_count, prefetched_plans: Vec::new(), miss_count: 0 };
+        let shrunk = expect_shrunk(shrink_plan(&mut executor, &plan, ShrinkOptions::default()));
+        prop_assert!(executor.miss_count * 2 < shrunk.execution_count, "{} of {}", executor.miss_count, shrunk.execution_count);
+        prop_assert_eq!(shrunk, expected);
+    }
+}
