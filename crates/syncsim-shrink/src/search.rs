@@ -231,7 +231,7 @@ impl<'a, 'e> Search<'a, 'e> {
         }
         // Without an edit the plan would be a harness error on a correct engine, not a pass.
         let (plan_hash, candidate) = candidate
-            .filter(|plan| plan.steps.iter().any(is_edit) && plan.validate().is_ok())
+            .filter(|plan| has_permitted_edit(plan) && plan.validate().is_ok())
             .map(|plan| (hash_plan(&plan), plan))
             .filter(|(hash, _)| !self.tried_plans.contains(hash))
             .unzip();
