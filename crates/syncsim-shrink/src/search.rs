@@ -341,7 +341,8 @@ impl<'a, 'e> Search<'a, 'e> {
         let original_limit = plan.event_limit;
         // With a round limit, a predicted candidate rarely depends on the event count of an earlier one.
         let event_limit = BASE_EVENT_LIMIT + EVENT_LIMIT_FACTOR * self.best.event_count;
-        plan.event_limit = original_limit.min(event_limit.next_multiple_of(1 << (event_limit.ilog2() - 2)));
+        plan.event_limit =
+            original_limit.min(event_limit.next_multiple_of(1 << (event_limit.ilog2() - 2)));
         let execution = (self.execute)(Request {
             index: self.execution_count,
             plan,
