@@ -67,7 +67,7 @@ fn lengthen_syncs(search: &mut Search<'_, '_>) -> SearchResult {
 
 /// Empties the backend's caches whenever a client returns from a long fault.
 fn restart_backend(search: &mut Search<'_, '_>) -> SearchResult {
-    if !is_fault_allowed(&search.contract, FaultKind::BackendCrash) {
+    if !is_fault_allowed(search.contract, FaultKind::BackendCrash) {
         return Ok(());
     }
     let mut periods: Vec<_> = search

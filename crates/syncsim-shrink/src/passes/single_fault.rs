@@ -70,7 +70,7 @@ pub(super) fn try_single_faults(
         ),
     ];
     for (kind, fault) in faults {
-        if !is_fault_allowed(&search.contract, kind) {
+        if !is_fault_allowed(search.contract, kind) {
             continue;
         }
         for message in messages.iter().rev().take(MAX_MESSAGE_COUNT) {

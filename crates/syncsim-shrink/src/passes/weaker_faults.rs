@@ -25,7 +25,7 @@ pub(super) fn weaken_faults(search: &mut Search<'_, '_>) -> SearchResult {
             continue;
         }
         for WeakerFault { kind, at, action } in list_weaker_faults(&step) {
-            if is_fault_allowed(&search.contract, kind)
+            if is_fault_allowed(search.contract, kind)
                 && search.try_step_change(step.id, |step| {
                     *step = Step {
                         at,

@@ -234,7 +234,7 @@ fn forbidden_corruptions_of_rows_are_reported() {
 fn forbidden_corruptions_of_a_schema_are_reported() {
     let engine =
         RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
-    assert_no_holes(engine.unwrap(), 100, |deletion| {
+    assert_no_holes(engine.unwrap(), 300, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });
 }

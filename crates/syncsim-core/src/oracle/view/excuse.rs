@@ -8,7 +8,7 @@ use super::resync::ReplicaExcuse;
 use super::{Evidence, ReadContext};
 use crate::contract::{ConflictScope, RestorePolicy};
 use crate::excuse::ExcuseReason;
-use crate::model::view::{CellKind, Origin, PRESENCE_CELL, Reader, Value, Write};
+use crate::model::view::{Cell, CellKind, Origin, PRESENCE_CELL, Reader, Value, Write};
 
 impl ReadContext<'_> {
     /// Returns why the cell `index` may have `value` in spite of `expectation`, although no write
@@ -99,10 +99,25 @@ impl ReadContext<'_> {
         // The edit was acknowledged, but the text around it may have been in a cache that was lost.
         let is_recovered =
             matches!(expectation, Expectation::Own(index) if !self.has_made(&cell.writes[index]));
+        // An engine may also position an edit next to something that was deleted or moved away, and no
+        // read tells whether it has that.
+        let may_refer_to_tombstone = || {
+            let edit_index = cell.writes[0].origin.index;
+            let is_tombstone = |other: &Cell| {
+                let is_removal = |write: &Write| match other.kind {
+                    CellKind::TextDeletion | CellKind::ElementMove => true,
+                    kind => kind == CellKind::Element && write.value == Value::ABSENT,
+                };
+                other.field_index == cell.field_index
+                    && other.list_writes(edit_index).iter().any(is_removal)
+            };
+            self.item.cells.iter().any(is_tombstone)
+        };
         (self.item.list_dependencies(index)).find_map(|(index, origin)| {
             let may_be_missing = || {
                 (is_recovered || self.may_be_uploaded_again(origin))
                     && !self.is_expected(self.id, index)
+                    && (self.values.get(index) != Some(&Value::PRESENT) || may_refer_to_tombstone())
             };
             (self.find_loss(origin))
                 .or_else(|| may_be_missing().then_some(ExcuseReason::MissingDependency))

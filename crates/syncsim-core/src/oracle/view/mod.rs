@@ -70,6 +70,8 @@ struct ReadContext<'a> {
     reader: Reader,
     id: ItemId,
     item: &'a ItemCells,
+    /// What the read gave the leading cells of `item`.
+    values: &'a [Value],
     /// The entry of `shown_items` for this item.
     shown_cells: &'a [Option<ShownWrite>],
     /// Whether the process has had the time to load what earlier processes stored.
@@ -157,18 +159,19 @@ fn check_log(
                 continue;
             }
             let (id, item) = items[item_index];
+            let values = log.get_values(read);
             let context = ReadContext {
                 evidence,
                 shown_items,
                 reader,
                 id,
                 item,
+                values,
                 shown_cells: shown_item.map_or(&[], |item| &item.cells),
                 is_loaded,
                 is_optimistic,
                 replica_excuse,
             };
-            let values = log.get_values(read);
             if evidence.contract.partial_cache && values[PRESENCE_CELL] == Value::ABSENT {
                 if context.is_expected(id, PRESENCE_CELL) && !item.has_conflict(reader.edit_count) {
                     *excused_counts

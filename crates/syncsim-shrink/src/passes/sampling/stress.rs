@@ -150,7 +150,7 @@ fn add_network_conditions(sample: &mut Sample<'_, '_, '_>) {
         .filter_map(|step| step.action.as_kind().find_message_fault_kind())
         .collect();
     for kind in kinds {
-        if !is_fault_allowed(&sample.search.contract, kind) {
+        if !is_fault_allowed(sample.search.contract, kind) {
             continue;
         }
         let mut draw_probability =
@@ -244,7 +244,7 @@ fn repeat_faults(sample: &mut Sample<'_, '_, '_>) {
 
 /// Empties the backend's caches when a client returns.
 fn restart_backend(sample: &mut Sample<'_, '_, '_>) {
-    if !is_fault_allowed(&sample.search.contract, FaultKind::BackendCrash) {
+    if !is_fault_allowed(sample.search.contract, FaultKind::BackendCrash) {
         return;
     }
     let absences: Vec<_> = sample.plan.steps.iter().filter_map(get_absence).collect();
