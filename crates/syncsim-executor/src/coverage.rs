@@ -1,7 +1,8 @@
 //! Which source lines of an engine an execution runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use syncsim_core::time::VirtualTime;
 use syncsim_runner::composition::{Composition, get_part_directory};
@@ -34,7 +35,7 @@ pub type ExecutedLines = BTreeMap<usize, VirtualTime>;
 /// other than the JavaScript host.
 #[derive(Clone, Debug, Default)]
 pub struct CoverageMap {
-    lines: Vec<SourceFrame>,
+    lines: Arc<Vec<SourceFrame>>,
     /// Ascending. For JavaScript, they are the keys of lines.
     addresses: Vec<u64>,
     is_script: bool,
@@ -54,7 +55,7 @@ impl CoverageMap {
             && !(description.unknown_members).contains("TaskRequest", "breakpoints")
     }
 
-    pub(crate) fn load(build: &Build, description: &EngineDescription) -> Self {
+    pub fn load(build: &Build, description: &EngineDescription) -> Self {
         match Self::supports_breakpoints(description) {
             true => Self::from_line_tables(build),
             false => Self::from_coverage_files(build),
@@ -116,7 +117,7 @@ impl CoverageMap {
             let index = indexes_by_location.entry(frame.location.clone());
             let index = *index.or_insert_with(|| {
                 frame.location = frame.location.as_deref().map(shorten_locations);
-                map.lines.push(frame);
+                Arc::make_mut(&mut map.lines).push(frame);
                 map.lines.len() - 1
             });
             map.addresses.push(address);
@@ -132,9 +133,9 @@ impl CoverageMap {
 
     /// Returns a map that does not measure `lines`, and is cheaper by one signal for each of their
     /// instructions. The other lines keep their indexes.
-    pub fn exclude_lines(&self, lines: &ExecutedLines) -> Self {
+    pub fn exclude_lines(&self, lines: &BTreeSet<usize>) -> Self {
         let (addresses, line_indexes) = std::iter::zip(&self.addresses, &self.line_indexes)
-            .filter(|(_, index)| !lines.contains_key(index))
+            .filter(|(_, index)| !lines.contains(index))
             .unzip();
         Self {
             lines: self.lines.clone(),

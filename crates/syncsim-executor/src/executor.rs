@@ -141,6 +141,10 @@ impl Executor {
         self.session.get_description()
     }
 
+    pub fn get_build(&self) -> &Build {
+        &self.build
+    }
+
     /// The results of the containment self-test, which only the levels `reduced` and `full` run.
     pub fn get_mechanisms(&self) -> &[MechanismStatus] {
         &self.mechanisms

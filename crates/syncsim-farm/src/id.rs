@@ -81,6 +81,18 @@ impl CampaignId {
     /// The IDs of nine million campaigns stay below 2^53, so they are exact as JSON numbers.
     const KEY_COUNT: u64 = 1_000_000_000;
 
+    const QUEUE_BIT: u64 = 1 << 63;
+
+    /// Returns the ID under which the scheduler and the workers know a task queue.
+    pub fn from_queue_digest(digest: Digest) -> Self {
+        let (prefix, _) = digest.0.split_first_chunk().expect("a digest has 32 bytes");
+        Self(u64::from_le_bytes(*prefix) | Self::QUEUE_BIT)
+    }
+
+    pub fn is_queue(self) -> bool {
+        self.0 & Self::QUEUE_BIT != 0
+    }
+
     /// Returns the ID of the next campaign, with a key that derives from `random_number`.
     pub fn create_successor(self, random_number: u64) -> Self {
         Self((self.0 / Self::KEY_COUNT + 1) * Self::KEY_COUNT + random_number % Self::KEY_COUNT)

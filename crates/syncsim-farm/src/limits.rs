@@ -23,3 +23,6 @@ pub const MAX_PAGE_SEED_COUNT: u32 = 100_000;
 pub const MAX_WAIT: Duration = Duration::from_secs(30);
 /// The number of counted failed attempts that ends a seed or a shrink task.
 pub const MAX_ATTEMPT_COUNT: usize = 3;
+/// The largest input or output of a queue's task, compressed and uncompressed.
+pub const MAX_PAYLOAD_BYTES: usize = 6 << 20;
+pub const MAX_PAYLOAD_CONTENT_BYTES: usize = 128 << 20;

@@ -10,6 +10,7 @@ use syncsim_runner::failure::FailureGroupKey;
 use crate::document::Document;
 use crate::encoding::{core_value, since_version_2, since_version_3};
 use crate::id::{CampaignId, ExecutionId, MachineId};
+use crate::message::{Payload, TaskIndex};
 
 /// Records of one campaign from one worker. A resend is identical to the original.
 ///
@@ -32,6 +33,9 @@ pub struct RecordBatch {
     /// The name whose hash is `machine`.
     #[serde(default, with = "since_version_3")]
     pub machine_name: Option<String>,
+    /// Only a task queue has outputs. The leader never saves a queue's batch.
+    #[serde(default, with = "since_version_3")]
+    pub outputs: Vec<(TaskIndex, Payload)>,
 }
 
 impl RecordBatch {
@@ -45,11 +49,12 @@ impl RecordBatch {
             coverage: Coverage::default(),
             cpu_micros: 0,
             machine_name: None,
+            outputs: Vec::new(),
         }
     }
 
     pub fn count_records(&self) -> usize {
-        self.results.len() + self.attempts.len() + self.shrinks.len()
+        self.results.len() + self.attempts.len() + self.shrinks.len() + self.outputs.len()
     }
 }
 

@@ -131,7 +131,7 @@ impl<'a> Investigator<'a> {
             .use_executor(|executor| executor.measure_coverage(source, self.limits, map));
         let mut lines = result.map(|(_, lines)| lines).unwrap_or_default();
         lines.retain(|_, time| *time < STARTUP_END);
-        map.exclude_lines(&lines)
+        map.exclude_lines(&lines.into_keys().collect())
     }
 
     fn examine_plan(&self, plan: &Plan, map: &CoverageMap) -> Option<Evidence> {

@@ -98,7 +98,7 @@ fn sample_seeds(
     for seed in seeds {
         let (_, lines) =
             executor.measure_coverage(PlanSource::Seed(scenario, seed), limits, &map)?;
-        map = map.exclude_lines(&lines);
+        map = map.exclude_lines(&lines.keys().copied().collect());
         if sender.send(lines).is_err() {
             break;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use syncsim_core::id::Seed;
 use syncsim_farm::client::BoxFuture;
 use syncsim_farm::id::{LogId, SeedRange};
-use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Task};
+use syncsim_farm::message::{BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, Payload, Task};
 use syncsim_farm::record::ShrinkResult;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
 
@@ -35,6 +35,8 @@ pub struct Job {
     pub task: Task,
     pub seeds: SeedRange,
     pub limits: ExecutionLimits,
+    /// Only the task `Batch` has one.
+    pub input: Option<Payload>,
 }
 
 impl Job {
@@ -68,6 +70,8 @@ pub enum TaskOutcome {
     /// An execution, or a failed attempt of either kind of task.
     Attempt(Attempt),
     Shrink(ShrinkResult),
+    /// The output of a queue's task.
+    Output(Payload),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -17,6 +17,7 @@ mod process;
 mod race;
 mod random;
 mod registry;
+mod task_queue;
 mod verdict_time;
 mod worker;
 mod world;
@@ -28,7 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Team;
@@ -130,21 +131,33 @@ fn run_in_world<T>(
 
 /// Runs one seed's workload and faults.
 pub fn run_seed(seed: u64, defect: Option<Defect>) -> RunReport {
-    run_and_report(seed, defect, false)
+    run_and_report(seed, defect, Workload::Campaigns)
 }
 
 /// Like [`run_seed`], with a machine whose wrong results the operator discards.
 pub fn run_seed_with_faulty_machine(seed: u64, defect: Option<Defect>) -> RunReport {
-    run_and_report(seed, defect, true)
+    run_and_report(seed, defect, Workload::FaultyMachine)
 }
 
-fn run_and_report(seed: u64, defect: Option<Defect>, has_faulty_machine: bool) -> RunReport {
+/// Like [`run_seed`], while each team also runs the tasks of queues.
+pub fn run_seed_with_task_queues(seed: u64, defect: Option<Defect>) -> RunReport {
+    run_and_report(seed, defect, Workload::TaskQueues)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Workload {
+    Campaigns,
+    FaultyMachine,
+    TaskQueues,
+}
+
+fn run_and_report(seed: u64, defect: Option<Defect>, workload: Workload) -> RunReport {
     install_panic_hook();
     FIRST_PANIC.take();
     let mut report = run_in_world(seed, choose_store_count(seed), defect, async |world| {
         tokio::select! {
             biased;
-            result = run_farm(world, has_faulty_machine) => {
+            result = run_farm(world, workload) => {
                 if let Err(error) = result {
                     world.history.report_violation(error.to_string());
                 }
@@ -220,19 +233,21 @@ async fn wait_for_violation(world: &World) {
     }
 }
 
-async fn run_farm(
-    world: &World,
-    has_faulty_machine: bool,
-) -> Result<(), Box<dyn std::error::Error>> {
+async fn run_farm(world: &World, workload: Workload) -> Result<(), Box<dyn std::error::Error>> {
     let mut farm = FaultInjector::start_farm(world);
     let mut teams = ["first", "second"].map(|name| Team::new(world, name));
     let duration = world.random.draw_millis(5000..=25_000);
     let end = Instant::now() + duration;
     let workloads = async {
-        if has_faulty_machine {
+        if workload == Workload::FaultyMachine {
             return discard::run_with_faulty_machine(world, &mut teams, end - duration / 3).await;
         }
-        (try_join_all(teams.iter_mut().map(|team| team.run_workload(end))).await).map(drop)
+        let queue_teams = teams.iter().filter(|_| workload == Workload::TaskQueues);
+        let queues = try_join_all(
+            queue_teams.map(|team| task_queue::run_workload(world, team.client.clone(), end)),
+        );
+        let campaigns = try_join_all(teams.iter_mut().map(|team| team.run_workload(end)));
+        try_join(campaigns, queues).await.map(drop)
     };
     let workloads = timeout(duration + COMPLETION_TIMEOUT, workloads);
     let (result, ()) = tokio::join!(workloads, farm.inject_faults(duration));

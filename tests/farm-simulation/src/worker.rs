@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep};
 use crate::engine::{Behavior, compute_trace_hash};
 use crate::process::{Host, Process};
 use crate::random::Random;
+use crate::task_queue;
 use crate::world::World;
 
 pub fn create_environment() -> Environment {
@@ -219,6 +220,7 @@ impl Backend for SimulatedBackend {
                     Task::Execute { .. } => {
                         TaskOutcome::Attempt(self.execute_seed(&job.spec.scenario, seed))
                     }
+                    Task::Batch => task_queue::run_task(&job, &self.random),
                     Task::Shrink { .. } | Task::ShrinkHang => {
                         TaskOutcome::Shrink(shrink_seed(seed))
                     }

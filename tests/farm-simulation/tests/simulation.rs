@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use syncsim_farm_simulation::{
     Defect, FleetCampaign, LeaderFault, Race, measure_failover, measure_verdict_time, run_race,
-    run_seed, run_seed_with_faulty_machine, run_seeds,
+    run_seed, run_seed_with_faulty_machine, run_seed_with_task_queues, run_seeds,
 };
 
 const JOB_COUNT: usize = 2;
@@ -53,6 +53,20 @@ fn discard_leaves_no_effect_of_a_faulty_machine() {
     assert!(counts.filter(|&&count| count > 0).count() > reports.len() / 2);
     let run_without_discard = |seed| run_seed_with_faulty_machine(seed, Some(Defect::SkipDiscard));
     assert!((0..10).any(|seed| run_without_discard(seed).violation.is_some()));
+}
+
+#[test]
+fn every_task_of_a_queue_ends_with_its_own_output() {
+    let reports = Vec::from_iter((0..60).map(|seed| run_seed_with_task_queues(seed, None)));
+    let violations = (0..)
+        .zip(&reports)
+        .filter_map(|(seed, report)| Some((seed, report.violation.as_ref()?)));
+    assert_eq!(Vec::from_iter(violations), []);
+    for event in ["task_output", "canceled_task", "exhausted_task"] {
+        let has_event = (reports.iter()).any(|report| report.event_counts.contains_key(event));
+        assert!(has_event, "no seed had the event {event}");
+    }
+    assert_eq!(run_seed_with_task_queues(0, None), reports[0]);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod build;
 mod campaign;
 mod provenance;
+mod task;
 mod watermark;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use futures_util::future::select_ok;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::campaign::CampaignExport;
+pub use self::task::{PendingOutput, QueueClient, QueueError, QueueStatus};
 use self::watermark::Watermark;
 use crate::config::{ClientConfig, ConfigError};
 use crate::http::{HttpTransport, TlsContext};

@@ -237,7 +237,7 @@ fn encode_reply(mut reply: Reply, version: ProtocolVersion, is_json: bool) -> im
         Ok(_) => StatusCode::OK,
         Err(FarmError::NotLeader { .. }) => StatusCode::MISDIRECTED_REQUEST,
         Err(FarmError::Unavailable(_)) => StatusCode::SERVICE_UNAVAILABLE,
-        Err(FarmError::Refused(_)) => StatusCode::TOO_MANY_REQUESTS,
+        Err(FarmError::Refused(_) | FarmError::Busy(_)) => StatusCode::TOO_MANY_REQUESTS,
         Err(FarmError::InvalidRequest(_)) => StatusCode::BAD_REQUEST,
         Err(FarmError::PermissionDenied(_)) => StatusCode::FORBIDDEN,
         Err(FarmError::NotFound(_)) => StatusCode::NOT_FOUND,

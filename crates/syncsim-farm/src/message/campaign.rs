@@ -7,7 +7,7 @@ use syncsim_generator::scenario::Scenario;
 use syncsim_runner::failure::FailureGroupKey;
 use syncsim_runner::{BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
 
-use super::FarmError;
+use super::{BuildKey, FarmError, TaskIndex};
 use crate::document::Document;
 use crate::encoding::{
     ProtocolVersion, core_value, encode_canonically, since_version_2, since_version_3,
@@ -15,6 +15,9 @@ use crate::encoding::{
 use crate::id::{CampaignId, Digest, SeedRange};
 use crate::identity::TeamName;
 use crate::limits::{MAX_DOCUMENT_BYTES, MAX_NAME_BYTES, MAX_SEED_COUNT};
+
+/// It exceeds `MAX_SEED_COUNT`, so no campaign has as many seeds.
+const QUEUE_INDEX_COUNT: u64 = 1 << TaskIndex::BITS;
 
 /// What a campaign runs. It is fixed at submission.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +63,29 @@ impl From<&EngineDescription> for Environment {
 }
 
 impl CampaignSpec {
+    /// Describes a task queue as a campaign, whose seeds are the indexes of its tasks.
+    pub fn for_queue(build: BuildKey) -> Self {
+        Self {
+            name: String::new(),
+            build: build.digest,
+            engine: Document::from_value(&()),
+            scenario: Document::from_value(&()),
+            seeds: SeedRange {
+                first: Seed(0),
+                count: QUEUE_INDEX_COUNT,
+            },
+            execution_count: 1,
+            max_shrink_count: Some(0),
+            environment: build.environment,
+            limits: ExecutionLimits::default(),
+            protocol_version: ProtocolVersion(3),
+        }
+    }
+
+    pub fn is_queue(&self) -> bool {
+        self.seeds.count == QUEUE_INDEX_COUNT
+    }
+
     pub fn validate(&self) -> Result<(), FarmError> {
         let SeedRange { first, count } = self.seeds;
         let document_bytes = self.scenario.as_str().len().max(self.engine.as_str().len());

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use syncsim_runner::BuildDigest;
 
-use super::{BuildManifest, CampaignSpec, Environment, FarmError};
-use crate::encoding::{ProtocolVersion, since_version_2};
+use super::{BuildManifest, CampaignSpec, Environment, FarmError, Payload};
+use crate::encoding::{ProtocolVersion, since_version_2, since_version_3};
 use crate::id::{CampaignId, LeaseId, MachineId, SeedRange, WorkerId};
 use crate::limits::{MAX_HELD_LEASE_COUNT, MAX_JOB_COUNT, MAX_LEASE_SEED_COUNT, MAX_NAME_BYTES};
 use crate::record::{RecordBatch, TaskKind};
@@ -196,6 +196,8 @@ pub enum Task {
     Shrink { is_thorough: bool },
     /// Shrinks a seed whose verdict is `handler_timeout`.
     ShrinkHang,
+    /// Runs one task of a queue. The lease's seed is the task's index.
+    Batch,
 }
 
 impl Task {
@@ -206,7 +208,7 @@ impl Task {
 
     pub fn get_kind(self) -> TaskKind {
         match self {
-            Self::Execute { .. } => TaskKind::Execute,
+            Self::Execute { .. } | Self::Batch => TaskKind::Execute,
             Self::Shrink { .. } | Self::ShrinkHang => TaskKind::Shrink,
         }
     }
@@ -221,6 +223,9 @@ pub struct ExchangeResponse {
     pub campaigns: Vec<(CampaignId, CampaignSpec)>,
     /// Builds to download and start. Leases follow once the worker reports a build as ready.
     pub build_offers: Vec<BuildOffer>,
+    /// The input of each of `leases` whose task is `Batch`.
+    #[serde(default, with = "since_version_3")]
+    pub task_inputs: Vec<(LeaseId, Payload)>,
 }
 
 impl ExchangeResponse {

@@ -9,6 +9,7 @@ mod exchange;
 mod export;
 mod farm;
 mod provenance;
+mod task;
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub use self::exchange::*;
 pub use self::export::*;
 pub use self::farm::*;
 pub use self::provenance::*;
+pub use self::task::*;
 use crate::encoding::ProtocolVersion;
 use crate::id::{CampaignId, ClusterId, LogId, StoreId};
 use crate::identity::Identity;
@@ -96,6 +98,8 @@ pub enum Request {
         idempotency_key: String,
         machine: String,
     },
+    /// Adds and removes tasks of a queue, and waits for outputs. Answer: `Tasks`.
+    ExchangeTasks(Box<TaskRequest>),
 }
 
 impl Request {
@@ -105,6 +109,7 @@ impl Request {
             Self::SubmitCampaign { spec, .. } => spec.protocol_version,
             Self::ListMachines { .. }
             | Self::ListRevisions { .. }
+            | Self::ExchangeTasks(_)
             | Self::DiscardResults { .. } => ProtocolVersion(3),
             _ => ProtocolVersion::FIRST,
         }
@@ -115,6 +120,7 @@ impl Request {
         let wait_millis = match self {
             Self::Exchange(request) => request.worker.wait_millis,
             Self::GetCampaign { wait_millis, .. } => *wait_millis,
+            Self::ExchangeTasks(request) => request.wait_millis,
             _ => 0,
         };
         Duration::from_millis(wait_millis.into()).min(MAX_WAIT)
@@ -138,6 +144,7 @@ impl Request {
             | Self::ListFailures { .. }
             | Self::ListMachines { .. }
             | Self::ListRevisions { .. }
+            | Self::ExchangeTasks(_)
             | Self::GetFarmStatus => matches!(identity, Identity::Client { .. }),
         }
     }
@@ -159,6 +166,7 @@ pub enum Response {
     Machines(Page<MachineEntry>),
     Revisions(Page<RevisionEntry>),
     Discards(Vec<DiscardProgress>),
+    Tasks(TaskResponse),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,4 +199,7 @@ pub enum FarmError {
     NotFound(String),
     #[error("the leader does not have every chunk of the build")]
     UploadIncomplete,
+    /// The team's task queues are full. The client retries when other tasks have ended.
+    #[error("the farm is busy: {0}")]
+    Busy(String),
 }

@@ -172,7 +172,9 @@ impl Scheduler {
             for (id, campaign) in campaigns.filter(|(_, it)| self.is_eligible(worker, it)) {
                 let mut add =
                     |selection| ranked.push((lease_count, team.recent_usage, selection, id));
-                if campaign.count_unleased_executions() > 0 {
+                if campaign.count_unleased_executions() > 0
+                    && !(id.is_queue() && shrinking_team.is_some())
+                {
                     add(match shrinking_team {
                         Some(_) => TaskSelection::Executions,
                         None => TaskSelection::EarlyShrinksAndExecutions,

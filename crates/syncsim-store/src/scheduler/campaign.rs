@@ -60,7 +60,10 @@ impl Campaign {
     pub fn new(definition: CampaignDefinition, now: Instant) -> Self {
         Self {
             build_key: BuildKey::from(&definition.spec),
-            untouched: UntouchedSeeds::new(definition.spec.seeds.count),
+            untouched: UntouchedSeeds::new(match definition.spec.is_queue() {
+                true => 0,
+                false => definition.spec.seeds.count,
+            }),
             definition,
             timing: Timing::default(),
             lease_count: 0,
@@ -248,13 +251,13 @@ impl Campaign {
                 false => (Task::Shrink { is_thorough }, run),
             }
         };
+        let is_queue = self.definition.spec.is_queue();
         let as_execution = |run: TaskRun| {
-            (
-                Task::Execute {
-                    is_first: run.is_first,
-                },
-                run,
-            )
+            let is_first = run.is_first;
+            match is_queue {
+                true => (Task::Batch, run),
+                false => (Task::Execute { is_first }, run),
+            }
         };
         let is_reannouncing =
             self.is_resumed && requester.now < self.added_at + REANNOUNCEMENT_PERIOD;

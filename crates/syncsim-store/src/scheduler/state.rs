@@ -162,7 +162,7 @@ impl Scheduler {
         if discarded_machines.contains(&batch.machine) {
             return;
         }
-        if !batch.results.is_empty() {
+        if !batch.results.is_empty() || !batch.outputs.is_empty() {
             campaign.machines.record_result(batch.machine);
         }
         (batch.attempts)
@@ -288,6 +288,12 @@ impl Scheduler {
     }
 
     fn add_campaign(&mut self, id: CampaignId, definition: CampaignDefinition, now: Instant) {
+        if !self.campaigns.contains_key(&id) {
+            // Leases from before a removal of this ID have no claim. Their workers announce them again.
+            for worker in self.workers.values_mut() {
+                worker.leases.retain(|_, held| held.lease.campaign != id);
+            }
+        }
         self.submitting_teams.insert(definition.team.clone());
         self.teams
             .entry(definition.team.clone())

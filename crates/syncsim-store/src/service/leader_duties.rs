@@ -7,9 +7,10 @@ use std::time::Duration;
 use openraft::rt::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, ReadPolicy};
 use tokio::sync::{Semaphore, SetOnce};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::leadership::Leadership;
+use super::task_queues::TaskQueues;
 use super::version;
 use crate::error::StoreError;
 use crate::node::Node;
@@ -63,10 +64,13 @@ pub(crate) async fn run_leadership(node: &Arc<Node>, raft: &Raft) -> Result<(), 
 }
 
 async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), StoreError> {
+    let scheduler = SchedulerHandle::new(node.config.scheduler, node.draw_random());
     let leadership = Arc::new(Leadership {
         raft: raft.clone(),
         vote,
-        scheduler: SchedulerHandle::new(node.config.scheduler, node.draw_random()),
+        task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
+        scheduler,
+        started_at: Instant::now(),
         available_bytes: AtomicU64::new(0),
         is_leasing_paused: AtomicBool::new(false),
         backlog_bytes: Arc::new(Semaphore::new(MAX_BACKLOG_BYTES)),
@@ -132,7 +136,8 @@ impl Leadership {
     async fn run_ticks(self: &Arc<Self>, node: &Arc<Node>) {
         while get_leading_vote(node, &self.raft) == Some(self.vote) {
             self.update_leasing(node);
-            let attempts = self.scheduler.advance_time();
+            let mut attempts = self.scheduler.advance_time();
+            self.lock_task_queues().take_batches(&mut attempts);
             if !attempts.is_empty() {
                 let leadership = self.clone();
                 let node_handle = node.clone();
@@ -150,6 +155,7 @@ impl Leadership {
         loop {
             sleep(HOUSEKEEPING_INTERVAL).await;
             self.remove_abandoned_waiters();
+            self.lock_task_queues().remove_abandoned_queues();
             self.measure_disk(node).await?;
             version::enable_common_version(node, self).await;
             while node.state.read(Rows::has_pending_discard).await?.1

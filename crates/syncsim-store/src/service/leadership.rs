@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use openraft::ReadPolicy;
@@ -10,8 +10,9 @@ use syncsim_farm::id::CampaignId;
 use syncsim_farm::message::FarmError;
 use syncsim_runner::BuildDigest;
 use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use super::task_queues::TaskQueues;
 use crate::raft::Vote;
 use crate::raft::state_machine::Raft;
 use crate::scheduler::{SchedulerEvent, SchedulerHandle};
@@ -25,6 +26,9 @@ pub(crate) struct Leadership {
     pub(super) raft: Raft,
     pub(super) vote: Vote,
     pub scheduler: SchedulerHandle,
+    /// Its holder may call the scheduler.
+    pub(super) task_queues: Mutex<TaskQueues>,
+    pub(super) started_at: Instant,
     /// The last measured free space of this node's disk.
     pub available_bytes: AtomicU64,
     pub(super) is_leasing_paused: AtomicBool,
@@ -71,6 +75,10 @@ impl Leadership {
         let mut waiters = self.campaign_waiters.lock().unwrap();
         waiters.entry(campaign).or_default().push(sender);
         receiver
+    }
+
+    pub(super) fn lock_task_queues(&self) -> MutexGuard<'_, TaskQueues> {
+        self.task_queues.lock().unwrap()
     }
 
     pub fn is_leasing_paused(&self) -> bool {

@@ -8,6 +8,8 @@ pub(crate) mod leadership;
 mod proposal;
 mod scrape;
 mod status;
+mod task;
+mod task_queues;
 mod version;
 
 use std::sync::{Arc, Mutex};
@@ -181,6 +183,7 @@ impl RequestContext<'_> {
                 idempotency_key,
                 machine,
             } => self.discard_results(idempotency_key, machine).await,
+            Request::ExchangeTasks(request) => self.exchange_tasks(*request).await,
             Request::GetFarmStatus => self.get_farm_status().await,
             Request::Exchange(_) | Request::GetBuildChunk { .. } | Request::GetNodeStatus => {
                 unreachable!("the callers answer these requests")
@@ -192,15 +195,20 @@ impl RequestContext<'_> {
         request.validate()?;
         let ExchangeRequest {
             mut batches,
-            worker,
+            mut worker,
         } = request;
+        let leadership = self.leadership;
         if !batches.is_empty() {
-            self.leadership.scheduler.observe_batches(&mut batches);
+            leadership.scheduler.observe_batches(&mut batches);
+            leadership.lock_task_queues().take_batches(&mut batches);
+        }
+        if !batches.is_empty() {
             self.propose(Operation::SaveRecords(batches)).await?;
         }
-        Ok(Response::Exchange(
-            self.leadership.scheduler.answer_exchange(worker).await,
-        ))
+        leadership.hide_unknown_queue_leases(&mut worker);
+        let mut response = leadership.scheduler.answer_exchange(worker).await;
+        leadership.lock_task_queues().attach_inputs(&mut response);
+        Ok(Response::Exchange(response))
     }
 
     fn get_team(&self) -> Result<TeamName, FarmError> {

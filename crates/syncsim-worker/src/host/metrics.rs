@@ -17,6 +17,7 @@ pub(super) struct WorkerMetrics {
     execution_cpu_seconds: Counter<f64, AtomicU64>,
     failed_attempts: Counter,
     shrinks: Counter,
+    queue_tasks: Counter,
     confirmed_records: Counter,
     failed_exchanges: Counter,
     leases: Gauge,
@@ -38,6 +39,7 @@ impl WorkerMetrics {
                 }
                 TaskOutcome::Attempt(Attempt::Failed(_)) => &self.failed_attempts,
                 TaskOutcome::Shrink(_) => &self.shrinks,
+                TaskOutcome::Output(_) => &self.queue_tasks,
             };
             counter.inc();
         }
@@ -67,6 +69,7 @@ impl WorkerMetrics {
                 "Executions that gave a result",
                 &self.executions,
             ),
+            ("queue_tasks", "Finished tasks of queues", &self.queue_tasks),
             (
                 "failed_attempts",
                 "Tasks that ended without a result",

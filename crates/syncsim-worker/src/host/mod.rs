@@ -9,6 +9,7 @@ mod known_hangs;
 mod metrics;
 mod native_backend;
 mod protection;
+mod queue_task;
 mod slot;
 #[cfg(test)]
 mod tests;

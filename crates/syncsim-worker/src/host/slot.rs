@@ -13,10 +13,12 @@ use syncsim_farm::record::{ShrinkResult, TaskKind};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 use syncsim_shrink::{ShrinkOptions, ShrinkOutcome};
+use syncsim_task::PlanTask;
 use tokio::sync::oneshot;
 
 use super::core_claim::CoreClaim;
 use super::known_hangs::{BuildHangs, KnownHangs};
+use super::queue_task::{encode_output, run_queue_task};
 use crate::backend::{Job, JobOutput, TaskOutcome};
 use crate::build_error::BuildError;
 
@@ -36,6 +38,21 @@ enum Message {
         oneshot::Sender<JobOutput>,
     ),
     ReleaseBuild(BuildKey),
+}
+
+enum JobInput {
+    Scenario(Box<Scenario>),
+    QueueTask(PlanTask),
+}
+
+impl JobInput {
+    fn from_job(job: &Job) -> Result<Self, String> {
+        match &job.input {
+            Some(input) => (input.decode().map(Self::QueueTask)).map_err(|error| error.to_string()),
+            None => (job.spec.scenario.parse().map(Self::Scenario))
+                .map_err(|error| format!("invalid scenario: {error}")),
+        }
+    }
 }
 
 /// Lets the future of one job abort that job's executor call, and no other.
@@ -181,12 +198,12 @@ impl SlotThread {
         if self.core_claim.is_none() && job.seeds.count >= MIN_PINNED_SEED_COUNT {
             self.set_core_claim(CoreClaim::acquire());
         }
-        let scenario = job.spec.scenario.parse::<Scenario>();
+        let input = JobInput::from_job(job);
         let mut output = JobOutput::default();
         for seed in job.seeds.iter() {
-            let outcome = match &scenario {
-                Ok(scenario) => self.run_task(job, build, hangs, scenario, seed, cancellation),
-                Err(error) => Ok(reject_input(job.task, format!("invalid scenario: {error}"))),
+            let outcome = match &input {
+                Ok(input) => self.run_task(job, build, hangs, input, seed, cancellation),
+                Err(message) => Ok(reject_input(job.task, message.clone())),
             };
             match outcome {
                 Ok(outcome) => output.outcomes.push((seed, outcome)),
@@ -209,7 +226,7 @@ impl SlotThread {
         job: &Job,
         build: &Build,
         hangs: &KnownHangs,
-        scenario: &Scenario,
+        input: &JobInput,
         seed: Seed,
         cancellation: &Cancellation,
     ) -> Result<TaskOutcome, BuildError> {
@@ -218,8 +235,11 @@ impl SlotThread {
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
             cancellation.set_running_call(Some(executor.get_abort_handle()))?;
-            let call = AssertUnwindSafe(|| {
-                call_executor(executor, job, hangs, PlanSource::Seed(scenario, seed))
+            let call = AssertUnwindSafe(|| match input {
+                JobInput::Scenario(scenario) => {
+                    call_executor(executor, job, hangs, PlanSource::Seed(scenario, seed))
+                }
+                JobInput::QueueTask(task) => run_queue_task(executor, task),
             });
             let result = catch_unwind(call);
             // An aborted executor refuses all later calls.
@@ -271,6 +291,10 @@ fn call_executor(
         Task::Shrink { is_thorough } => {
             executor.shrink(source, job.limits, ShrinkOptions { is_thorough })?
         }
+        Task::Batch => {
+            let message = "the lease of a queue's task has no input";
+            return Err(ExecutorError::Host(message.to_owned()));
+        }
         Task::ShrinkHang => executor.shrink_hang(source, job.limits)?,
     };
     Ok(match result {
@@ -288,6 +312,9 @@ fn call_executor(
 
 /// Input that the build cannot run fails alike on every worker, so it is a result.
 fn reject_input(task: Task, message: String) -> TaskOutcome {
+    if task == Task::Batch {
+        return encode_output(&Err(ExecutorError::InvalidInput(message)));
+    }
     if task.get_kind() == TaskKind::Shrink {
         return create_killed_attempt(message);
     }

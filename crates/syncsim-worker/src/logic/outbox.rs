@@ -7,7 +7,7 @@ use syncsim_core::result::Outcome;
 use syncsim_farm::id::{CampaignId, ExecutionId, MachineId};
 use syncsim_farm::limits::MAX_MESSAGE_BYTES;
 use syncsim_farm::limits::MAX_NAME_BYTES;
-use syncsim_farm::message::{Lease, Task};
+use syncsim_farm::message::{Lease, Task, TaskIndex};
 use syncsim_farm::record::{AttemptRecord, RecordBatch, ResultRecord, ShrinkRecord, ShrinkResult};
 use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionReport, FailedAttempt};
 
@@ -97,6 +97,11 @@ impl Outbox {
                 add_attempt(batch, lease, seed, attempt)
             }
             TaskOutcome::Shrink(result) => add_shrink(batch, lease, seed, execution_id, result),
+            TaskOutcome::Output(output) => {
+                let output_bytes = output.count_bytes();
+                batch.outputs.push((seed.0 as TaskIndex, output));
+                output_bytes
+            }
         };
         open.size_bytes += RECORD_BYTES + text_bytes;
         if open.size_bytes >= BATCH_BYTES {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
 use syncsim_farm::message::{
-    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease, Task,
-    Timing, WorkerState,
+    BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease,
+    Payload, Task, Timing, WorkerState,
 };
 use tokio::time::Instant;
 
@@ -27,6 +27,7 @@ const MAX_CAMPAIGN_COUNT: usize = 64;
 
 struct LocalLease {
     lease: Lease,
+    input: Option<Payload>,
     spec: Arc<CampaignSpec>,
     build_key: BuildKey,
     progress: LeaseProgress,
@@ -171,8 +172,10 @@ impl WorkerLogic {
                 self.commands.push(Command::PrepareBuild(offer));
             }
         }
+        let mut inputs = BTreeMap::from_iter(response.task_inputs);
         for lease in response.leases {
-            self.accept_lease(lease, now);
+            let input = inputs.remove(&lease.id);
+            self.accept_lease(lease, input, now);
         }
         self.start_jobs(now);
     }
@@ -230,7 +233,7 @@ impl WorkerLogic {
     }
 
     /// A lease that cannot be run is dropped, which the next request tells the leader.
-    fn accept_lease(&mut self, lease: Lease, now: Instant) {
+    fn accept_lease(&mut self, lease: Lease, input: Option<Payload>, now: Instant) {
         let Some(spec) = self.campaigns.get(&lease.campaign).cloned() else {
             return;
         };
@@ -249,6 +252,7 @@ impl WorkerLogic {
         };
         self.leases.push(LocalLease {
             lease,
+            input,
             spec,
             build_key,
             progress,
@@ -322,6 +326,7 @@ impl WorkerLogic {
                 task,
                 seeds,
                 limits,
+                input: local.input.clone(),
             }));
         }
     }

@@ -1,0 +1,273 @@
+//! The client's end of a task queue. It submits tasks again when a new leader has lost them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
+
+use super::{ClientError, FarmClient, create_mismatch_error};
+use crate::limits::MAX_PAYLOAD_BYTES;
+use crate::message::{
+    BuildKey, FarmError, Payload, Request, Response, SchedulingStatus, TaskIndex, TaskRequest,
+    TaskResponse,
+};
+
+const POLL_WAIT: Duration = Duration::from_millis(500);
+/// How long the client waits after the leader has refused tasks for lack of memory.
+const REFUSAL_DELAY: Duration = Duration::from_millis(200);
+const MAX_REQUEST_TASK_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum QueueError {
+    /// Workers were killed or lost during several attempts. A new task may succeed.
+    #[error("{0}")]
+    AttemptsExhausted(String),
+    #[error(transparent)]
+    Farm(#[from] ClientError),
+    #[error("{0}")]
+    Aborted(String),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct QueueStatus {
+    pub scheduling: SchedulingStatus,
+    pub job_count: u64,
+    /// The farm's job slots that had no lease at the latest reply, less the tasks added since.
+    pub idle_job_count: u64,
+    pub pending_task_count: usize,
+}
+
+struct Task {
+    input: Payload,
+    /// The generation of the queue that has confirmed the task.
+    generation: Option<u64>,
+    sender: oneshot::Sender<Result<Payload, QueueError>>,
+}
+
+#[derive(Default)]
+struct State {
+    tasks: BTreeMap<TaskIndex, Task>,
+    unsent_tasks: BTreeSet<TaskIndex>,
+    canceled_tasks: Vec<TaskIndex>,
+    next_index: TaskIndex,
+    /// That of the latest reply.
+    generation: Option<u64>,
+    status: QueueStatus,
+    error: Option<QueueError>,
+}
+
+/// Tasks progress while [`Self::run_exchanges`] is polled. The other methods work on any thread.
+pub struct QueueClient {
+    client: FarmClient,
+    queue_key: u64,
+    build: BuildKey,
+    state: Mutex<State>,
+    has_changes: Notify,
+}
+
+/// Dropping it cancels the task.
+pub struct PendingOutput {
+    queue: Arc<QueueClient>,
+    index: TaskIndex,
+    receiver: oneshot::Receiver<Result<Payload, QueueError>>,
+}
+
+impl PendingOutput {
+    pub async fn wait_for_output(mut self) -> Result<Payload, QueueError> {
+        let result = (&mut self.receiver).await;
+        result.expect("the queue answers each task that is not canceled")
+    }
+}
+
+impl Drop for PendingOutput {
+    fn drop(&mut self) {
+        let mut state = self.queue.lock_state();
+        if state.tasks.remove(&self.index).is_some() && !state.unsent_tasks.remove(&self.index) {
+            state.canceled_tasks.push(self.index);
+            self.queue.has_changes.notify_one();
+        }
+    }
+}
+
+impl QueueClient {
+    /// The build must be uploaded first. `queue_key` must be random.
+    pub fn new(client: FarmClient, build: BuildKey, queue_key: u64) -> Arc<Self> {
+        Arc::new(Self {
+            client,
+            queue_key,
+            build,
+            state: Mutex::default(),
+            has_changes: Notify::new(),
+        })
+    }
+
+    pub fn add_task(self: &Arc<Self>, input: Payload) -> PendingOutput {
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.lock_state();
+        let index = state.next_index;
+        state.next_index = index.strict_add(1);
+        if let Some(error) = &state.error {
+            _ = sender.send(Err(error.clone()));
+        } else {
+            let task = Task {
+                input,
+                generation: None,
+                sender,
+            };
+            state.tasks.insert(index, task);
+            state.unsent_tasks.insert(index);
+            state.status.idle_job_count = state.status.idle_job_count.saturating_sub(1);
+            self.has_changes.notify_one();
+        }
+        PendingOutput {
+            queue: self.clone(),
+            index,
+            receiver,
+        }
+    }
+
+    pub fn get_status(&self) -> QueueStatus {
+        let state = self.lock_state();
+        QueueStatus {
+            pending_task_count: state.tasks.len(),
+            ..state.status.clone()
+        }
+    }
+
+    /// Ends every pending and later task with `error`, unless an earlier error has.
+    pub fn abort_tasks(&self, error: QueueError) {
+        let mut state = self.lock_state();
+        let error = state.error.get_or_insert(error).clone();
+        state.unsent_tasks.clear();
+        for task in std::mem::take(&mut state.tasks).into_values() {
+            _ = task.sender.send(Err(error.clone()));
+        }
+    }
+
+    /// Returns only after an error that no retry cures, with which it aborts the tasks.
+    pub async fn run_exchanges(&self) {
+        let error = tokio::select! {
+            biased;
+            error = self.receive_outputs() => error,
+            error = self.send_changes() => error,
+        };
+        self.abort_tasks(error.into());
+    }
+
+    /// Frees the workers at once. Without it, the leader removes a silent client's queue.
+    pub async fn close_queue(&self) -> Result<(), ClientError> {
+        let request = TaskRequest {
+            is_closing: true,
+            ..self.create_request()
+        };
+        self.exchange_tasks(request).await.map(drop)
+    }
+
+    async fn receive_outputs(&self) -> ClientError {
+        let mut released_tasks = Vec::new();
+        loop {
+            let request = TaskRequest {
+                released_tasks: std::mem::take(&mut released_tasks),
+                wait_millis: POLL_WAIT.as_millis() as u32,
+                ..self.create_request()
+            };
+            let response = match self.exchange_tasks(request).await {
+                Ok(response) => response,
+                Err(error) => return error,
+            };
+            let mut state = self.lock_state();
+            state.status.scheduling = response.scheduling;
+            state.status.job_count = response.job_count;
+            state.status.idle_job_count = response.idle_job_count;
+            for (index, output) in response.outputs {
+                released_tasks.push(index);
+                state.unsent_tasks.remove(&index);
+                if let Some(task) = state.tasks.remove(&index) {
+                    _ = (task.sender).send(output.map_err(QueueError::AttemptsExhausted));
+                }
+            }
+            self.observe_generation(&mut state, response.generation);
+        }
+    }
+
+    async fn send_changes(&self) -> ClientError {
+        loop {
+            let request = self.take_changes();
+            if request.new_tasks.is_empty() && request.released_tasks.is_empty() {
+                self.has_changes.notified().await;
+                continue;
+            }
+            let indexes = Vec::from_iter(request.new_tasks.iter().map(|(index, _)| *index));
+            let generation = match self.exchange_tasks(request).await {
+                Ok(response) => response.generation,
+                Err(error) => return error,
+            };
+            let mut state = self.lock_state();
+            for index in indexes {
+                if let Some(task) = state.tasks.get_mut(&index) {
+                    task.generation = Some(generation);
+                }
+            }
+            self.observe_generation(&mut state, generation);
+        }
+    }
+
+    fn take_changes(&self) -> TaskRequest {
+        let mut state = self.lock_state();
+        let mut request = self.create_request();
+        request.released_tasks = std::mem::take(&mut state.canceled_tasks);
+        let mut request_bytes = 0;
+        while request_bytes < MAX_PAYLOAD_BYTES
+            && request.new_tasks.len() < MAX_REQUEST_TASK_COUNT
+            && let Some(index) = state.unsent_tasks.pop_first()
+        {
+            let input = state.tasks[&index].input.clone();
+            request_bytes += input.count_bytes();
+            request.new_tasks.push((index, input));
+        }
+        request
+    }
+
+    /// A late reply of an earlier generation only causes repeated submissions, which the leader ignores.
+    fn observe_generation(&self, state: &mut State, generation: u64) {
+        if state.generation.replace(generation) == Some(generation) {
+            return;
+        }
+        for (&index, task) in &mut state.tasks {
+            if (task.generation.take_if(|other| *other != generation)).is_some() {
+                state.unsent_tasks.insert(index);
+            }
+        }
+        self.has_changes.notify_one();
+    }
+
+    /// A refusal ends when other tasks do.
+    async fn exchange_tasks(&self, request: TaskRequest) -> Result<TaskResponse, ClientError> {
+        let request = Request::ExchangeTasks(Box::new(request));
+        loop {
+            match self.client.call_leader(&request).await {
+                Ok(Response::Tasks(response)) => return Ok(response),
+                Ok(_) => return Err(create_mismatch_error()),
+                Err(ClientError::Farm(FarmError::Busy(_))) => sleep(REFUSAL_DELAY).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn create_request(&self) -> TaskRequest {
+        TaskRequest {
+            queue_key: self.queue_key,
+            build: self.build.clone(),
+            new_tasks: Vec::new(),
+            released_tasks: Vec::new(),
+            wait_millis: 0,
+            is_closing: false,
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+}

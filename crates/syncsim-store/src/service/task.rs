@@ -1,0 +1,98 @@
+//! Requests about task queues.
+
+use std::time::Duration;
+
+use syncsim_farm::encoding::encode_canonically;
+use syncsim_farm::id::{CampaignId, Digest};
+use syncsim_farm::limits::MAX_WAIT;
+use syncsim_farm::message::{
+    BuildKey, CampaignSpec, FarmError, Response, TaskRequest, TaskResponse, WorkerState,
+};
+use tokio::time::timeout;
+
+use super::RequestContext;
+use super::leadership::{Leadership, describe_unavailable};
+use crate::scheduler::CampaignDefinition;
+
+/// For this long, a new leader does not revoke the leases of a queue that it lacks, because the
+/// client is about to submit their tasks again.
+const RESUBMISSION_PERIOD: Duration = Duration::from_secs(3);
+
+impl Leadership {
+    pub(super) fn hide_unknown_queue_leases(&self, worker: &mut WorkerState) {
+        if self.started_at.elapsed() < RESUBMISSION_PERIOD {
+            let queues = self.lock_task_queues();
+            let is_known = |id: CampaignId| !id.is_queue() || queues.get_queue(id).is_some();
+            worker.leases.retain(|held| is_known(held.lease.campaign));
+        }
+    }
+}
+
+impl RequestContext<'_> {
+    pub(super) async fn exchange_tasks(&self, request: TaskRequest) -> Result<Response, FarmError> {
+        request.validate()?;
+        // The team is part of the ID, so no request can name another team's queue.
+        let identity = (self.get_team()?, request.queue_key, request.build.clone());
+        let id =
+            CampaignId::from_queue_digest(Digest::from_content(&encode_canonically(&identity)));
+        let leadership = self.leadership;
+        if request.is_closing {
+            leadership.lock_task_queues().remove_queue(id);
+            return Ok(Response::Tasks(TaskResponse::default()));
+        }
+        if leadership.lock_task_queues().get_queue(id).is_none() {
+            self.create_queue(id, request.build).await?;
+        }
+        (leadership.lock_task_queues()).change_tasks(
+            id,
+            &request.released_tasks,
+            request.new_tasks,
+        )?;
+        let wait = Duration::from_millis(request.wait_millis.into()).min(MAX_WAIT);
+        let read_queue = || {
+            let queues = leadership.lock_task_queues();
+            let queue = (queues.get_queue(id))
+                .ok_or_else(|| describe_unavailable("it has removed the task queue"))?;
+            let response = TaskResponse {
+                generation: queue.generation,
+                outputs: match wait.is_zero() {
+                    true => Vec::new(),
+                    false => queue.list_outputs(),
+                },
+                ..TaskResponse::default()
+            };
+            Ok::<_, FarmError>((response, queue.has_output.clone().notified_owned()))
+        };
+        let (mut response, new_output) = read_queue()?;
+        if wait.is_zero() {
+            return Ok(Response::Tasks(response));
+        }
+        if response.outputs.is_empty() {
+            _ = timeout(wait, new_output).await;
+            // The generation must stay that of the queue which has got the request's tasks.
+            response.outputs = read_queue()?.0.outputs;
+        }
+        let fleet = leadership.scheduler.get_fleet_status();
+        response.job_count = fleet.job_count;
+        response.idle_job_count = fleet.job_count.saturating_sub(fleet.lease_count);
+        response.scheduling = (leadership.scheduler.get_scheduling_status(id)).unwrap_or_default();
+        Ok(Response::Tasks(response))
+    }
+
+    async fn create_queue(&self, id: CampaignId, build: BuildKey) -> Result<(), FarmError> {
+        let team = self.get_team()?;
+        let spec = CampaignSpec::for_queue(build);
+        (self.leadership.scheduler).check_confinement(team.clone(), &spec)?;
+        let digest = spec.build;
+        let manifest = (self
+            .read(move |rows| Ok(rows.get_manifest(digest)?))
+            .await?)
+            .ok_or_else(|| FarmError::NotFound(format!("build {digest}; upload it first")))?;
+        let definition = CampaignDefinition {
+            team,
+            spec,
+            manifest,
+        };
+        (self.leadership.lock_task_queues()).add_queue(id, definition, self.node.draw_random())
+    }
+}

@@ -1,0 +1,282 @@
+//! The inputs and outputs of task queues, in the leader's memory.
+//!
+//! The scheduler knows a queue as a campaign whose seeds are task indexes. So tasks get the fair
+//! shares, the confinement, the build distribution and the reruns of any execution.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::{CampaignId, ExecutionId, SeedRange};
+use syncsim_farm::identity::TeamName;
+use syncsim_farm::limits::{MAX_ATTEMPT_COUNT, MAX_PAYLOAD_BYTES};
+use syncsim_farm::message::{ExchangeResponse, FarmError, Payload, Task, TaskIndex};
+use syncsim_farm::record::{AttemptRecord, RecordBatch};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::scheduler::{
+    AttemptCounts, CampaignDefinition, SchedulerEvent, SchedulerHandle, SeedProgress,
+};
+
+/// A queue whose client has been silent for this long is removed.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_TEAM_QUEUE_COUNT: usize = 64;
+/// Beyond it, a team's new tasks wait on its clients. Beyond twice as much, outputs are dropped.
+const MAX_TEAM_BYTES: usize = 128 << 20;
+/// What a task costs besides its payload, here and in the scheduler.
+const TASK_BYTES: usize = 1 << 10;
+
+pub(super) type TaskOutput = Result<Payload, String>;
+
+struct PendingTask {
+    input: Payload,
+    attempts: AttemptCounts,
+    attempt_ids: Vec<ExecutionId>,
+}
+
+pub(super) struct Queue {
+    team: TeamName,
+    pub generation: u64,
+    pub has_output: Arc<Notify>,
+    pending_tasks: BTreeMap<TaskIndex, PendingTask>,
+    outputs: BTreeMap<TaskIndex, TaskOutput>,
+    size_bytes: usize,
+    last_contact_at: Instant,
+}
+
+pub(crate) struct TaskQueues {
+    scheduler: SchedulerHandle,
+    queues: BTreeMap<CampaignId, Queue>,
+}
+
+impl TaskQueues {
+    pub fn new(scheduler: SchedulerHandle) -> Self {
+        Self {
+            scheduler,
+            queues: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn get_queue(&self, id: CampaignId) -> Option<&Queue> {
+        self.queues.get(&id)
+    }
+
+    pub(super) fn add_queue(
+        &mut self,
+        id: CampaignId,
+        definition: CampaignDefinition,
+        generation: u64,
+    ) -> Result<(), FarmError> {
+        let team = definition.team.clone();
+        if self.queues.contains_key(&id) {
+            return Ok(());
+        }
+        if self.list_team_queues(&team).count() >= MAX_TEAM_QUEUE_COUNT {
+            return Err(FarmError::Busy(format!(
+                "team {team} has {MAX_TEAM_QUEUE_COUNT} task queues"
+            )));
+        }
+        let queue = Queue {
+            team,
+            generation,
+            has_output: Arc::default(),
+            pending_tasks: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            size_bytes: 0,
+            last_contact_at: Instant::now(),
+        };
+        self.queues.insert(id, queue);
+        self.scheduler.apply_events([SchedulerEvent::CampaignAdded {
+            campaign: id,
+            definition: Box::new(definition),
+        }]);
+        Ok(())
+    }
+
+    pub(super) fn remove_queue(&mut self, campaign: CampaignId) {
+        if self.queues.remove(&campaign).is_some() {
+            (self.scheduler).apply_events([SchedulerEvent::CampaignRemoved { campaign }]);
+        }
+    }
+
+    pub(super) fn remove_abandoned_queues(&mut self) {
+        let is_abandoned = |queue: &Queue| queue.last_contact_at.elapsed() >= CLIENT_TIMEOUT;
+        let queues = self.queues.iter().filter(|(_, queue)| is_abandoned(queue));
+        for id in Vec::from_iter(queues.map(|(&id, _)| id)) {
+            self.remove_queue(id);
+        }
+    }
+
+    /// Releases tasks, and then adds all of `new_tasks` or none.
+    pub(super) fn change_tasks(
+        &mut self,
+        id: CampaignId,
+        released_tasks: &[TaskIndex],
+        new_tasks: Vec<(TaskIndex, Payload)>,
+    ) -> Result<(), FarmError> {
+        let Some(queue) = self.queues.get_mut(&id) else {
+            return Ok(());
+        };
+        queue.last_contact_at = Instant::now();
+        let events = (released_tasks.iter()).filter_map(|&index| queue.remove_task(id, index));
+        self.scheduler.apply_events(Vec::from_iter(events));
+        let team = queue.team.clone();
+        if !new_tasks.is_empty() && self.count_team_bytes(&team) >= MAX_TEAM_BYTES {
+            return Err(FarmError::Busy(format!(
+                "the task queues of team {team} hold more than {MAX_TEAM_BYTES} bytes"
+            )));
+        }
+        let queue = self.queues.get_mut(&id).expect("it was just changed");
+        let events =
+            (new_tasks.into_iter()).filter_map(|(index, input)| queue.add_task(id, index, input));
+        self.scheduler.apply_events(Vec::from_iter(events));
+        Ok(())
+    }
+
+    /// Removes the batches of queues from `batches`, and applies them.
+    pub(super) fn take_batches(&mut self, batches: &mut Vec<RecordBatch>) {
+        for batch in batches.extract_if(.., |batch| batch.campaign.is_queue()) {
+            let id = batch.campaign;
+            let has_memory =
+                |queue: &Queue| self.count_team_bytes(&queue.team) < 2 * MAX_TEAM_BYTES;
+            if !self.queues.get(&id).is_some_and(has_memory) {
+                continue;
+            }
+            let queue = self.queues.get_mut(&id).expect("it was just found");
+            let mut events = Vec::new();
+            for (index, output) in batch.outputs {
+                if output.count_bytes() <= MAX_PAYLOAD_BYTES {
+                    events.extend(queue.finish_task(id, index, Ok(output)));
+                }
+            }
+            for attempt in batch.attempts {
+                events.extend(queue.add_attempt(id, attempt));
+            }
+            self.scheduler.apply_events(events);
+        }
+        batches.iter_mut().for_each(|batch| batch.outputs.clear());
+    }
+
+    /// Drops each lease whose task has ended or whose input does not fit. The worker's next request releases it.
+    pub(super) fn attach_inputs(&self, response: &mut ExchangeResponse) {
+        let mut response_bytes = 0;
+        response.leases.retain(|lease| {
+            if lease.task != Task::Batch {
+                return true;
+            }
+            let queue = self.queues.get(&lease.campaign);
+            let index = lease.seeds.first.0 as TaskIndex;
+            let task = queue.and_then(|queue| queue.pending_tasks.get(&index));
+            let Some(task) = task.filter(|_| response_bytes < MAX_PAYLOAD_BYTES) else {
+                return false;
+            };
+            response_bytes += task.input.count_bytes();
+            response.task_inputs.push((lease.id, task.input.clone()));
+            true
+        });
+    }
+
+    fn list_team_queues(&self, team: &TeamName) -> impl Iterator<Item = &Queue> {
+        self.queues.values().filter(|queue| queue.team == *team)
+    }
+
+    fn count_team_bytes(&self, team: &TeamName) -> usize {
+        let queues = self.list_team_queues(team);
+        queues.map(|queue| queue.size_bytes).sum()
+    }
+}
+
+impl Queue {
+    /// Returns as many outputs as fit into one reply.
+    pub fn list_outputs(&self) -> Vec<(TaskIndex, TaskOutput)> {
+        let mut reply_bytes = 0;
+        let fits_in_reply = |(_, output): &(&TaskIndex, &TaskOutput)| {
+            let fits = reply_bytes < MAX_PAYLOAD_BYTES;
+            reply_bytes += count_output_bytes(output);
+            fits
+        };
+        (self.outputs.iter().take_while(fits_in_reply))
+            .map(|(&index, output)| (index, output.clone()))
+            .collect()
+    }
+
+    fn add_task(
+        &mut self,
+        id: CampaignId,
+        index: TaskIndex,
+        input: Payload,
+    ) -> Option<SchedulerEvent> {
+        if self.pending_tasks.contains_key(&index) || self.outputs.contains_key(&index) {
+            return None;
+        }
+        self.size_bytes += TASK_BYTES + input.count_bytes();
+        let task = PendingTask {
+            input,
+            attempts: AttemptCounts::default(),
+            attempt_ids: Vec::new(),
+        };
+        self.pending_tasks.insert(index, task);
+        Some(create_pending_event(id, index, AttemptCounts::default()))
+    }
+
+    /// Returns an event if the task was pending.
+    fn remove_task(&mut self, campaign: CampaignId, index: TaskIndex) -> Option<SchedulerEvent> {
+        if let Some(output) = self.outputs.remove(&index) {
+            self.size_bytes -= count_output_bytes(&output);
+        }
+        self.size_bytes -= TASK_BYTES + self.pending_tasks.remove(&index)?.input.count_bytes();
+        let seeds = SeedRange::from_seed(Seed(index.into()));
+        Some(SchedulerEvent::SeedsDecided { campaign, seeds })
+    }
+
+    /// The first output of a task is kept.
+    fn finish_task(
+        &mut self,
+        id: CampaignId,
+        index: TaskIndex,
+        output: TaskOutput,
+    ) -> Option<SchedulerEvent> {
+        self.pending_tasks.get(&index)?;
+        let event = self.remove_task(id, index);
+        self.size_bytes += count_output_bytes(&output);
+        self.outputs.insert(index, output);
+        self.has_output.notify_waiters();
+        event
+    }
+
+    fn add_attempt(&mut self, id: CampaignId, attempt: AttemptRecord) -> Option<SchedulerEvent> {
+        let index = TaskIndex::try_from(attempt.seed.0).ok()?;
+        let task = self.pending_tasks.get_mut(&index)?;
+        if task.attempt_ids.contains(&attempt.execution_id) {
+            return None;
+        }
+        task.attempt_ids.push(attempt.execution_id);
+        task.attempts.add_attempt(attempt.cause);
+        match task.attempt_ids.len() {
+            MAX_ATTEMPT_COUNT.. => self.finish_task(id, index, Err(attempt.message)),
+            _ => Some(create_pending_event(id, index, task.attempts)),
+        }
+    }
+}
+
+fn count_output_bytes(output: &TaskOutput) -> usize {
+    TASK_BYTES + (output.as_ref()).map_or_else(String::len, Payload::count_bytes)
+}
+
+fn create_pending_event(
+    campaign: CampaignId,
+    index: TaskIndex,
+    attempts: AttemptCounts,
+) -> SchedulerEvent {
+    SchedulerEvent::SeedProgressed {
+        campaign,
+        seed: Seed(index.into()),
+        progress: SeedProgress {
+            missing_result_count: 1,
+            result_machine: None,
+            attempts,
+        },
+    }
+}

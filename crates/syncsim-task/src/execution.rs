@@ -1,0 +1,107 @@
+//! Runs one task on an executor.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex};
+
+use syncsim_executor::{Build, CoverageMap, Executor, PlanSource, locate_divergence};
+use syncsim_runner::{Attempt, BuildDigest, ContainmentLevel, EngineDescription, ExecutionLimits};
+use syncsim_shrink::Recording;
+
+use crate::task::{Operation, PlanTask, TaskOutput, TaskResult};
+
+/// A page of a trace ends after this much JSON. Payloads are arrays of decimal numbers there, so even
+/// random ones compress to the 6 MiB that a farm allows.
+const TRACE_PAGE_BYTES: usize = 10 << 20;
+
+pub fn run_task(executor: &mut Executor, task: &PlanTask) -> TaskResult {
+    let PlanTask::RunPlan {
+        plan,
+        limits,
+        operation,
+    } = task
+    else {
+        let description = executor.get_description().clone();
+        return Ok(TaskOutput::Description(Box::new(description)));
+    };
+    let (source, limits) = (plan.as_source(), *limits);
+    Ok(match operation {
+        Operation::GeneratePlan => TaskOutput::Plan(Box::new(executor.resolve_plan(source)?)),
+        Operation::Execute => {
+            executor.locate_hangs(true);
+            TaskOutput::Attempt(executor.execute(source, limits)?)
+        }
+        Operation::ExecuteCandidate(recording) => {
+            execute_candidate(executor, source, limits, recording.clone())?
+        }
+        Operation::MeasureCoverage { excluded_lines } => {
+            let map = load_coverage_map(executor.get_build(), executor.get_description());
+            let map = map.exclude_lines(&excluded_lines.iter().copied().collect());
+            let (attempt, lines) = executor.measure_coverage(source, limits, &map)?;
+            TaskOutput::Coverage(attempt, lines)
+        }
+        Operation::CheckHashSeeds(violation) => {
+            TaskOutput::HashSeeds(executor.check_hash_seeds(source, limits, violation)?)
+        }
+        Operation::Trace { first_index } => trace_page(executor, source, limits, *first_index)?,
+        Operation::LocateDivergence { attempt_count } => {
+            let level = Some(executor.get_description().containment_level);
+            let build = executor.get_build();
+            let divergence = locate_divergence(build, level, source, limits, *attempt_count)?;
+            TaskOutput::Divergence(divergence.map(Box::new))
+        }
+        Operation::ShrinkHang => TaskOutput::Shrink(executor.shrink_hang(source, limits)?),
+    })
+}
+
+fn execute_candidate(
+    executor: &mut Executor,
+    source: PlanSource<'_>,
+    limits: ExecutionLimits,
+    mut recording: Option<Recording>,
+) -> TaskResult {
+    let plan = executor.resolve_plan(source)?;
+    if !executor.is_plan_supported(&plan) {
+        return Ok(TaskOutput::UnsupportedPlan);
+    }
+    let mut attempt = executor.execute_candidate(&plan, limits, recording.as_mut())?;
+    if let Attempt::Completed(report) = &mut attempt {
+        report.result.coverage = Default::default();
+    }
+    Ok(TaskOutput::Candidate(attempt, recording))
+}
+
+fn trace_page(
+    executor: &mut Executor,
+    source: PlanSource<'_>,
+    limits: ExecutionLimits,
+    first_index: u64,
+) -> TaskResult {
+    let mut json_lines = String::new();
+    let mut record_count = 0;
+    let attempt = executor.trace(source, limits, &mut |record| {
+        record_count += 1;
+        if record_count > first_index {
+            json_lines += &serde_json::to_string(&record).expect("a record has a JSON encoding");
+            json_lines.push('\n');
+        }
+        match json_lines.len() {
+            TRACE_PAGE_BYTES.. => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        }
+    })?;
+    Ok(TaskOutput::Trace {
+        json_lines,
+        attempt,
+    })
+}
+
+/// Reads the build's line tables, unless the previous call was for the same build. It executes nothing.
+pub fn load_coverage_map(build: &Build, description: &EngineDescription) -> Arc<CoverageMap> {
+    type Entry = ((BuildDigest, ContainmentLevel), Arc<CoverageMap>);
+    static LATEST_ENTRY: Mutex<Option<Entry>> = Mutex::new(None);
+    let key = (build.get_digest(), description.containment_level);
+    let mut entry = (LATEST_ENTRY.lock()).unwrap_or_else(|error| error.into_inner());
+    entry.take_if(|(other_key, _)| *other_key != key);
+    let load_map = || (key, Arc::new(CoverageMap::load(build, description)));
+    entry.get_or_insert_with(load_map).1.clone()
+}

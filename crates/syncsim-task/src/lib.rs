@@ -1,0 +1,14 @@
+//! Tasks that execute plans on a build, on this machine's cores or on a farm's workers.
+//!
+//! The gate, the analysis of problems and the commands with `--farm` start [`PlanTask`]s on a [`TaskQueue`]. Behind it
+//! is a [`LocalPool`] or a farm, and [`run_task`] does the work in both.
+
+mod execution;
+mod local;
+mod queue;
+mod task;
+
+pub use self::execution::{load_coverage_map, run_task};
+pub use self::local::LocalPool;
+pub use self::queue::{JobCounts, OutputReceiver, PendingTask, QueueBackend, TaskQueue};
+pub use self::task::{Operation, PlanTask, TaskOutput, TaskPlan, TaskResult};
