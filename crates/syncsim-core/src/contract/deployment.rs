@@ -86,9 +86,10 @@ impl PreviousVersion {
         (self.is_complete() || OptionalEditKind::from_edit_kind(kind).is_none())
             && properties
                 .collection
-                .is_none_or(|it| self.has_collection(it))
+                .is_none_or(|collection| self.has_collection(collection))
             && !self.missing_edit_kinds.contains(properties.name)
-            && !(properties.field).is_some_and(|it| self.lacks_field(properties.collection, it))
+            && !(properties.field)
+                .is_some_and(|field| self.lacks_field(properties.collection, field))
     }
 
     /// Returns the policy of each collection of which this version does not show every field.
@@ -109,7 +110,7 @@ impl PreviousVersion {
         let mut kinds = self.missing_edit_kinds.iter();
         !kinds.any(|kind| {
             kind.strip_prefix("create(")
-                .and_then(|it| it.strip_suffix(')'))
+                .and_then(|text| text.strip_suffix(')'))
                 == Some(name)
         })
     }
@@ -145,7 +146,8 @@ impl PreviousVersion {
                 .map(String::from)
                 .collect(),
         };
-        let names = kinds().filter(|it| it.effect != ItemEffect::Create || it.collection.is_some());
+        let names =
+            kinds().filter(|kind| kind.effect != ItemEffect::Create || kind.collection.is_some());
         let names: BTreeSet<_> = names.map(|kind| kind.name.to_owned()).collect();
         for (key, declared_names, known_names) in [
             ("missing_fields", &self.missing_fields, fields),
@@ -227,7 +229,7 @@ impl Contract {
             } else if !version.is_complete() && !can_restart {
                 return Err(DeploymentError::ImpossibleUpgrade(index));
             } else if (version.list_partial_policies(self))
-                .any(|it| it.scope != ConflictScope::PerField)
+                .any(|policy| policy.scope != ConflictScope::PerField)
             {
                 return Err(DeploymentError::PartialRow(index));
             }

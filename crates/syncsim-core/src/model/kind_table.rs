@@ -65,7 +65,7 @@ impl KindTable {
 
     /// Returns whether a previous version lacks `field` of a schema's `collection`.
     pub(super) fn is_added_field(&self, collection: &str, field: &str) -> bool {
-        (self.previous_versions.iter()).any(|it| it.lacks_field(Some(collection), field))
+        (self.previous_versions.iter()).any(|version| version.lacks_field(Some(collection), field))
     }
 
     /// The one `collection` gets the contract's policy, and `operations` are those of `kinds`.

@@ -32,7 +32,7 @@ impl Generator<'_> {
         {
             let duration_key = key.derive_named("duration");
             if let Some(pause) = &pause
-                && self.moments.draw_is_aimed(key.derive_named("aimed"))
+                && self.targeting.draw_is_aimed(key.derive_named("aimed"))
                 && let targets = targets.get_or_insert_with(|| self.list_targets(pause.start))
                 && !targets.is_empty()
             {
@@ -64,7 +64,10 @@ impl Generator<'_> {
     /// Returns the time of the edit `index`, and another member of its notebook if there is one.
     fn draw_absent_client(&self, index: usize, key: RandomKey) -> (VirtualTime, ClientId) {
         let (at, edit) = self.get_edit(index);
-        (at, self.moments.draw_peer(edit.client, edit.notebook, key))
+        (
+            at,
+            self.targeting.draw_peer(edit.client, edit.notebook, key),
+        )
     }
 
     fn get_edit(&self, index: usize) -> (VirtualTime, &EditIntent) {

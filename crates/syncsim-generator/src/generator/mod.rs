@@ -5,19 +5,18 @@
 //! sessions are inserted afterwards, so the number of steps does not grow with idle time.
 
 mod absences;
+mod aiming;
 mod bulk_import;
 mod client_classes;
 mod disabled_features;
 mod edit_ids;
 mod edit_kinds;
-mod fault_chains;
-mod fault_keys;
-mod fault_pairs;
+
 mod faults;
 mod features;
 mod items;
 mod long_session;
-mod moments;
+
 mod notebooks;
 mod phases;
 mod reads;
@@ -37,11 +36,11 @@ use syncsim_core::plan::{
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
+use self::aiming::targeting::FaultTargeting;
 use self::client_classes::ClientClasses;
 pub use self::disabled_features::{DisabledFeatures, list_disabled_features};
 pub use self::faults::is_fault_stated;
 use self::features::FeatureSelection;
-use self::moments::FaultTargeting;
 use self::notebooks::Notebooks;
 pub(crate) use self::sessions::compute_latest_barrier;
 use self::topology::TopologyBuilder;
@@ -80,7 +79,7 @@ pub fn generate_plan(
         bulk_import::insert_bulk_import(&scenario.workload, &features, &notebooks, &mut edits, key);
     let mut generator = Generator {
         scenario,
-        moments: FaultTargeting::new(
+        targeting: FaultTargeting::new(
             scenario,
             &edits,
             &notebooks,
@@ -132,7 +131,7 @@ pub fn generate_plan(
 struct Generator<'a> {
     scenario: &'a Scenario,
     features: FeatureSelection<'a>,
-    moments: FaultTargeting<'a>,
+    targeting: FaultTargeting<'a>,
     classes: ClientClasses<'a>,
     topology: TopologyBuilder,
     key: RandomKey,

@@ -1,7 +1,7 @@
 //! Operations that arrived before one that they refer to.
 //!
 //! That happens after a restore of the backend, when authors upload their operations again in any
-//! order. One whose dependency is lost for good waits for ever, on all replicas alike.
+//! order. One whose dependency is permanently lost waits forever, on all replicas alike.
 
 use std::collections::BTreeMap;
 

@@ -126,7 +126,7 @@ pub struct HappensBefore {
 
 impl HappensBefore {
     /// `is_decisive` selects the writes, by index, that every replica which receives them applies
-    /// for good in place of all that happen before them.
+    /// permanently in place of all that happen before them.
     pub fn derive(
         log: &AccessLog,
         report: &Report<'_>,

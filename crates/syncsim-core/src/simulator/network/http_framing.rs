@@ -1,5 +1,5 @@
 //! Finds the boundaries of the HTTP/1.1 messages in both directions of a byte stream (RFC 9112,
-//! section 6). It interprets nothing else, and gives up for good on anything that is not such an exchange.
+//! section 6). It interprets nothing else, and stops permanently at anything that is not such an exchange.
 
 /// A longer head or line ends the tracking.
 const MAX_HEAD_BYTES: usize = 64 << 10;

@@ -14,7 +14,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::moments::EditMoment;
+use crate::generator::aiming::targeting::EditTarget;
 use crate::generator::reads::LOAD_TIME;
 
 pub(super) const GRANT: FaultGenerator = FaultGenerator {
@@ -53,7 +53,7 @@ impl Generator<'_> {
             let Some(edit) = self.draw_member_edit(owners, key) else {
                 continue;
             };
-            let EditMoment {
+            let EditTarget {
                 client, notebook, ..
             } = edit;
             if exclusions.contains_key(&(client, notebook)) {
@@ -61,7 +61,7 @@ impl Generator<'_> {
             }
             let at = self.draw_change_time(edit, key);
             self.add_step(at, action::Grant { client, notebook }.into());
-            self.moments.record_return(at, client);
+            self.targeting.record_return(at, client);
             exclusions.insert((client, notebook), vec![VirtualTime::default()..=at]);
         }
         if let Some(owners) = owners {
@@ -88,7 +88,7 @@ impl Generator<'_> {
             };
             self.add_step(at, revoke.into());
             let end = revoke.duration.map_or(self.end, |duration| at + duration);
-            self.moments.record_return(end, edit.client);
+            self.targeting.record_return(end, edit.client);
             self.add_revoked_restart(edit.client, period.end..=end, key);
             let periods = exclusions.entry((edit.client, edit.notebook)).or_default();
             periods.push(period.end..=end);
@@ -100,10 +100,10 @@ impl Generator<'_> {
 
     /// Five in six aimed revocations come just before `edit`, so that its author edits without access:
     /// it is offline, or its notification is late, or both.
-    fn add_unaware_period(&mut self, edit: EditMoment, key: RandomKey) -> UnawarePeriod {
+    fn add_unaware_period(&mut self, edit: EditTarget, key: RandomKey) -> UnawarePeriod {
         let unaware_key = key.derive_named("unaware");
         let form = unaware_key.derive(0).draw_below(6);
-        if !self.moments.draw_is_aimed(unaware_key) || form == 0 {
+        if !self.targeting.draw_is_aimed(unaware_key) || form == 0 {
             let start = self.draw_change_time(edit, key);
             return UnawarePeriod {
                 start,
@@ -111,7 +111,7 @@ impl Generator<'_> {
                 is_notification_late: false,
             };
         }
-        let reaction_delay = self.moments.draw_reaction_delay(unaware_key);
+        let reaction_delay = self.targeting.draw_reaction_delay(unaware_key);
         let is_offline = form < 3 && self.features.is_fault_allowed(FaultKind::Offline);
         let mut end = edit.time + reaction_delay;
         if is_offline {
@@ -175,30 +175,30 @@ impl Generator<'_> {
     }
 
     /// An aimed change happens while `edit` is on its way.
-    fn draw_change_time(&self, edit: EditMoment, key: RandomKey) -> VirtualTime {
-        match self.moments.draw_is_aimed(key.derive_named("aimed")) {
-            true => (edit.time + self.moments.draw_reaction_delay(key)).min(self.end),
+    fn draw_change_time(&self, edit: EditTarget, key: RandomKey) -> VirtualTime {
+        match self.targeting.draw_is_aimed(key.derive_named("aimed")) {
+            true => (edit.time + self.targeting.draw_reaction_delay(key)).min(self.end),
             false => self.draw_time(key),
         }
     }
 
     /// Returns an edit, preferably not of an owner, because only an author has a request in flight.
     /// Otherwise another member takes the owner's place.
-    fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> Option<EditMoment> {
-        let mut edit = self.moments.draw_edit(key);
+    fn draw_member_edit(&mut self, owners: &Owners, key: RandomKey) -> Option<EditTarget> {
+        let mut edit = self.targeting.draw_edit(key);
         for index in 1..MAX_EDIT_DRAW_COUNT {
             if edit.client == owners[&edit.notebook] {
                 edit = self
-                    .moments
+                    .targeting
                     .draw_edit(key.derive_named("author").derive(index));
             }
         }
         let owner = owners[&edit.notebook];
         let client = match edit.client == owner {
-            true => self.moments.draw_peer(owner, edit.notebook, key),
+            true => self.targeting.draw_peer(owner, edit.notebook, key),
             false => edit.client,
         };
-        (client != owner).then_some(EditMoment { client, ..edit })
+        (client != owner).then_some(EditTarget { client, ..edit })
     }
 
     fn find_owners(&self) -> Owners {

@@ -19,9 +19,9 @@ impl Generator<'_> {
         let devices = &self.scenario.devices;
         let count = &devices.backend_restore_count;
         for key in self.draw_fault_keys("backend_restores", FaultKind::BackendRestore, count) {
-            let edit = self.moments.draw_edit(key);
+            let edit = self.targeting.draw_edit(key);
             let age = self.draw_backup_age(key);
-            let restore_time = match self.moments.draw_is_aimed(key.derive_named("aimed")) {
+            let restore_time = match self.targeting.draw_is_aimed(key.derive_named("aimed")) {
                 true => {
                     // No fault or edit could follow a restore that is cut off at the barrier.
                     let max_delay = age.min(self.end - edit.time);
@@ -43,7 +43,7 @@ impl Generator<'_> {
                 downtime,
             };
             self.add_step(at, restore.into());
-            (self.moments).record_return(restore_time + downtime, edit.client);
+            (self.targeting).record_return(restore_time + downtime, edit.client);
         }
     }
 }

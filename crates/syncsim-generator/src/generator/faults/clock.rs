@@ -76,11 +76,11 @@ impl Generator<'_> {
             ("backend_clock_jumps", &clocks.backend_jump_count, true),
         ] {
             for key in self.draw_fault_keys(name, FaultKind::ClockJump, count) {
-                let moment = self.moments.draw_moment(key);
+                let target = self.targeting.draw_target(key);
                 let node = if is_backend {
                     NodeId::Backend
                 } else {
-                    moment.client.into()
+                    target.client.into()
                 };
                 let size = clocks
                     .jump_size
@@ -89,7 +89,7 @@ impl Generator<'_> {
                 let offset = size.0 as i64 * choose_value(key, &[-1, 1]);
                 // A shift at time 0 would be an initial offset, which is another fault kind.
                 let at =
-                    choose_value(key.derive(0), &[moment.start, moment.time]).max(VirtualTime(1));
+                    choose_value(key.derive(0), &[target.start, target.time]).max(VirtualTime(1));
                 self.add_step(
                     at,
                     Action::ShiftClock(action::ShiftClock {

@@ -21,14 +21,14 @@ impl Generator<'_> {
             FaultKind::ConnectionReset,
             &connectivity.reset_count,
         ) {
-            let moment = self.moments.draw_period(VirtualDuration::ZERO, key);
+            let target = self.targeting.draw_period(VirtualDuration::ZERO, key);
             self.add_step(
-                moment.time,
+                target.time,
                 Action::ResetConnections(action::ResetConnections {
-                    client: moment.client,
+                    client: target.client,
                 }),
             );
-            self.moments.record_return(moment.time, moment.client);
+            self.targeting.record_return(target.time, target.client);
         }
     }
 }

@@ -7,14 +7,17 @@ use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
-use crate::generator::moments::Moment;
+use crate::generator::aiming::targeting::FaultTarget;
 use crate::generator::{Generator, choose_value};
 
 pub(super) const BACKEND_CRASH: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.crashes.backend_crash_count.is_zero(),
     add_initial_steps: None,
     add_aimed_steps: Some(|generator, keys| {
-        generator.add_crashes(FaultKind::BackendCrash, &keys.backend_crashes)
+        generator.add_crashes(
+            FaultKind::BackendCrash,
+            keys.list_keys(FaultKind::BackendCrash),
+        )
     }),
 };
 
@@ -22,7 +25,10 @@ pub(super) const CLIENT_CRASH: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.crashes.client_crash_count.is_zero(),
     add_initial_steps: None,
     add_aimed_steps: Some(|generator, keys| {
-        generator.add_crashes(FaultKind::ClientCrash, &keys.client_crashes)
+        generator.add_crashes(
+            FaultKind::ClientCrash,
+            keys.list_keys(FaultKind::ClientCrash),
+        )
     }),
 };
 
@@ -55,16 +61,16 @@ impl Generator<'_> {
         probabilities.sample(self.key.derive_named("torn_writes"))
     }
 
-    /// Returns a crash of `node` at `moment`, and the time of its step.
+    /// Returns a crash of `node` at `target`, and the time of its step.
     pub(super) fn draw_crash(
         &self,
         node: NodeId,
-        moment: Moment,
+        target: FaultTarget,
         downtime: VirtualDuration,
         key: RandomKey,
     ) -> (VirtualTime, action::Crash) {
         let torn_probability = self.draw_torn_probability();
-        let trigger = draw_trigger(node, key.derive_named("trigger")).filter(|_| moment.is_aimed);
+        let trigger = draw_trigger(node, key.derive_named("trigger")).filter(|_| target.is_aimed);
         // Only tearing keeps a rename or a deletion and loses the writes before it, or leaves a
         // part of a file that one write has filled.
         let needs_tearing = trigger.is_some_and(|trigger| {
@@ -80,9 +86,9 @@ impl Generator<'_> {
         };
 
         let at = if trigger.is_some() {
-            moment.start
+            target.start
         } else {
-            moment.time
+            target.time
         };
         let crash = action::Crash {
             node,
@@ -96,15 +102,15 @@ impl Generator<'_> {
     fn add_crashes(&mut self, kind: FaultKind, keys: &[RandomKey]) {
         for &key in keys {
             let downtime = self.draw_downtime(key);
-            let moment = self.moments.draw_period(downtime, key);
+            let target = self.targeting.draw_period(downtime, key);
             let node = if kind == FaultKind::BackendCrash {
                 NodeId::Backend
             } else {
-                moment.client.into()
+                target.client.into()
             };
-            let (at, crash) = self.draw_crash(node, moment, downtime, key);
+            let (at, crash) = self.draw_crash(node, target, downtime, key);
             self.add_step(at, Action::Crash(crash));
-            self.moments.record_return(at + downtime, moment.client);
+            self.targeting.record_return(at + downtime, target.client);
         }
     }
 }

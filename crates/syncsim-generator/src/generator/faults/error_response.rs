@@ -19,19 +19,19 @@ impl Generator<'_> {
         let network = &self.scenario.network;
         let count = &network.error_response_count;
         for key in self.draw_fault_keys("error_responses", FaultKind::ErrorResponse, count) {
-            let moment = self.moments.draw_moment(key);
+            let target = self.targeting.draw_target(key);
             let status = choose_value(key.derive_named("status"), ErrorStatus::ALL);
             let duration = (network.error_response_duration).sample(key.derive_named("duration"));
             let fault = action::FailRequests {
-                client: moment.client,
+                client: target.client,
                 status,
                 // A rate limiter refuses a request before it forwards it.
                 is_handled: status != ErrorStatus::TooManyRequests
                     && key.derive_named("handled").draw_below(2) == 0,
                 duration,
             };
-            self.add_step(moment.start, fault.into());
-            (self.moments).record_return(moment.start + duration, moment.client);
+            self.add_step(target.start, fault.into());
+            (self.targeting).record_return(target.start + duration, target.client);
         }
     }
 }

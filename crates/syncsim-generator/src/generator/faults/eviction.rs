@@ -11,11 +11,11 @@ pub(super) const EVICTION: FaultGenerator = FaultGenerator {
     add_aimed_steps: Some(|generator, _| {
         let count = &generator.scenario.storage.eviction_count;
         for key in generator.draw_fault_keys("evictions", FaultKind::Eviction, count) {
-            let moment = generator.moments.draw_moment(key);
-            let client = moment.client;
-            generator.add_step(moment.time, Evict { client }.into());
+            let target = generator.targeting.draw_target(key);
+            let client = target.client;
+            generator.add_step(target.time, Evict { client }.into());
             // What a process stores after an eviction shows only when it restarts.
-            generator.moments.record_return(moment.time, client);
+            generator.targeting.record_return(target.time, client);
         }
     }),
 };

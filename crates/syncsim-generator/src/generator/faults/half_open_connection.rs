@@ -25,20 +25,20 @@ impl Generator<'_> {
             FaultKind::HalfOpenConnection,
             &connectivity.half_open_count,
         ) {
-            let moment = self.moments.draw_period(VirtualDuration::ZERO, key);
-            let client = moment.client;
+            let target = self.targeting.draw_period(VirtualDuration::ZERO, key);
+            let client = target.client;
             let notified = choose_value(key, &[None, Some(NodeId::Backend), Some(client.into())]);
             self.add_step(
-                moment.time,
+                target.time,
                 Action::HalfOpenConnections(action::HalfOpenConnections { client, notified }),
             );
             let timeout = self.features.contract.transport_timeout;
             let is_notified = notified == Some(client.into());
-            self.moments.record_return(
+            self.targeting.record_return(
                 if is_notified {
-                    moment.time
+                    target.time
                 } else {
-                    moment.time + timeout
+                    target.time + timeout
                 },
                 client,
             );

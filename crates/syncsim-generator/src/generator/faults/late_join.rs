@@ -31,7 +31,7 @@ impl Generator<'_> {
                 false => self.draw_time(key),
             };
             self.add_step(at, Action::JoinLate(action::JoinLate { client }));
-            self.moments.record_return(at, client);
+            self.targeting.record_return(at, client);
         }
     }
 }

@@ -92,13 +92,13 @@ impl Generator<'_> {
                 let duration = network
                     .loss_burst_duration
                     .sample(key.derive_named("duration"));
-                let moment = self.moments.draw_period(duration, key);
+                let target = self.targeting.draw_period(duration, key);
                 let percent = if is_one_way {
                     100
                 } else {
                     choose_value(key, &[50, 80, 100])
                 };
-                let client = Some(NodeId::from(moment.client));
+                let client = Some(NodeId::from(target.client));
                 let links = [(client, None), (None, client)];
                 let links = if is_one_way {
                     &[choose_value(key, &links)][..]
@@ -108,7 +108,7 @@ impl Generator<'_> {
                 for &(from, to) in links {
                     let condition = NetworkCondition::Loss(Probability::from_percent(percent));
                     self.add_step(
-                        moment.time,
+                        target.time,
                         Action::Network(action::Network {
                             from,
                             to,
@@ -117,8 +117,8 @@ impl Generator<'_> {
                         }),
                     );
                 }
-                self.moments
-                    .record_return(moment.time + duration, moment.client);
+                self.targeting
+                    .record_return(target.time + duration, target.client);
             }
         }
     }
@@ -132,9 +132,9 @@ impl Generator<'_> {
     ) {
         let network = &self.scenario.network;
         for key in self.draw_fault_keys(name, kind, count) {
-            let moment = self.moments.draw_moment(key);
+            let target = self.targeting.draw_target(key);
             let delay = network.message_delay.sample(key.derive_named("delay"));
-            let (from, to) = draw_link(moment.client, key.derive_named("link"));
+            let (from, to) = draw_link(target.client, key.derive_named("link"));
             let skip_count = choose_value(key, &[0, 0, 0, 0, 1, 1, 2, 3]);
             let plan = MessageFaultPlan {
                 from,
@@ -142,7 +142,7 @@ impl Generator<'_> {
                 message: MessageSelector::Next { skip_count },
                 fault: create_fault(delay.min(MAX_MESSAGE_DELAY)),
             };
-            self.add_step(moment.start, Action::MessageFault(plan));
+            self.add_step(target.start, Action::MessageFault(plan));
         }
     }
 }

@@ -24,7 +24,7 @@ mod wipe;
 use syncsim_core::contract::FaultKind;
 
 use super::Generator;
-use super::fault_keys::FaultKeys;
+use super::aiming::fault_keys::FaultKeys;
 use crate::scenario::Scenario;
 
 /// What the generator knows about one [`FaultKind`]. Its functions check the contract and the swarm

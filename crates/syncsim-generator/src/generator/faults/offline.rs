@@ -9,7 +9,7 @@ use syncsim_core::time::{VirtualDuration, VirtualTime};
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::fault_keys::FaultKeys;
+use crate::generator::aiming::fault_keys::FaultKeys;
 
 pub(super) const OFFLINE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| {
@@ -66,7 +66,7 @@ impl Generator<'_> {
                 silent,
             }),
         );
-        self.moments.record_return(at + duration, client);
+        self.targeting.record_return(at + duration, client);
     }
 
     /// Alternates each client between online and offline periods.
@@ -155,10 +155,10 @@ impl Generator<'_> {
 
     /// Adds offline periods that begin while a client is active.
     fn add_outages(&mut self, keys: &FaultKeys) {
-        for &key in &keys.outages {
+        for &key in keys.list_keys(FaultKind::Offline) {
             let duration = self.draw_outage_duration(key);
-            let moment = self.moments.draw_period(duration, key);
-            self.add_offline_period(moment.time, moment.client, duration, key);
+            let target = self.targeting.draw_period(duration, key);
+            self.add_offline_period(target.time, target.client, duration, key);
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Restores that are not part of a pair.
 
+use syncsim_core::contract::FaultKind;
 use syncsim_core::plan::{Action, action};
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::VirtualDuration;
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::fault_keys::FaultKeys;
+use crate::generator::aiming::fault_keys::FaultKeys;
 
 pub(super) const RESTORE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.devices.restore_count.is_zero(),
@@ -21,20 +22,20 @@ impl Generator<'_> {
     }
 
     fn add_restores(&mut self, keys: &FaultKeys) {
-        for &key in &keys.restores {
+        for &key in keys.list_keys(FaultKind::Restore) {
             let backup_age = self.draw_backup_age(key);
             let downtime = self.draw_downtime(key);
-            let moment = self.moments.draw_period(backup_age + downtime, key);
+            let target = self.targeting.draw_period(backup_age + downtime, key);
             self.add_step(
-                moment.time,
+                target.time,
                 Action::Restore(action::Restore {
-                    client: moment.client,
+                    client: target.client,
                     backup_age,
                     downtime,
                 }),
             );
-            self.moments
-                .record_return(moment.time + backup_age + downtime, moment.client);
+            self.targeting
+                .record_return(target.time + backup_age + downtime, target.client);
         }
     }
 }

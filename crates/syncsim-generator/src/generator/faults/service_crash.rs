@@ -25,13 +25,13 @@ impl Generator<'_> {
         let may_be_silent = (self.features).is_fault_allowed(FaultKind::HalfOpenConnection);
         for key in self.draw_fault_keys("service_crashes", FaultKind::ServiceCrash, count) {
             let duration = self.draw_downtime(key);
-            let moment = self.moments.draw_period(duration, key);
+            let target = self.targeting.draw_period(duration, key);
             let is_partition = key.derive_named("failure").draw_bool(partition_probability);
             let (at, failure) = if is_partition {
                 let silent = may_be_silent && key.derive_named("silent").draw_below(2) == 0;
-                (moment.time, ServiceFailure::Partition { silent })
+                (target.time, ServiceFailure::Partition { silent })
             } else {
-                let (at, crash) = self.draw_crash(NodeId::Backend, moment, duration, key);
+                let (at, crash) = self.draw_crash(NodeId::Backend, target, duration, key);
                 let failure = ServiceFailure::Crash {
                     trigger: crash.trigger,
                     unsynced_writes: crash.unsynced_writes,
@@ -47,7 +47,7 @@ impl Generator<'_> {
                 duration,
             };
             self.add_step(at, crash.into());
-            self.moments.record_return(at + duration, moment.client);
+            self.targeting.record_return(at + duration, target.client);
         }
     }
 }

@@ -60,7 +60,7 @@ impl Generator<'_> {
         for key in keys {
             let condition = draw_condition(&failures, key);
             let is_at_restart = !restarts.is_empty()
-                && self.moments.draw_is_aimed(key.derive_named("aimed"))
+                && self.targeting.draw_is_aimed(key.derive_named("aimed"))
                 && (condition.failure == StorageFailure::Read
                     || key.derive_named("restart").draw_below(4) == 0);
             let target = match is_at_restart {
@@ -116,14 +116,14 @@ impl Generator<'_> {
         services: Option<&[ProcessIndex]>,
         key: RandomKey,
     ) -> Target {
-        let moment = self.moments.draw_moment(key);
+        let target = self.targeting.draw_target(key);
         let service = services.map(|services| choose_value(key.derive_named("service"), services));
         Target {
-            node: service.map_or(moment.client.into(), |_| NodeId::Backend),
+            node: service.map_or(target.client.into(), |_| NodeId::Backend),
             process: service.filter(|_| services.is_some_and(|services| services.len() > 1)),
             time: choose_value(
                 key.derive_named("time"),
-                &[moment.start, moment.start, moment.time],
+                &[target.start, target.start, target.time],
             ),
             downtime: VirtualDuration::ZERO,
         }

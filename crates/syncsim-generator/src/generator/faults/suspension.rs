@@ -25,16 +25,16 @@ impl Generator<'_> {
             let duration = devices
                 .suspension_duration
                 .sample(key.derive_named("duration"));
-            let moment = self.moments.draw_period(duration, key);
+            let target = self.targeting.draw_period(duration, key);
             self.add_step(
-                moment.time,
+                target.time,
                 Action::Suspend(action::Suspend {
-                    client: moment.client,
+                    client: target.client,
                     duration,
                 }),
             );
-            self.moments
-                .record_return(moment.time + duration, moment.client);
+            self.targeting
+                .record_return(target.time + duration, target.client);
         }
     }
 }

@@ -73,7 +73,7 @@ impl Generator<'_> {
                     previous_edits.insert((edit.client, edit.notebook), (step.at, index));
                 if let Some((time, previous_index)) = previous_edit
                     && step.at <= time + MAX_BURST_GAP
-                    && self.moments.draw_is_aimed(key)
+                    && self.targeting.draw_is_aimed(key)
                     && key.derive(0).draw_below(4) == 0
                 {
                     step.at = step
@@ -92,16 +92,16 @@ impl Generator<'_> {
             (self.features.contract.max_client_process_count as usize).min(MAX_NODE_PROCESS_COUNT);
         let mut client_tabs = BTreeMap::<ClientId, Vec<ProcessIndex>>::new();
         for key in self.draw_fault_keys("tabs", FaultKind::Tab, &devices.tab_count) {
-            let moment = self.moments.draw_moment(key);
-            let client = moment.client;
+            let target = self.targeting.draw_target(key);
+            let client = target.client;
             if self.topology.list_node_processes(client.into()).len() >= max_count {
                 continue;
             }
             let tab = self.topology.add_tab(client);
             client_tabs.insert(client, self.topology.list_node_processes(client.into()));
             // Two tabs start together on an empty disk, one joins earlier, or it meets activity.
-            let earlier_time = VirtualTime(key.derive_named("time").draw_below(moment.start.0 + 1));
-            let times = [VirtualTime(0), earlier_time, earlier_time, moment.time];
+            let earlier_time = VirtualTime(key.derive_named("time").draw_below(target.start.0 + 1));
+            let times = [VirtualTime(0), earlier_time, earlier_time, target.time];
             self.add_tab_step(
                 choose_value(key.derive_named("opening"), &times),
                 client,
@@ -122,9 +122,9 @@ impl Generator<'_> {
         }
         let clients: Vec<_> = client_tabs.keys().copied().collect();
         for key in self.draw_fault_keys("tab_changes", FaultKind::Tab, &devices.tab_change_count) {
-            let (time, client) = if !edits.is_empty() && self.moments.draw_is_aimed(key) {
+            let (time, client) = if !edits.is_empty() && self.targeting.draw_is_aimed(key) {
                 let (time, client) = choose_value(key.derive_named("edit"), &edits);
-                (time + self.moments.draw_reaction_delay(key), client)
+                (time + self.targeting.draw_reaction_delay(key), client)
             } else {
                 (
                     self.draw_time(key),
@@ -162,7 +162,7 @@ impl Generator<'_> {
         if change == TabChange::Close && key.derive_named("reopening").draw_below(2) == 0 {
             self.add_tab_step(time + duration, client, tab, TabChange::Open);
         }
-        self.moments.record_return(time, client);
+        self.targeting.record_return(time, client);
     }
 
     fn add_tab_step(

@@ -69,11 +69,11 @@ impl Generator<'_> {
             let is_upgraded = can_restart && key.derive(0).draw_bool(upgrade_probability);
             let time = earliest_time
                 .filter(|_| is_upgraded)
-                .map(|earliest_time| self.moments.draw_client_time(client, earliest_time, key));
+                .map(|earliest_time| self.targeting.draw_client_time(client, earliest_time, key));
             let downtime = self.draw_downtime(key);
             self.add_upgrade(client.into(), None, time, downtime);
             if let Some(time) = time {
-                self.moments.record_return(time + downtime, client);
+                self.targeting.record_return(time + downtime, client);
             }
         }
     }
@@ -86,8 +86,8 @@ impl Generator<'_> {
         let mut last_time = None;
         for (index, name) in (0..).zip(services) {
             let key = key.derive(index);
-            // The earlier of two moments leaves more time to the clients that must follow.
-            let times = [0, 1].map(|index| self.moments.draw_moment(key.derive(index)).time);
+            // The earlier of two targeting leaves more time to the clients that must follow.
+            let times = [0, 1].map(|index| self.targeting.draw_target(key.derive(index)).time);
             let time = times.into_iter().min().filter(|_| !is_postponed);
             let downtime = self.draw_downtime(key);
             self.add_upgrade(NodeId::Backend, (index > 0).then_some(name), time, downtime);

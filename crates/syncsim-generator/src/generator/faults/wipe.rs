@@ -1,10 +1,11 @@
 //! Wipes that are not part of a pair.
 
+use syncsim_core::contract::FaultKind;
 use syncsim_core::plan::{Action, action};
 
 use super::FaultGenerator;
 use crate::generator::Generator;
-use crate::generator::fault_keys::FaultKeys;
+use crate::generator::aiming::fault_keys::FaultKeys;
 
 pub(super) const WIPE: FaultGenerator = FaultGenerator {
     is_stated: |scenario| !scenario.devices.wipe_count.is_zero(),
@@ -14,18 +15,18 @@ pub(super) const WIPE: FaultGenerator = FaultGenerator {
 
 impl Generator<'_> {
     fn add_wipes(&mut self, keys: &FaultKeys) {
-        for &key in &keys.wipes {
+        for &key in keys.list_keys(FaultKind::Wipe) {
             let downtime = self.draw_downtime(key);
-            let moment = self.moments.draw_period(downtime, key);
+            let target = self.targeting.draw_period(downtime, key);
             self.add_step(
-                moment.time,
+                target.time,
                 Action::Wipe(action::Wipe {
-                    client: moment.client,
+                    client: target.client,
                     downtime,
                 }),
             );
-            self.moments
-                .record_return(moment.time + downtime, moment.client);
+            self.targeting
+                .record_return(target.time + downtime, target.client);
         }
     }
 }

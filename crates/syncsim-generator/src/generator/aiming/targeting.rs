@@ -9,8 +9,8 @@ use syncsim_core::plan::Step;
 use syncsim_core::random::{Probability, RandomKey};
 use syncsim_core::time::{VirtualDuration, VirtualTime};
 
-use super::choose_value;
-use super::notebooks::Notebooks;
+use crate::generator::choose_value;
+use crate::generator::notebooks::Notebooks;
 use crate::scenario::Scenario;
 
 /// From within a sync to a few round trips.
@@ -18,7 +18,7 @@ const REACTION_DELAY: Distribution<VirtualDuration> =
     Distribution::LogUniform(VirtualDuration(500), VirtualDuration::from_secs(2));
 
 #[derive(Clone, Copy)]
-pub(super) struct Moment {
+pub(in crate::generator) struct FaultTarget {
     /// When the client's activity begins. A fault that waits for an effect is armed at this time.
     pub start: VirtualTime,
     /// When a fault that does not wait begins.
@@ -28,21 +28,22 @@ pub(super) struct Moment {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct EditMoment {
+pub(in crate::generator) struct EditTarget {
     pub time: VirtualTime,
     pub client: ClientId,
     pub notebook: NotebookId,
+    pub step_index: u32,
 }
 
-pub(super) struct FaultTargeting<'a> {
+pub(in crate::generator) struct FaultTargeting<'a> {
     notebooks: &'a Notebooks,
-    edits: Vec<EditMoment>,
+    edits: Vec<EditTarget>,
     /// The last edit of each notebook and of each client. No later traffic repairs what a fault
     /// does to these.
-    last_edits: Vec<EditMoment>,
+    last_edits: Vec<EditTarget>,
     /// When a client returns from a fault, and reconnects or recovers.
     returns: Vec<(VirtualTime, ClientId)>,
-    /// The moments that already have a fault. A second one there tests the handling of the first.
+    /// The targets that already have a fault. A second one there tests the handling of the first.
     faults: Vec<(VirtualTime, ClientId)>,
     aimed_probability: Probability,
     reaction_delays: Sampler<VirtualDuration>,
@@ -59,17 +60,7 @@ impl<'a> FaultTargeting<'a> {
         end: VirtualTime,
         key: RandomKey,
     ) -> Self {
-        let edits: Vec<_> = steps
-            .iter()
-            .filter_map(|step| {
-                let edit = step.action.get_edit()?;
-                Some(EditMoment {
-                    time: step.at,
-                    client: edit.client,
-                    notebook: edit.notebook,
-                })
-            })
-            .collect();
+        let edits = list_edits(steps);
         let mut last_edits = vec![None; notebooks.get_notebook_count() + client_count as usize];
         for edit in &edits {
             last_edits[edit.client.0 as usize] = Some(*edit);
@@ -106,7 +97,7 @@ impl<'a> FaultTargeting<'a> {
     }
 
     /// Returns an edit at which to aim a fault. Half of them are last edits.
-    pub fn draw_edit(&mut self, key: RandomKey) -> EditMoment {
+    pub fn draw_edit(&mut self, key: RandomKey) -> EditTarget {
         let key = key.derive_named("edit");
         let edits = choose_value(key.derive(0), &[&self.edits, &self.last_edits]);
         let edit = choose_value(key, edits);
@@ -114,7 +105,7 @@ impl<'a> FaultTargeting<'a> {
         edit
     }
 
-    pub fn draw_moment(&mut self, key: RandomKey) -> Moment {
+    pub fn draw_target(&mut self, key: RandomKey) -> FaultTarget {
         let key = key.derive_named("moment");
         if !self.draw_is_aimed(key) {
             let time = VirtualTime(key.derive_named("time").draw_below(self.end.0));
@@ -122,7 +113,7 @@ impl<'a> FaultTargeting<'a> {
                 key.derive_named("client")
                     .draw_below(self.client_count.into()) as u32,
             );
-            return Moment {
+            return FaultTarget {
                 start: time,
                 time,
                 client,
@@ -138,7 +129,7 @@ impl<'a> FaultTargeting<'a> {
         };
         self.faults.push((start, client));
         let time = start + self.draw_reaction_delay(key);
-        Moment {
+        FaultTarget {
             start,
             time: time.min(self.end),
             client,
@@ -146,23 +137,23 @@ impl<'a> FaultTargeting<'a> {
         }
     }
 
-    /// Like [`FaultTargeting::draw_moment`] for a fault that lasts `duration`. Half of the aimed ones begin
+    /// Like [`FaultTargeting::draw_target`] for a fault that lasts `duration`. Half of the aimed ones begin
     /// within the activity, a quarter cover its start, and a quarter end just before it, so that it
     /// meets a client that is still reconnecting or catching up.
-    pub fn draw_period(&mut self, duration: VirtualDuration, key: RandomKey) -> Moment {
-        let moment = self.draw_moment(key);
+    pub fn draw_period(&mut self, duration: VirtualDuration, key: RandomKey) -> FaultTarget {
+        let target = self.draw_target(key);
         let key = key.derive_named("period");
         let lead_time = match key.draw_below(4) {
-            0 if moment.is_aimed => key.derive(0).draw_below(duration.0) + 1,
-            1 if moment.is_aimed => (duration + (moment.time - moment.start)).0,
-            _ => return moment,
+            0 if target.is_aimed => key.derive(0).draw_below(duration.0) + 1,
+            1 if target.is_aimed => (duration + (target.time - target.start)).0,
+            _ => return target,
         };
-        let time = moment
+        let time = target
             .start
             .0
             .checked_sub(lead_time)
-            .map_or(moment.time, VirtualTime);
-        Moment { time, ..moment }
+            .map_or(target.time, VirtualTime);
+        FaultTarget { time, ..target }
     }
 
     /// Returns a time from `earliest_time` on for a fault of `client`. An aimed one follows an edit of
@@ -208,7 +199,7 @@ impl<'a> FaultTargeting<'a> {
     }
 
     /// Returns the author of `edit`, or a peer that receives it.
-    fn draw_participant(&self, edit: EditMoment, key: RandomKey) -> (VirtualTime, ClientId) {
+    fn draw_participant(&self, edit: EditTarget, key: RandomKey) -> (VirtualTime, ClientId) {
         let key = key.derive_named("participant");
         match key.draw_below(3) {
             0 => (
@@ -218,4 +209,20 @@ impl<'a> FaultTargeting<'a> {
             _ => (edit.time, edit.client),
         }
     }
+}
+
+/// Returns the edits among `steps`, in their order.
+pub(super) fn list_edits(steps: &[Step]) -> Vec<EditTarget> {
+    (0..)
+        .zip(steps)
+        .filter_map(|(step_index, step)| {
+            let edit = step.action.get_edit()?;
+            Some(EditTarget {
+                time: step.at,
+                client: edit.client,
+                notebook: edit.notebook,
+                step_index,
+            })
+        })
+        .collect()
 }
