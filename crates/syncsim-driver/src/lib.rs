@@ -38,13 +38,13 @@ mod reporter;
 
 use std::io::{self, BufRead, BufReader};
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize, Serializer};
-use serde_json::{Value, json};
 pub use syncsim_core::contract::AcknowledgementLevel;
 pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult};
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
 pub use syncsim_core::model;
+use syncsim_core::simulator::boundary::ClientRequest;
 
 pub use self::reporter::Reporter;
 
@@ -121,24 +121,11 @@ enum Message {
         is_online: bool,
     },
     AccessChanged(AccessChange),
-    ApplyEdit {
-        notebook: NotebookId,
-        edit: EditId,
-        kind: String,
-        arguments: Value,
-    },
-    ListItems {
-        notebook: NotebookId,
-    },
-    ReadItem {
-        notebook: NotebookId,
-        item: ItemId,
-    },
-    ReadNotebook {
-        notebook: NotebookId,
-    },
-    #[serde(other)]
-    Unknown,
+    #[serde(untagged)]
+    Client(ClientRequest),
+    /// A notification of a later release.
+    #[serde(untagged)]
+    Unknown(IgnoredAny),
 }
 
 /// A JSON object that may repeat a key.
@@ -191,29 +178,25 @@ fn handle_message(
             driver.handle_connectivity_change(is_online)?
         }
         Message::AccessChanged(change) => driver.handle_access_change(change)?,
-        Message::ApplyEdit {
+        Message::Client(ClientRequest::ApplyEdit {
             notebook,
             edit,
             kind,
             arguments,
-        } => {
-            driver.apply_edit(
-                notebook,
-                edit,
-                serde_json::from_value(json!({kind: arguments}))?,
-            )?;
+        }) => {
+            driver.apply_edit(notebook, edit, ClientRequest::parse_edit(&kind, arguments)?)?;
             reporter.send_message("result", ());
         }
-        Message::ListItems { notebook } => {
+        Message::Client(ClientRequest::ListItems { notebook }) => {
             reporter.send_message("result", driver.list_items(notebook)?)
         }
-        Message::ReadItem { notebook, item } => {
+        Message::Client(ClientRequest::ReadItem { notebook, item }) => {
             reporter.send_message("result", driver.read_item(notebook, item)?)
         }
-        Message::ReadNotebook { notebook } => {
+        Message::Client(ClientRequest::ReadNotebook { notebook }) => {
             reporter.send_message("result", Entries(driver.read_notebook(notebook)?))
         }
-        Message::Unknown => {}
+        Message::Unknown(_) => {}
     }
     Ok(())
 }

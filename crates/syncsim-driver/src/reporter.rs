@@ -7,53 +7,32 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde_json::json;
-use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::EngineError;
-use syncsim_core::id::EditId;
+use syncsim_core::simulator::boundary::types::*;
 
 /// Reports to the simulator. Clone it into any thread or task; none of its methods waits.
 #[derive(Clone, Debug)]
 pub struct Reporter(Arc<File>);
 
+macro_rules! define_reports {
+    (
+        reports { $($(#[$doc:meta])* fn $name:ident(&mut self $(, $argument:ident: $type:ty)*);)* }
+        $($other_sections:tt)*
+    ) => {
+        impl Reporter {$(
+            $(#[$doc])*
+            pub fn $name(&self $(, $argument: $type)*) {
+                self.send_message(stringify!($name), json!({$(stringify!($argument): $argument),*}));
+            }
+        )*}
+    };
+}
+
+syncsim_core::with_declared_calls!(define_reports);
+
 impl Reporter {
     pub(crate) fn new(channel: File) -> Self {
         Self(Arc::new(channel))
-    }
-
-    /// Promises that the edit is durable at `level`. Repeating it has no further effect.
-    pub fn acknowledge_edit(&self, edit: EditId, level: AcknowledgementLevel) {
-        self.send_message("acknowledge_edit", json!({"edit": edit, "level": level}));
-    }
-
-    /// Promises that the edit will be absent. The contract must set `rejects_edits`.
-    pub fn reject_edit(&self, edit: EditId) {
-        self.send_message("reject_edit", json!({"edit": edit}));
-    }
-
-    /// Tells the oracles that the edit waits until the client has finished starting.
-    pub fn report_queued_edit(&self, edit: EditId) {
-        self.send_message("report_queued_edit", json!({"edit": edit}));
-    }
-
-    /// Tells the oracles that a slow start begins or ends, during which reads may lack stored data.
-    pub fn report_loading(&self, is_loading: bool) {
-        self.send_message("report_loading", json!({"is_loading": is_loading}));
-    }
-
-    /// Fails the `engine_error` oracle if `condition` is false.
-    pub fn assert_always(&self, name: &str, condition: bool) {
-        self.send_message(
-            "assert_always",
-            json!({"name": name, "condition": condition}),
-        );
-    }
-
-    /// Counts in the campaign's coverage how often `condition` held.
-    pub fn assert_sometimes(&self, name: &str, condition: bool) {
-        self.send_message(
-            "assert_sometimes",
-            json!({"name": name, "condition": condition}),
-        );
     }
 
     /// Fails the `engine_error` oracle.

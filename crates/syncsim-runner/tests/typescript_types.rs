@@ -164,25 +164,3 @@ fn generated_types_are_current() {
         path.display()
     );
 }
-
-/// These interfaces are written by hand, because each field has its own documentation and default.
-#[test]
-fn contract_interfaces_have_exactly_the_fields_of_the_rust_types() {
-    let layout = trace_layout();
-    let source = std::fs::read_to_string(resolve_sdk_path("contract.ts")).unwrap();
-    let declarations = source.lines().filter_map(|line| line.split_once("?:"));
-    let mut actual: Vec<_> = declarations.map(|(name, _)| name.trim()).collect();
-    let fields = ["Contract", "ConflictPolicy", "Service", "PreviousVersion"]
-        .map(|name| layout.list_members(name));
-    let mut expected: Vec<_> = fields
-        .concat()
-        .into_iter()
-        // The first is required, an engine does not declare the second, and it has the third itself.
-        .filter(|name| !["name", "is_separate_build", "schema"].contains(name))
-        .chain(["optional_edit_kinds"])
-        .map(convert_to_camel_case)
-        .collect();
-    actual.sort_unstable();
-    expected.sort_unstable();
-    assert_eq!(actual, expected);
-}

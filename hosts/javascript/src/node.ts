@@ -1,6 +1,6 @@
 /** The simulated device that a client or the backend runs on. */
 
-import type { AcknowledgementLevel } from "./contract.js";
+import type { DeclaredCalls } from "./generated-calls.js";
 import type { CloseReason } from "./generated.js";
 import type { ClientId, EditId, NotebookId } from "./models.js";
 
@@ -69,7 +69,7 @@ export interface AccessChange {
   isMember: boolean;
 }
 
-export interface SimulatedNode<OptionName extends string = string> {
+export interface SimulatedNode<OptionName extends string = string> extends DeclaredCalls {
   readonly options: EngineOptions<OptionName>;
   /** The name of the backend's service or of the client's process. It is empty without a topology. */
   readonly processName: string;
@@ -83,10 +83,6 @@ export interface SimulatedNode<OptionName extends string = string> {
   acceptConnections(accept: (connection: Connection) => void): void;
   /** Shows the JSON value that `getState` returns to the engine's `invariants`. */
   exposeState(getState: () => unknown): void;
-  /** Fails the `engine_error` oracle if `condition` is false. */
-  assertAlways(name: string, condition: boolean): void;
-  /** Counts in the campaign's coverage how often `condition` held. */
-  assertSometimes(name: string, condition: boolean): void;
   /** Returns true if the plan injects the contract's fault point `name` at this call. */
   shouldInjectFault(name: string): boolean;
 }
@@ -95,8 +91,6 @@ export interface ClientNode<OptionName extends string = string> extends Simulate
   readonly id: ClientId;
   /** The notebooks that the client must sync at its start, ascending. */
   readonly notebooks: readonly NotebookId[];
-  acknowledgeEdit(edit: EditId, level: AcknowledgementLevel): void;
-  rejectEdit(edit: EditId): void;
   /** Keeps the JSON value `data` for the checks of a `custom` model. It survives crashes. */
   recordEdit(edit: EditId, data: unknown): void;
 }

@@ -62,20 +62,10 @@ impl CallTarget<'_> {
             Call::WriteBatch { entries } => {
                 context.try_write_batch(&borrow_batch(&entries))?.into()
             }
-            Call::GetDeviceSession {} => json!(context.get_device_session()),
-            Call::ListFiles {} => json!(context.list_files()),
             Call::ReadFile { name } => {
                 let file = context.find_file(&name);
                 let content = file.map(|file| context.try_read_file(file)).transpose()?;
                 json!(content.map(borrow_bytes))
-            }
-            Call::CreateDirectory { path } => context.create_directory(&path)?.into(),
-            Call::RemoveDirectory { path } => context.remove_directory(&path)?.into(),
-            Call::RemoveFile { path } => context.remove_file(&path)?.into(),
-            Call::RenamePath { from, to } => context.rename_path(&from, &to)?.into(),
-            Call::ListDirectory { path } => context.list_directory(&path)?.into(),
-            Call::GetPathMetadata { path } => {
-                json!(Metadata::from(context.get_path_metadata(&path)?))
             }
             Call::OpenPath { path, access, mode } => {
                 let handle = context.open_path(&path, access.into(), mode.into())?;
@@ -136,6 +126,7 @@ impl CallTarget<'_> {
             }
             Call::ResumeStream { stream } => json!(self.streams.resume(context, stream)),
             Call::CountUnsentBytes { stream } => self.streams.count_unsent_bytes(stream).into(),
+            call => call.make_declared_call(context)?,
         })
     }
 }

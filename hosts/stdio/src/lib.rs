@@ -7,7 +7,7 @@ mod calls;
 mod child;
 mod coverage;
 mod custom_model;
-mod edit;
+mod declared_calls;
 mod engine;
 mod node;
 mod process;
@@ -28,7 +28,7 @@ use syncsim_core::model::schema::SchemaModel;
 
 pub use self::child::ChildSession;
 use self::custom_model::CustomModel;
-pub use self::edit::split_edit;
+pub use self::declared_calls::{JsonResult, JsonSlice};
 pub use self::engine::{ModelFactory, get_model_name, parse_contract};
 pub use self::process::pin_to_current_core;
 pub use self::protocol::ModelName;

@@ -13,9 +13,9 @@ use syncsim_core::engine::{
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
+use syncsim_core::simulator::boundary::ClientRequest;
 
 use crate::calls::{CallTarget, HandleTable, borrow_batch};
-use crate::edit::split_edit;
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};
 use crate::read::{parse_item, parse_notebook};
 use crate::session::{SharedSession, create_protocol_error, parse_result};
@@ -139,7 +139,6 @@ impl ChildNode {
             Effect::Listen { port } => context.listen(port).map_err(|_| {
                 create_protocol_error(format!("`listen` needs a free port, but got {port}"))
             })?,
-            Effect::CloseListener { port } => context.close_listener(port),
             Effect::ConnectStream {
                 stream,
                 peer,
@@ -171,30 +170,21 @@ impl ChildNode {
                 let file = context.open_file(&name);
                 context.set_file_length(file, length);
             }
-            Effect::RenameFile { from, to } => context.rename_file(&from, &to),
-            Effect::DeleteFile { name } => context.delete_file(&name),
             Effect::StartSync { sync, scope } => {
                 let scope = resolve_scope(context, scope);
                 self.syncs.insert(context.start_sync(scope), sync);
             }
             Effect::SyncBlocking { scope } => context.sync_blocking(resolve_scope(context, scope)),
             Effect::NotifyProcesses { payload } => context.notify_device_processes(&payload.0),
-            Effect::WatchLocks {} => context.watch_locks(),
             Effect::ExitProcess {} => {
                 // The response of a process that has exited needs no result.
                 self.is_request_deferred = true;
                 context.exit_process();
             }
-            Effect::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
-            Effect::RejectEdit { edit } => context.reject_edit(edit),
-            Effect::ReportLoading { is_loading } => context.report_loading(is_loading),
-            Effect::ReportMissingApi { message } => context.report_missing_api(&message),
-            Effect::ReportQueuedEdit { edit } => context.report_queued_edit(edit),
             Effect::DeferOperation { description } => {
                 self.is_request_deferred = true;
                 context.defer_operation(&description);
             }
-            Effect::CompleteOperation {} => context.complete_operation(),
             Effect::RecordEdit { edit, data } => {
                 self.session
                     .borrow()
@@ -202,11 +192,8 @@ impl ChildNode {
                     .borrow_mut()
                     .insert(edit, data);
             }
-            Effect::AssertAlways { name, condition } => context.assert_always(&name, condition),
-            Effect::AssertSometimes { name, condition } => {
-                context.assert_sometimes(&name, condition);
-            }
             Effect::Log { message } => context.log(format_args!("{message}")),
+            effect => drop(effect.make_declared_call(context)),
         }
         Ok(())
     }
@@ -375,16 +362,8 @@ impl<M: Model> Client<M> for ChildNode {
         id: EditId,
         edit: &M::Edit,
     ) -> EngineResult<()> {
-        for (kind, arguments) in split_edit(edit)? {
-            let request = Request::ApplyEdit {
-                notebook,
-                edit: id,
-                kind,
-                arguments,
-            };
-            self.run_handler::<IgnoredAny>(context, &request)?;
-        }
-        Ok(())
+        let request = Request::Client(ClientRequest::from_edit(notebook, id, edit)?);
+        self.run_handler::<IgnoredAny>(context, &request).map(drop)
     }
 
     fn list_items(
@@ -392,7 +371,10 @@ impl<M: Model> Client<M> for ChildNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        let items = self.run_handler(context, &Request::ListItems { notebook })?;
+        let items = self.run_handler(
+            context,
+            &Request::Client(ClientRequest::ListItems { notebook }),
+        )?;
         Ok(items.unwrap_or_default())
     }
 
@@ -402,7 +384,10 @@ impl<M: Model> Client<M> for ChildNode {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        let result = self.run_handler(context, &Request::ReadItem { notebook, item })?;
+        let result = self.run_handler(
+            context,
+            &Request::Client(ClientRequest::ReadItem { notebook, item }),
+        )?;
         result.map_or(Ok(None), parse_item::<M>)
     }
 
@@ -411,7 +396,10 @@ impl<M: Model> Client<M> for ChildNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        let result = self.run_handler(context, &Request::ReadNotebook { notebook })?;
+        let result = self.run_handler(
+            context,
+            &Request::Client(ClientRequest::ReadNotebook { notebook }),
+        )?;
         result.map_or_else(|| Ok(BTreeMap::new()), parse_notebook::<M>)
     }
 }

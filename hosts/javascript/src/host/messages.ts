@@ -1,5 +1,5 @@
 /**
- * The messages of the stdio protocol, generated from the Rust types. To update them, run
+ * Generated from the Rust declarations. To update it, run
  * `UPDATE_GENERATED_TYPES=1 cargo test -p syncsim-stdio --test typescript_protocol`.
  */
 
@@ -37,15 +37,12 @@ export type Request =
   | { type: "notification"; payload: Base64 }
   | { type: "lock_released" }
   | { type: "connectivity_changed" }
-  | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
-  | { type: "list_items"; notebook: number }
-  | { type: "read_item"; notebook: number; item: number }
-  | { type: "read_notebook"; notebook: number }
   | { type: "check"; oracle: Check; notebook: number; state: unknown; edits: EditSummary[] }
   | { type: "report_state" }
   | { type: "check_invariant"; name: string; system: unknown }
   | { type: "locate_schema" }
-  | { type: "take_coverage" };
+  | { type: "take_coverage" }
+  | ClientRequest;
 
 export type Check =
   | "durability"
@@ -71,7 +68,6 @@ export type Effect =
   | { type: "send"; connection: number; payload: Base64 }
   | { type: "close"; connection: number }
   | { type: "listen"; port: number }
-  | { type: "close_listener"; port: number }
   | { type: "connect_stream"; stream: number; peer: NodeName; service?: string | null; port: number }
   | { type: "write_stream"; stream: number; data: Base64 }
   | { type: "pause_stream"; stream: number }
@@ -82,24 +78,25 @@ export type Effect =
   | { type: "write_batch"; entries: [string, Base64 | null][] }
   | { type: "write_file"; name: string; offset?: number | null; data: Base64 }
   | { type: "set_file_length"; name: string; length: number }
-  | { type: "rename_file"; from: string; to: string }
-  | { type: "delete_file"; name: string }
   | { type: "start_sync"; sync: number; scope?: Scope }
   | { type: "sync_blocking"; scope?: Scope }
   | { type: "notify_processes"; payload: Base64 }
-  | { type: "watch_locks" }
   | { type: "exit_process" }
+  | { type: "defer_operation"; description: string }
+  | { type: "record_edit"; edit: number; data: unknown }
+  | { type: "log"; message: string }
   | { type: "acknowledge_edit"; edit: number; level: Core.AcknowledgementLevel }
   | { type: "reject_edit"; edit: number }
-  | { type: "report_loading"; is_loading: boolean }
-  | { type: "report_missing_api"; message: string }
   | { type: "report_queued_edit"; edit: number }
-  | { type: "defer_operation"; description: string }
-  | { type: "complete_operation" }
-  | { type: "record_edit"; edit: number; data: unknown }
+  | { type: "report_loading"; is_loading: boolean }
   | { type: "assert_always"; name: string; condition: boolean }
   | { type: "assert_sometimes"; name: string; condition: boolean }
-  | { type: "log"; message: string };
+  | { type: "report_missing_api"; message: string }
+  | { type: "complete_operation" }
+  | { type: "close_listener"; port: number }
+  | { type: "watch_locks" }
+  | { type: "delete_file"; name: string }
+  | { type: "rename_file"; from: string; to: string };
 
 export type Configuration = { protocol_version: number; name: string; model: ModelName; contract?: Record<string, unknown>; checks?: Check[]; invariants?: string[]; reports_state?: boolean; locates_schema?: boolean; answers_stack_requests?: boolean; reads_storage_by_calls?: boolean };
 
@@ -115,15 +112,7 @@ export type Call =
   | { type: "get_value"; key: string }
   | { type: "scan_values"; prefix: string }
   | { type: "write_batch"; entries: [string, Base64 | null][] }
-  | { type: "list_files" }
-  | { type: "get_device_session" }
   | { type: "read_file"; name: string }
-  | { type: "create_directory"; path: string }
-  | { type: "remove_directory"; path: string }
-  | { type: "remove_file"; path: string }
-  | { type: "rename_path"; from: string; to: string }
-  | { type: "list_directory"; path: string }
-  | { type: "get_path_metadata"; path: string }
   | { type: "open_path"; path: string; access: Access; mode: OpenMode }
   | { type: "close_handle"; handle: number }
   | { type: "get_handle_metadata"; handle: number }
@@ -134,7 +123,16 @@ export type Call =
   | { type: "sync_handle_blocking"; handle: number }
   | { type: "set_lock"; handle: number; start: number; end?: number | null; mode?: LockMode | null }
   | { type: "resume_stream"; stream: number }
-  | { type: "count_unsent_bytes"; stream: number };
+  | { type: "count_unsent_bytes"; stream: number }
+  | { type: "allocate_serial_number" }
+  | { type: "get_device_session" }
+  | { type: "list_files" }
+  | { type: "create_directory"; path: string }
+  | { type: "remove_directory"; path: string }
+  | { type: "remove_file"; path: string }
+  | { type: "rename_path"; from: string; to: string }
+  | { type: "list_directory"; path: string }
+  | { type: "get_path_metadata"; path: string };
 
 export type CallAnswer = { result: unknown; errno?: number | null };
 
@@ -156,3 +154,9 @@ export type OpenMode =
 export type LockMode =
   | "shared"
   | "exclusive";
+
+export type ClientRequest =
+  | { type: "apply_edit"; notebook: number; edit: number; kind: string; arguments: unknown }
+  | { type: "list_items"; notebook: number }
+  | { type: "read_item"; notebook: number; item: number }
+  | { type: "read_notebook"; notebook: number };

@@ -2,6 +2,7 @@
 
 import type { Contract } from "../contract.js";
 import type { Engine } from "../engine.js";
+import { createDeclaredCalls } from "../generated-calls.js";
 import type { BackendNode, ClientNode, EngineOptions, SimulatedNode } from "../node.js";
 import { BACKEND_BUNDLE, findBundle, getEngineBundle } from "./bundle.js";
 import { watchMissingApis } from "./caught-missing-api.js";
@@ -183,9 +184,6 @@ export class RunningNode {
   #createNode(): SimulatedNode {
     const runtime = this.#runtime;
     const { disk, identity } = this.#realm;
-    const createAssertion =
-      (type: "assert_always" | "assert_sometimes") => (name: string, condition: unknown) =>
-        runtime.emitEffect({ type, name, condition: Boolean(condition) });
     return {
       options: this.#options,
       processName: identity.name,
@@ -195,8 +193,14 @@ export class RunningNode {
       connect: (peer, service) => this.#connections.connect(peer, service),
       acceptConnections: (accept) => (this.#connections.acceptConnection = accept),
       exposeState: (getState) => (this.#getState = getState),
-      assertAlways: createAssertion("assert_always"),
-      assertSometimes: createAssertion("assert_sometimes"),
+      ...createDeclaredCalls({
+        emitEffect: (effect) => runtime.emitEffect(effect),
+        runQuery: (call) => {
+          const { result, errno } = runtime.makeCall(call);
+          if (errno !== undefined) throw new Error(`${call.type} failed with errno ${errno}`);
+          return this.#realm.importJson(result);
+        },
+      }),
       shouldInjectFault: (name) => runtime.shouldInjectFault(name),
     };
   }
@@ -207,9 +211,6 @@ export class RunningNode {
       ...this.#createNode(),
       id,
       notebooks: this.#realm.importJson(notebooks),
-      acknowledgeEdit: (edit, level) =>
-        runtime.emitEffect({ type: "acknowledge_edit", edit, level }),
-      rejectEdit: (edit) => runtime.emitEffect({ type: "reject_edit", edit }),
       recordEdit: (edit, data) =>
         runtime.emitEffect({ type: "record_edit", edit, data: copyAsJson("an edit's data", data) }),
     };

@@ -36,6 +36,8 @@ export default defineEngine({
   },
   startClient(node) {
     node.assertAlways("module state is not shared", ++startCount === 1);
+    const serialNumber = node.allocateSerialNumber();
+    node.assertAlways("serial numbers ascend", node.allocateSerialNumber() === serialNumber + 1);
     const { misuse } = node.options;
     async function runTests(): Promise<void> {
       if (misuse) await MISUSES[misuse]?.();

@@ -5,16 +5,15 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use serde_json::value::RawValue;
-use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{AccessChange, Context, EngineError, EngineResult};
-use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
+use syncsim_core::id::{ClientId, NotebookId};
+use syncsim_stdio::define_call_messages;
 
 /// The most characters of a malformed line that an error message quotes.
 const MAX_QUOTED_CHARS: usize = 200;
 
-/// A line that needs no answer.
+/// A line that needs no answer. The driver answers a `ClientRequest` with `result`, one at a time.
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Notification<'a> {
@@ -33,69 +32,17 @@ pub enum Notification<'a> {
     AccessChanged(AccessChange),
 }
 
-/// A line that the driver answers with `result`. Only one is unanswered at a time.
-#[derive(Clone, PartialEq, Serialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum Request {
-    ApplyEdit {
-        notebook: NotebookId,
-        edit: EditId,
-        kind: String,
-        arguments: Value,
-    },
-    ListItems {
-        notebook: NotebookId,
-    },
-    ReadItem {
-        notebook: NotebookId,
-        item: ItemId,
-    },
-    ReadNotebook {
-        notebook: NotebookId,
-    },
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-enum Message {
-    Result(Box<RawValue>),
-    Error {
-        kind: String,
-        message: String,
-    },
-    AcknowledgeEdit {
-        edit: EditId,
-        level: AcknowledgementLevel,
-    },
-    RejectEdit {
-        edit: EditId,
-    },
-    ReportQueuedEdit {
-        edit: EditId,
-    },
-    ReportLoading {
-        is_loading: bool,
-    },
-    AssertAlways {
-        name: String,
-        condition: bool,
-    },
-    AssertSometimes {
-        name: String,
-        condition: bool,
-    },
-}
-
-impl Request {
-    /// Names the request in the error for one that is never answered.
-    pub fn get_description(&self) -> &'static str {
-        match self {
-            Self::ApplyEdit { .. } => "the request `apply_edit`",
-            Self::ListItems { .. } => "the request `list_items`",
-            Self::ReadItem { .. } => "the request `read_item`",
-            Self::ReadNotebook { .. } => "the request `read_notebook`",
-        }
+define_call_messages! {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "snake_case", deny_unknown_fields)]
+    enum Message {
+        Result(Box<RawValue>),
+        Error {
+            kind: String,
+            message: String,
+        },
     }
+    with reports
 }
 
 /// Applies the complete lines of `output` and removes them. Returns the result among them, if any.
@@ -113,14 +60,7 @@ pub fn apply_messages(
             Message::Result(_) if result.is_some() => return Err(report_unrequested_result()),
             Message::Result(value) => result = Some(value),
             Message::Error { kind, message } => return Err(EngineError::with_kind(kind, message)),
-            Message::AcknowledgeEdit { edit, level } => context.acknowledge_edit(edit, level),
-            Message::RejectEdit { edit } => context.reject_edit(edit),
-            Message::ReportQueuedEdit { edit } => context.report_queued_edit(edit),
-            Message::ReportLoading { is_loading } => context.report_loading(is_loading),
-            Message::AssertAlways { name, condition } => context.assert_always(&name, condition),
-            Message::AssertSometimes { name, condition } => {
-                context.assert_sometimes(&name, condition)
-            }
+            message => drop(message.make_declared_call(context)),
         }
     }
     output.drain(..length);

@@ -10,12 +10,11 @@ use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{AccessChange, Client, Context, DeviceEvent, EngineResult, Event, Node};
 use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
-use syncsim_stdio::{parse_item, parse_notebook, split_edit};
+use syncsim_core::simulator::boundary::ClientRequest;
+use syncsim_stdio::{parse_item, parse_notebook};
 
 use crate::linux::crash::describe_ending;
-use crate::linux::driver::{
-    Notification, Request, apply_messages, parse_json, report_unrequested_result,
-};
+use crate::linux::driver::{Notification, apply_messages, parse_json, report_unrequested_result};
 use crate::linux::kernel::description::DescriptionId;
 use crate::linux::kernel::readiness::READABLE;
 use crate::linux::kernel::state::{Kernel, NodeSettings};
@@ -32,9 +31,9 @@ pub struct ProcessNode {
     kernel: Box<Kernel>,
     driver_socket: DescriptionId,
     /// The request that the driver did not answer within its handler.
-    deferred_request: Option<Request>,
+    deferred_request: Option<ClientRequest>,
     /// The late answer to a read, which the simulator may ask for again.
-    late_answer: Option<(Request, Box<RawValue>)>,
+    late_answer: Option<(ClientRequest, Box<RawValue>)>,
 }
 
 impl ProcessNode {
@@ -137,7 +136,7 @@ impl ProcessNode {
     fn send_request<T: DeserializeOwned>(
         &mut self,
         context: &mut Context<'_>,
-        request: Request,
+        request: ClientRequest,
     ) -> EngineResult<Option<T>> {
         let result = match self.late_answer.take() {
             Some((answered, result)) if answered == request => Some(result),
@@ -213,16 +212,9 @@ impl<M: Model> Client<M> for ProcessNode {
         id: EditId,
         edit: &M::Edit,
     ) -> EngineResult<()> {
-        for (kind, arguments) in split_edit(edit)? {
-            let request = Request::ApplyEdit {
-                notebook,
-                edit: id,
-                kind,
-                arguments,
-            };
-            self.send_request::<serde::de::IgnoredAny>(context, request)?;
-        }
-        Ok(())
+        let request = ClientRequest::from_edit(notebook, id, edit)?;
+        self.send_request::<serde::de::IgnoredAny>(context, request)
+            .map(drop)
     }
 
     fn list_items(
@@ -230,7 +222,10 @@ impl<M: Model> Client<M> for ProcessNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<Vec<ItemId>> {
-        Ok((self.send_request(context, Request::ListItems { notebook })?).unwrap_or_default())
+        Ok(
+            (self.send_request(context, ClientRequest::ListItems { notebook })?)
+                .unwrap_or_default(),
+        )
     }
 
     fn read_item(
@@ -239,7 +234,7 @@ impl<M: Model> Client<M> for ProcessNode {
         notebook: NotebookId,
         item: ItemId,
     ) -> EngineResult<Option<M::Item>> {
-        let result = self.send_request(context, Request::ReadItem { notebook, item })?;
+        let result = self.send_request(context, ClientRequest::ReadItem { notebook, item })?;
         result.map_or(Ok(None), parse_item::<M>)
     }
 
@@ -248,7 +243,7 @@ impl<M: Model> Client<M> for ProcessNode {
         context: &mut Context<'_>,
         notebook: NotebookId,
     ) -> EngineResult<NotebookState<M>> {
-        let result = self.send_request(context, Request::ReadNotebook { notebook })?;
+        let result = self.send_request(context, ClientRequest::ReadNotebook { notebook })?;
         result.map_or_else(|| Ok(BTreeMap::new()), parse_notebook::<M>)
     }
 }

@@ -5,91 +5,74 @@ use serde_json::Value;
 use syncsim_core::engine::file_system;
 
 use super::bytes::Bytes;
+use crate::define_call_messages;
 
-/// An operation whose outcome the child needs before its handler can continue.
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Call {
-    GetValue {
-        key: String,
-    },
-    ScanValues {
-        prefix: String,
-    },
-    /// Like the effect, but a storage error is its result.
-    WriteBatch {
-        entries: Vec<(String, Option<Bytes<'static>>)>,
-    },
-    ListFiles {},
-    GetDeviceSession {},
-    ReadFile {
-        name: String,
-    },
-    CreateDirectory {
-        path: String,
-    },
-    RemoveDirectory {
-        path: String,
-    },
-    RemoveFile {
-        path: String,
-    },
-    RenamePath {
-        from: String,
-        to: String,
-    },
-    ListDirectory {
-        path: String,
-    },
-    GetPathMetadata {
-        path: String,
-    },
-    OpenPath {
-        path: String,
-        access: Access,
-        mode: OpenMode,
-    },
-    CloseHandle {
-        handle: u64,
-    },
-    GetHandleMetadata {
-        handle: u64,
-    },
-    ReadHandle {
-        handle: u64,
-        offset: u64,
-        max_length: usize,
-    },
-    /// Without an `offset`, it appends. The result is the offset after `data`.
-    WriteHandle {
-        handle: u64,
-        offset: Option<u64>,
-        data: Bytes<'static>,
-    },
-    SetHandleLength {
-        handle: u64,
-        length: u64,
-    },
-    StartHandleSync {
-        handle: u64,
-        sync: u64,
-    },
-    SyncHandleBlocking {
-        handle: u64,
-    },
-    /// Without an `end` the range is unbounded, and without a `mode` it is unlocked.
-    SetLock {
-        handle: u64,
-        start: u64,
-        end: Option<u64>,
-        mode: Option<LockMode>,
-    },
-    ResumeStream {
-        stream: u64,
-    },
-    CountUnsentBytes {
-        stream: u64,
-    },
+define_call_messages! {
+    /// An operation whose outcome the child needs before its handler can continue.
+    #[derive(Deserialize)]
+    #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+    pub enum Call {
+        GetValue {
+            key: String,
+        },
+        ScanValues {
+            prefix: String,
+        },
+        /// Like the effect, but a storage error is its result.
+        WriteBatch {
+            entries: Vec<(String, Option<Bytes<'static>>)>,
+        },
+        ReadFile {
+            name: String,
+        },
+        OpenPath {
+            path: String,
+            access: Access,
+            mode: OpenMode,
+        },
+        CloseHandle {
+            handle: u64,
+        },
+        GetHandleMetadata {
+            handle: u64,
+        },
+        ReadHandle {
+            handle: u64,
+            offset: u64,
+            max_length: usize,
+        },
+        /// Without an `offset`, it appends. The result is the offset after `data`.
+        WriteHandle {
+            handle: u64,
+            offset: Option<u64>,
+            data: Bytes<'static>,
+        },
+        SetHandleLength {
+            handle: u64,
+            length: u64,
+        },
+        StartHandleSync {
+            handle: u64,
+            sync: u64,
+        },
+        SyncHandleBlocking {
+            handle: u64,
+        },
+        /// Without an `end` the range is unbounded, and without a `mode` it is unlocked.
+        SetLock {
+            handle: u64,
+            start: u64,
+            end: Option<u64>,
+            mode: Option<LockMode>,
+        },
+        ResumeStream {
+            stream: u64,
+        },
+        CountUnsentBytes {
+            stream: u64,
+        },
+    }
+    with queries
 }
 
 /// The answer to a response that has a `call`.

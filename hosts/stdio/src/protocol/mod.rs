@@ -11,10 +11,12 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{CloseReason, EngineOptions};
-use syncsim_core::id::{ClientId, EditId, ItemId, NodeId, NotebookId};
+use syncsim_core::id::{ClientId, EditId, NodeId, NotebookId};
+use syncsim_core::simulator::boundary::ClientRequest;
 
 pub use self::bytes::Bytes;
 use self::call::{Call, StreamData};
+use crate::define_call_messages;
 
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The exit status with which a child says, before `configure`, that the host cannot run it.
@@ -160,22 +162,6 @@ pub enum Request<'a> {
     },
     LockReleased,
     ConnectivityChanged,
-    ApplyEdit {
-        notebook: NotebookId,
-        edit: EditId,
-        kind: String,
-        arguments: Value,
-    },
-    ListItems {
-        notebook: NotebookId,
-    },
-    ReadItem {
-        notebook: NotebookId,
-        item: ItemId,
-    },
-    ReadNotebook {
-        notebook: NotebookId,
-    },
     Check {
         oracle: Check,
         notebook: NotebookId,
@@ -189,6 +175,8 @@ pub enum Request<'a> {
     },
     LocateSchema,
     TakeCoverage,
+    #[serde(untagged)]
+    Client(ClientRequest),
 }
 
 /// An oracle that the child implements for its custom model.
@@ -250,129 +238,96 @@ pub enum Scope {
     File(String),
 }
 
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Effect {
-    SetTimer {
-        timer: u64,
-        name: String,
-        delay_micros: u64,
-    },
-    CancelTimer {
-        timer: u64,
-    },
-    Connect {
-        connection: u64,
-        peer: NodeName,
-        service: Option<String>,
-    },
-    Send {
-        connection: u64,
-        payload: Bytes<'static>,
-    },
-    Close {
-        connection: u64,
-    },
-    Listen {
-        port: u16,
-    },
-    CloseListener {
-        port: u16,
-    },
-    ConnectStream {
-        stream: u64,
-        peer: NodeName,
-        service: Option<String>,
-        port: u16,
-    },
-    WriteStream {
-        stream: u64,
-        data: Bytes<'static>,
-    },
-    PauseStream {
-        stream: u64,
-    },
-    SetStreamKeepalive {
-        stream: u64,
-        timeout_micros: u64,
-    },
-    ShutDownStream {
-        stream: u64,
-    },
-    CloseStream {
-        stream: u64,
-    },
-    ResetStream {
-        stream: u64,
-    },
-    WriteBatch {
-        entries: Vec<(String, Option<Bytes<'static>>)>,
-    },
-    WriteFile {
-        name: String,
-        offset: Option<u64>,
-        data: Bytes<'static>,
-    },
-    SetFileLength {
-        name: String,
-        length: u64,
-    },
-    RenameFile {
-        from: String,
-        to: String,
-    },
-    DeleteFile {
-        name: String,
-    },
-    StartSync {
-        sync: u64,
-        #[serde(default)]
-        scope: Scope,
-    },
-    SyncBlocking {
-        #[serde(default)]
-        scope: Scope,
-    },
-    NotifyProcesses {
-        payload: Bytes<'static>,
-    },
-    WatchLocks {},
-    ExitProcess {},
-    AcknowledgeEdit {
-        edit: EditId,
-        level: AcknowledgementLevel,
-    },
-    RejectEdit {
-        edit: EditId,
-    },
-    ReportLoading {
-        is_loading: bool,
-    },
-    ReportMissingApi {
-        message: String,
-    },
-    ReportQueuedEdit {
-        edit: EditId,
-    },
-    DeferOperation {
-        description: String,
-    },
-    CompleteOperation {},
-    RecordEdit {
-        edit: EditId,
-        data: Value,
-    },
-    AssertAlways {
-        name: String,
-        condition: bool,
-    },
-    AssertSometimes {
-        name: String,
-        condition: bool,
-    },
-    Log {
-        message: String,
-    },
+define_call_messages! {
+    #[derive(Deserialize)]
+    #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+    pub enum Effect {
+        SetTimer {
+            timer: u64,
+            name: String,
+            delay_micros: u64,
+        },
+        CancelTimer {
+            timer: u64,
+        },
+        Connect {
+            connection: u64,
+            peer: NodeName,
+            service: Option<String>,
+        },
+        Send {
+            connection: u64,
+            payload: Bytes<'static>,
+        },
+        Close {
+            connection: u64,
+        },
+        Listen {
+            port: u16,
+        },
+        ConnectStream {
+            stream: u64,
+            peer: NodeName,
+            service: Option<String>,
+            port: u16,
+        },
+        WriteStream {
+            stream: u64,
+            data: Bytes<'static>,
+        },
+        PauseStream {
+            stream: u64,
+        },
+        SetStreamKeepalive {
+            stream: u64,
+            timeout_micros: u64,
+        },
+        ShutDownStream {
+            stream: u64,
+        },
+        CloseStream {
+            stream: u64,
+        },
+        ResetStream {
+            stream: u64,
+        },
+        WriteBatch {
+            entries: Vec<(String, Option<Bytes<'static>>)>,
+        },
+        WriteFile {
+            name: String,
+            offset: Option<u64>,
+            data: Bytes<'static>,
+        },
+        SetFileLength {
+            name: String,
+            length: u64,
+        },
+        StartSync {
+            sync: u64,
+            #[serde(default)]
+            scope: Scope,
+        },
+        SyncBlocking {
+            #[serde(default)]
+            scope: Scope,
+        },
+        NotifyProcesses {
+            payload: Bytes<'static>,
+        },
+        ExitProcess {},
+        DeferOperation {
+            description: String,
+        },
+        RecordEdit {
+            edit: EditId,
+            data: Value,
+        },
+        Log {
+            message: String,
+        },
+    }
+    with reports, effects
 }
 
 /// The result of `configure`.

@@ -5,9 +5,9 @@
 //!
 //! | Section | Also becomes |
 //! | --- | --- |
-//! | `reports` | An effect of the stdio protocol, a message of the driver protocol and a method of its `Reporter`. |
-//! | `effects` | An effect of the stdio protocol. It has no result. |
-//! | `queries` | A call of the stdio protocol. |
+//! | `reports` | The same as `effects`, and a message of the driver protocol with a method of its `Reporter`. |
+//! | `effects` | An effect of the stdio protocol, and a method of a TypeScript node. It has no result. |
+//! | `queries` | A call of the stdio protocol, and a method of a TypeScript node. |
 //! | `translated` | Nothing. A stdio engine numbers its own objects and gets the clocks with each request, so its host translates. |
 //! | `custom` | Nothing. Its Rust signature has no encoding, so `context` and `server` convert it. |
 //!
@@ -17,6 +17,7 @@
 /// The types that the declarations name. A user of [`with_declared_calls`](crate::with_declared_calls) imports them.
 pub mod types {
     pub use std::ops::Range;
+    pub use std::primitive::{bool, i64, u16, u32, u64, usize};
     pub use std::time::Duration;
 
     pub use crate::contract::AcknowledgementLevel;
@@ -34,8 +35,8 @@ pub mod types {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! with_declared_calls {
-    ($generator:ident $(, $($input:tt)*)?) => {
-        $generator! {
+    ($($generator:ident)::+ $(, $($input:tt)*)?) => {
+        $($generator)::+! {
             $($($input)*)?
             reports {
                 /// Promises that the edit is durable at `level`. Repeating it has no further effect.
@@ -72,6 +73,11 @@ macro_rules! with_declared_calls {
                 fn rename_file(&mut self, from: &str, to: &str);
             }
             queries {
+                /// Returns 0, 1, 2 and so on for this device, across its crashes, wipes and restores.
+                ///
+                /// No real device has such a counter. It stands in for a random ID that is too short to be unique in
+                /// every execution of a campaign.
+                fn allocate_serial_number(&mut self) -> u64;
                 /// Returns which processes of the device are running, and since which crash of all of them.
                 fn get_device_session(&self) -> DeviceSession;
                 /// The files of all directories, ascending by path.
@@ -100,11 +106,6 @@ macro_rules! with_declared_calls {
                 fn get_wall_clock(&self) -> Duration;
                 /// Returns a value that depends only on the seed and the execution.
                 fn generate_random_u64(&mut self) -> u64;
-                /// Returns 0, 1, 2 and so on for this device, across its crashes, wipes and restores.
-                ///
-                /// No real device has such a counter. It stands in for a random ID that is too short to be unique in
-                /// every execution of a campaign.
-                fn allocate_serial_number(&mut self) -> u64;
                 /// Returns whether the device has a network.
                 fn is_online(&self) -> bool;
                 /// Does nothing for a timer that has fired or was canceled.

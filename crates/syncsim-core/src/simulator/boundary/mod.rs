@@ -6,6 +6,7 @@
 
 mod call;
 mod calls;
+mod client_request;
 mod context;
 mod file_delta;
 mod link;
@@ -14,6 +15,7 @@ mod timer_names;
 
 pub use self::call::Call;
 pub use self::calls::types;
+pub use self::client_request::ClientRequest;
 pub use self::context::Context;
 pub use self::link::{CallChannel, RemoteLink};
 pub use self::server::CallServer;

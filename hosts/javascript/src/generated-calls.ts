@@ -1,0 +1,43 @@
+/**
+ * Generated from the Rust declarations. To update it, run
+ * `UPDATE_GENERATED_TYPES=1 cargo test -p syncsim-stdio --test typescript_protocol`.
+ */
+
+import type * as Core from "./generated.js";
+import type { Call, Effect } from "./host/messages.js";
+
+/** The calls that every node can make. */
+export interface DeclaredCalls {
+  /** Promises that the edit is durable at `level`. Repeating it has no further effect. */
+  acknowledgeEdit(edit: number, level: Core.AcknowledgementLevel): void;
+  /** Promises that the edit will be absent. The contract must set `rejectsEdits`. */
+  rejectEdit(edit: number): void;
+  /** Fails the `engine_error` oracle if `condition` is false. */
+  assertAlways(name: string, condition: boolean): void;
+  /**
+   * Counts in the campaign's coverage how often `condition` held. An assertion that never held is
+   * listed if the contract declares it.
+   */
+  assertSometimes(name: string, condition: boolean): void;
+  /**
+   * Returns 0, 1, 2 and so on for this device, across its crashes, wipes and restores. No real
+   * device has such a counter. It stands in for a random ID that is too short to be unique in
+   * every execution of a campaign.
+   */
+  allocateSerialNumber(): number;
+}
+
+interface CallTarget {
+  emitEffect(effect: Effect): void;
+  runQuery(call: Call): unknown;
+}
+
+export function createDeclaredCalls(target: CallTarget): DeclaredCalls {
+  return {
+    acknowledgeEdit: (edit: number, level: Core.AcknowledgementLevel) => target.emitEffect({ type: "acknowledge_edit", edit: edit, level: level }),
+    rejectEdit: (edit: number) => target.emitEffect({ type: "reject_edit", edit: edit }),
+    assertAlways: (name: string, condition: boolean) => target.emitEffect({ type: "assert_always", name: name, condition: Boolean(condition) }),
+    assertSometimes: (name: string, condition: boolean) => target.emitEffect({ type: "assert_sometimes", name: name, condition: Boolean(condition) }),
+    allocateSerialNumber: () => target.runQuery({ type: "allocate_serial_number" }) as number,
+  };
+}
