@@ -9,5 +9,6 @@ pub mod schema_file;
 
 pub use self::error::GenerationError;
 pub use self::generator::{
-    DisabledFeatures, generate_plan, is_fault_stated, list_disabled_features,
+    DisabledFeatures, PlanSize, estimate_plan_size, generate_plan, is_fault_stated,
+    list_disabled_features,
 };

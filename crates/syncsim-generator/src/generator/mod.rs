@@ -19,6 +19,7 @@ mod long_session;
 
 mod notebooks;
 mod phases;
+mod plan_size;
 mod reads;
 mod sessions;
 mod topology;
@@ -30,8 +31,7 @@ use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, Seed, StepId};
 use syncsim_core::index::ProcessIndex;
 use syncsim_core::plan::{
-    Action, MAX_CLIENT_COUNT, MAX_DURATION, MAX_GENERATED_STEP_COUNT, PLAN_VERSION, Plan,
-    SettlementPlan, Step,
+    Action, MAX_GENERATED_STEP_COUNT, PLAN_VERSION, Plan, SettlementPlan, Step,
 };
 use syncsim_core::random::RandomKey;
 use syncsim_core::time::{VirtualDuration, VirtualTime};
@@ -42,6 +42,8 @@ pub use self::disabled_features::{DisabledFeatures, list_disabled_features};
 pub use self::faults::is_fault_stated;
 use self::features::FeatureSelection;
 use self::notebooks::Notebooks;
+use self::plan_size::{Dimensions, derive_plan_key, draw_dimensions, draw_duration};
+pub use self::plan_size::{PlanSize, estimate_plan_size};
 pub(crate) use self::sessions::compute_latest_barrier;
 use self::topology::TopologyBuilder;
 use crate::error::GenerationError;
@@ -54,25 +56,14 @@ pub fn generate_plan(
     seed: Seed,
 ) -> Result<Plan, GenerationError> {
     scenario.validate()?;
-    let key = RandomKey::from_seed(seed).derive_named("plan");
+    let key = derive_plan_key(seed);
     let features = FeatureSelection::new(scenario, contract, key);
-    let client_count = scenario
-        .client_count
-        .sample(key.derive_named("client_count"));
-    let long_session = long_session::draw_long_session(scenario, key);
-    let client_count = long_session.map_or(client_count.clamp(1, MAX_CLIENT_COUNT), |session| {
-        session.client_count
-    });
-    let draw_duration = |name, distribution: &Distribution<VirtualDuration>| {
-        distribution
-            .sample(key.derive_named(name))
-            .min(MAX_DURATION)
-    };
-    let duration = draw_duration("duration", &scenario.duration);
-    let session_time = match long_session {
-        Some(session) => session.duration,
-        None => sessions::draw_session_time(scenario, duration, client_count, key),
-    };
+    let Dimensions {
+        client_count,
+        duration,
+        session_time,
+        long_session,
+    } = draw_dimensions(scenario, key);
     let notebooks = Notebooks::draw_memberships(scenario, &features, client_count, key);
     let mut edits = workload::generate_edits(scenario, &features, &notebooks, session_time, key)?;
     let import =
@@ -106,10 +97,11 @@ pub fn generate_plan(
     generator.add_reads();
     generator.distribute_steps_over_tabs();
     let settlement = SettlementPlan {
-        timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout),
+        timeout: draw_duration("settlement_timeout", &scenario.settlement.timeout, key),
         quiescence_period: draw_duration(
             "quiescence_period",
             &scenario.settlement.quiescence_period,
+            key,
         ),
     };
     let mut plan = Plan {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use syncsim_core::distribution::Distribution;
 use syncsim_core::id::{ClientId, NotebookId};
 use syncsim_core::plan::{ClientPlan, MAX_MEMBERSHIP_COUNT};
 use syncsim_core::random::{Probability, RandomKey};
@@ -24,6 +25,56 @@ struct Tier {
     notebook_weights: WeightedIndex,
 }
 
+fn draw_tier_weights(
+    scenario: &Scenario,
+    features: &FeatureSelection<'_>,
+    key: RandomKey,
+) -> Vec<u64> {
+    let mut weights: Vec<u64> = (0..)
+        .zip(&scenario.notebooks)
+        .map(|(index, tier)| {
+            tier.edit_weight
+                .sample(key.derive(index))
+                .min(MAX_WEIGHT)
+                .into()
+        })
+        .collect();
+    if weights.iter().all(|&weight| weight == 0) {
+        weights.fill(1);
+    }
+    features.vary_weights("tiers", Probability::from_percent(20), &mut weights);
+    weights
+}
+
+fn draw_member_count(distribution: &Distribution<u32>, max_count: u32, key: RandomKey) -> u32 {
+    (distribution.sample(key.derive_named("member_count"))).clamp(1, max_count)
+}
+
+/// Returns the mean number of members of an edit's notebook. It leaves out the clients that
+/// [`Notebooks::assign_remaining_clients`] adds.
+pub(super) fn estimate_member_count(
+    scenario: &Scenario,
+    features: &FeatureSelection<'_>,
+    client_count: u32,
+    key: RandomKey,
+) -> u64 {
+    let key = key.derive_named("notebooks");
+    let weights = draw_tier_weights(scenario, features, key);
+    let weighted_counts =
+        (0..)
+            .zip(&scenario.notebooks)
+            .zip(&weights)
+            .map(|((index, tier), weight)| {
+                weight
+                    * u64::from(draw_member_count(
+                        &tier.member_count,
+                        client_count,
+                        key.derive(index),
+                    ))
+            });
+    weighted_counts.sum::<u64>() / weights.iter().sum::<u64>().max(1)
+}
+
 impl Notebooks {
     pub fn draw_memberships(
         scenario: &Scenario,
@@ -32,19 +83,7 @@ impl Notebooks {
         key: RandomKey,
     ) -> Self {
         let key = key.derive_named("notebooks");
-        let mut weights: Vec<u64> = (0..)
-            .zip(&scenario.notebooks)
-            .map(|(index, tier)| {
-                tier.edit_weight
-                    .sample(key.derive(index))
-                    .min(MAX_WEIGHT)
-                    .into()
-            })
-            .collect();
-        if weights.iter().all(|&weight| weight == 0) {
-            weights.fill(1);
-        }
-        features.vary_weights("tiers", Probability::from_percent(20), &mut weights);
+        let weights = draw_tier_weights(scenario, features, key);
         let exponent = scenario
             .workload
             .author_zipf_exponent
@@ -62,10 +101,8 @@ impl Notebooks {
             let key = key.derive(index as u64);
             // Each later tier needs at least one membership.
             let tier_budget = membership_budget - (scenario.notebooks.len() - index - 1) as u32;
-            let member_count = tier
-                .member_count
-                .sample(key.derive_named("member_count"))
-                .clamp(1, client_count.min(tier_budget));
+            let member_count =
+                draw_member_count(&tier.member_count, client_count.min(tier_budget), key);
             let notebook_count = match &tier.notebook_count {
                 _ if features.is_swarm() && weights[index] == 0 => 0,
                 Some(count) => count

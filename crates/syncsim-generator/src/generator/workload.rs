@@ -41,8 +41,8 @@ pub(super) fn generate_edits(
     key: RandomKey,
 ) -> Result<Vec<Step>, GenerationError> {
     let workload = &scenario.workload;
+    let edit_count = draw_edit_count(scenario, key);
     let key = key.derive_named("workload");
-    let edit_count = scenario.edit_count.sample(key).clamp(1, MAX_EDIT_COUNT) as usize;
     let schedule = schedule_edits(
         workload,
         notebooks,
@@ -131,6 +131,11 @@ fn is_sized_insertion(content_kind: Option<&EditKind>, kind: &EditKind) -> bool 
         }
         Some(content_kind) => kind == content_kind,
     }
+}
+
+pub(super) fn draw_edit_count(scenario: &Scenario, key: RandomKey) -> usize {
+    let edit_count = scenario.edit_count.sample(key.derive_named("workload"));
+    edit_count.clamp(1, MAX_EDIT_COUNT) as usize
 }
 
 fn schedule_edits(
