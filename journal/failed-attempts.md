@@ -80,3 +80,7 @@ result there counted as a mismatch. A stall of 2 s at that moment would have cha
 Treating every timeout as a failed attempt would keep an engine with hanging candidates from being shrunk.
 So the shrinker now tells its executor which plans have failed before. Those run under the full limits,
 and their timeout is a failed attempt.
+
+The short timeout was then removed. A candidate that a stall had ended was rejected, which changed the shrunk plan, and so did a
+slow machine for a candidate near 20 times the original's CPU time. Candidates already have an event limit, which is deterministic. They now get the
+campaign's timeouts and are retried as seeds are. A hanging candidate costs 30 s instead of 5 s, and the budget allows few of them.

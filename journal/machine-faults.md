@@ -25,7 +25,7 @@ can cause a late `IN_CLOSE_WRITE` for an intact file. Checking only before an ex
 
 A write within one tick of the extraction could leave both timestamps equal, so files get a modification time in the past.
 
-Changes that bypass the file system, such as a failing disk, and changes to an installed runtime's libraries are not detected.
+Changes that bypass the file system, such as a failing disk, are not detected.
 [discarding-results.md](discarding-results.md) describes the remedy.
 
 ## Limits
@@ -43,3 +43,22 @@ a new runner must now pass its self-test and reject the input again.
 Reporting a spin loop as `unsupported` only after a CPU timeout would have fixed stopped guests. But a long computation exceeds that timeout on a
 slow machine and not on a fast one, which is a mismatch again. So it is always a failed attempt, and a real spin loop ends as
 `handler_timeout` with the same explanation. The executor makes this conversion, so it also applies to saved builds.
+
+That left two stalls giving the verdict `handler_timeout`. A handler that sleeps forever and one that is stopped both use no CPU time,
+and only the state of their threads differs.
+
+| Option | Verdict |
+| --- | --- |
+| The runner's watchdog reads the states | Confinement hides `/proc` from it, and saved builds would keep the fault. |
+| The executor stops the runner's server during a stall, so that its clock stands still | The execution would survive. But a server that is stopped when its worker is killed may never end, and a guest that stays stopped would hold its slot forever. |
+| The executor samples the states, and reports a timeout during a stall as a kill | Chosen. A kill is retried on up to 32 machines before it can decide a verdict. |
+
+A sample is a stall only below a twelfth of a core. With more, every handler within the limit on CPU time returns in its second attempt.
+The first choice was a sixth, and a real endless loop was then reported as a stall on a machine with five times as many runnable threads as cores.
+
+## Runtimes
+
+A runtime's program was watched, but not its libraries. Restarting the runner after a change is not enough: the self-test loads few
+modules, so a deleted module that the engine imports later would still be an `engine_error`. Refusing the runtime after any change would
+take a whole fleet down with each unattended upgrade of libc. Package managers replace a file by renaming, and a cleaner or a full disk
+deletes or truncates it. So a replaced file leads to a new self-test, and a missing or overwritten one to a refusal.

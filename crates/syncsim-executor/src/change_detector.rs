@@ -3,6 +3,7 @@
 //! The files' metadata decides. Reading it for thousands of files would cost more than a short
 //! execution, so inotify, where it is available, says when that is necessary.
 
+use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -79,6 +80,40 @@ impl ChangeDetector {
             watch,
             changed_path: None,
         })
+    }
+
+    /// Records the current state of those files that exist. It ignores files that are added later.
+    pub fn from_files(
+        files: impl IntoIterator<Item = PathBuf>,
+        unwatched_files: impl IntoIterator<Item = PathBuf>,
+    ) -> Self {
+        let files = Vec::from_iter(files);
+        let directories = BTreeSet::from_iter(files.iter().filter_map(|path| path.parent()));
+        let watch = (files.len() >= MIN_WATCHED_ENTRY_COUNT)
+            .then(|| DirectoryWatch::start(directories.into_iter()))
+            .flatten();
+        Self {
+            unwatched_entries: unwatched_files.into_iter().flat_map(read_entry).collect(),
+            entries: files.into_iter().flat_map(read_entry).collect(),
+            watch,
+            changed_path: None,
+        }
+    }
+
+    /// Returns a file that is missing or was overwritten with another length, rather than replaced.
+    /// Returns `None` if `owner`, one of the recorded files, has changed too.
+    pub fn find_damaged_path(&self, owner: &Path) -> Option<&Path> {
+        let mut entries = self.unwatched_entries.iter().chain(&self.entries);
+        let owner_entry = entries.clone().find(|(path, _)| path == owner)?;
+        if find_changed_entry(std::slice::from_ref(owner_entry)).is_some() {
+            return None;
+        }
+        let is_damaged = |(path, version): &&Entry| {
+            (path.metadata()).map_or(true, |it| {
+                it.ino() == version.inode && it.len() != version.length
+            })
+        };
+        entries.find(is_damaged).map(|(path, _)| path.as_path())
     }
 
     /// Returns a path that has changed at any time since the detector was created.

@@ -11,9 +11,11 @@ use syncsim_runner::source_path::SourceFrame;
 use syncsim_runner::termination::Termination;
 use syncsim_sandbox::RunnerProcess;
 
-use crate::confinement::{create_runner_command, has_child_processes};
+use crate::confinement::{create_runner_command, has_child_processes, list_runtime_files};
 use crate::extraction::Extraction;
+use crate::monitor::RunnerMonitor;
 use crate::resource_limits::{check_memory_limits, check_runner_limits};
+use crate::runtime_files::RuntimeFiles;
 use crate::symbols::Symbolizer;
 use crate::{AbortHandle, Build, ExecutorError};
 
@@ -23,28 +25,55 @@ pub struct NativeRunner {
     codec: Codec,
     abort_handle: AbortHandle,
     /// `None` after a fault of the host.
-    process: Option<(RunnerProcess, Arc<Extraction>)>,
+    process: Option<StartedRunner>,
     symbolizer: Symbolizer,
 }
 
-type StartedProcess = ((RunnerProcess, Arc<Extraction>), ContainmentReport);
+struct StartedRunner {
+    process: RunnerProcess,
+    monitor: RunnerMonitor,
+    files: RunnerFiles,
+}
+
+/// The files of this machine on which a runner's results depend.
+struct RunnerFiles {
+    extraction: Arc<Extraction>,
+    runtimes: Vec<Arc<RuntimeFiles>>,
+}
+
+impl RunnerFiles {
+    fn check_intact(&self) -> Result<(), ExecutorError> {
+        self.extraction.check_intact()?;
+        self.runtimes.iter().try_for_each(|it| it.check_intact())
+    }
+}
 
 fn start_process(
     build: &Build,
     level: Option<ContainmentLevel>,
-) -> Result<StartedProcess, ExecutorError> {
+) -> Result<(StartedRunner, ContainmentReport), ExecutorError> {
     let file_lengths = build.list_files().map(|(_, bytes)| bytes.len());
     let largest_file_bytes = file_lengths.fold(build.get_runner().len(), usize::max);
     check_runner_limits(largest_file_bytes as u64, has_child_processes(build))?;
-    let extraction = Extraction::get_or_create(build)?;
+    let files = RunnerFiles {
+        runtimes: (list_runtime_files(build).iter())
+            .map(|program| RuntimeFiles::get_or_create(program))
+            .collect::<Result<_, _>>()?,
+        extraction: Extraction::get_or_create(build)?,
+    };
     let result = RunnerProcess::start_command(
-        create_runner_command(build, &extraction)?,
+        create_runner_command(build, &files.extraction)?,
         build.get_runner_file().protocol_version,
         level,
     );
-    extraction.check_intact()?;
+    files.check_intact()?;
     let (process, report) = result?;
-    Ok(((process, extraction), report))
+    let runner = StartedRunner {
+        monitor: RunnerMonitor::start(process.get_process_id()),
+        process,
+        files,
+    };
+    Ok((runner, report))
 }
 
 impl NativeRunner {
@@ -53,13 +82,13 @@ impl NativeRunner {
         level: Option<ContainmentLevel>,
         abort_handle: &AbortHandle,
     ) -> Result<(Self, ContainmentReport), ExecutorError> {
-        let (process, report) = start_process(build, level)?;
+        let (started, report) = start_process(build, level)?;
         let runner = Self {
             build: build.clone(),
             level: report.level,
-            codec: process.0.get_codec().clone(),
+            codec: started.process.get_codec().clone(),
             abort_handle: abort_handle.clone(),
-            process: Some(process),
+            process: Some(started),
             symbolizer: Symbolizer::new(build),
         };
         Ok((runner, report))
@@ -68,18 +97,18 @@ impl NativeRunner {
     /// Whatever `call` returns is void if the build's files changed before it ended.
     fn call_process<T>(
         &mut self,
-        call: impl FnOnce(&mut RunnerProcess, &Extraction) -> Result<T, ExecutorError>,
+        call: impl FnOnce(&mut StartedRunner) -> Result<T, ExecutorError>,
     ) -> Result<T, ExecutorError> {
         self.abort_handle.check_not_aborted()?;
-        let mut process = match self.process.take() {
-            Some(process) if process.1.check_intact().is_ok() => process,
+        let mut runner = match self.process.take() {
+            Some(runner) if runner.files.check_intact().is_ok() => runner,
             _ => start_process(&self.build, Some(self.level))?.0,
         };
-        (self.abort_handle).set_process(process.0.create_abort_handle()?);
-        let result = call(&mut process.0, &process.1);
-        process.1.check_intact()?;
+        (self.abort_handle).set_process(runner.process.create_abort_handle()?);
+        let result = call(&mut runner);
+        runner.files.check_intact()?;
         if matches!(result, Ok(_) | Err(ExecutorError::InvalidInput(_))) {
-            self.process = Some(process);
+            self.process = Some(runner);
         }
         result
     }
@@ -91,7 +120,7 @@ impl TaskRunner for NativeRunner {
     }
 
     fn generate_plan(&mut self, request: PlanRequest<'_>) -> Result<Vec<u8>, ExecutorError> {
-        self.call_process(|process, _| process.generate_plan(request))
+        self.call_process(|runner| runner.process.generate_plan(request))
     }
 
     fn run_task(
@@ -99,12 +128,17 @@ impl TaskRunner for NativeRunner {
         mut request: TaskRequest<'_>,
         stream: &mut TaskStream<'_>,
     ) -> Result<Termination, ExecutorError> {
-        check_memory_limits(request.settings.limits)?;
-        let mut termination = self.call_process(|process, extraction| {
+        let limits = request.settings.limits;
+        check_memory_limits(limits)?;
+        let mut termination = self.call_process(|runner| {
+            let extraction = &runner.files.extraction;
             for address in request.breakpoints.to_mut() {
                 *address += extraction.base_address;
             }
-            let mut termination = process.run_task(request, stream)?;
+            let (result, stalls) =
+                (runner.monitor).observe_task(|| runner.process.run_task(request, stream));
+            let mut termination = result?;
+            stalls.attribute_timeout(&mut termination.cause, limits);
             let addresses = termination.backtrace.iter_mut();
             for address in addresses.filter(|address| split_remote_address(**address).is_none()) {
                 *address = address.saturating_sub(extraction.base_address);

@@ -4,6 +4,7 @@ use syncsim_core::contract::Contract;
 use syncsim_core::plan::Plan;
 use syncsim_core::result::ExecutionResult;
 use syncsim_runner::protocol::{TaskMessage, TaskSettings};
+use syncsim_runner::retry::{RetryOutcome, retry_failed_attempts};
 use syncsim_runner::session::Session;
 use syncsim_runner::{Attempt, ExecutionLimits, FailedAttempt};
 use syncsim_shrink::{
@@ -19,8 +20,8 @@ use crate::{Executor, ExecutorError, PlanSource};
 /// of further runners cost more than faster ones (journal/parallel-shrinking.md).
 const MIN_PREFETCH_CPU_MICROS: u64 = 10_000;
 
-/// The inner error means that the original or the shrunk plan gave no result, or that a candidate
-/// was killed.
+/// The inner error means that the original or the shrunk plan gave no result, or that every
+/// attempt of a candidate was killed.
 pub(crate) type ShrinkResult = Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError>;
 pub(crate) type Interruption = Result<FailedAttempt, ExecutorError>;
 
@@ -71,13 +72,8 @@ impl Executor {
         &mut self,
         plan: &Plan,
         limits: ExecutionLimits,
-        mut recording: Option<&mut Recording>,
+        recording: Option<&mut Recording>,
     ) -> Result<Attempt, ExecutorError> {
-        match &mut recording {
-            Some(Recording::FiredFaults(faults)) => faults.clear(),
-            Some(Recording::Edits(edits)) => edits.clear(),
-            None => {}
-        }
         execute_plan(&mut self.session, plan, create_settings(limits), recording)
     }
 
@@ -122,6 +118,11 @@ pub(crate) fn execute_plan(
     mut settings: TaskSettings,
     mut recording: Option<&mut Recording>,
 ) -> Result<Attempt, ExecutorError> {
+    match &mut recording {
+        Some(Recording::FiredFaults(faults)) => faults.clear(),
+        Some(Recording::Edits(edits)) => edits.clear(),
+        None => {}
+    }
     settings.streams_fired_faults = matches!(recording, Some(Recording::FiredFaults(_)));
     settings.streams_trace = matches!(recording, Some(Recording::Edits(_)));
     session.execute_to_end(PlanSource::Plan(plan), settings, |message| {
@@ -154,7 +155,7 @@ impl CandidateExecutor for Candidates<'_> {
     fn execute_candidate(
         &mut self,
         plan: &Plan,
-        recording: Option<&mut Recording>,
+        mut recording: Option<&mut Recording>,
     ) -> Result<Option<ExecutionResult>, Interruption> {
         if !self.executor.session.is_plan_supported(plan) {
             return Ok(None);
@@ -164,21 +165,24 @@ impl CandidateExecutor for Candidates<'_> {
             self.prefetcher
                 .take_attempt(hash_plan(plan), &self.executor.get_abort_handle())
         });
-        let attempt = match prefetched.flatten() {
-            Some(attempt) => attempt,
-            None => execute_plan(&mut self.executor.session, plan, self.settings, recording)
-                .map_err(Err)?,
-        };
-        match attempt {
-            Attempt::Completed(report) => {
+        let mut prefetched = prefetched.flatten();
+        retry_candidate(self.settings.limits, |limits| {
+            let settings = TaskSettings {
+                limits,
+                ..self.settings
+            };
+            let attempt = match prefetched.take() {
+                Some(attempt) => attempt,
+                None => {
+                    let recording = recording.as_deref_mut();
+                    execute_plan(&mut self.executor.session, plan, settings, recording)?
+                }
+            };
+            if let Attempt::Completed(report) = &attempt {
                 self.mean_cpu_micros = (3 * self.mean_cpu_micros + report.cpu_micros) / 4;
-                Ok(Some(report.result))
             }
-            // A candidate that hangs does not fail in the same way. But a kill says nothing about
-            // the candidate, and rejecting it would make the shrunk plan depend on the host.
-            Attempt::Failed(attempt) if attempt.cause.is_timeout() => Ok(None),
-            Attempt::Failed(attempt) => Err(Ok(attempt)),
-        }
+            Ok(attempt)
+        })
     }
 
     fn execute_failing_plan(
@@ -213,5 +217,67 @@ impl CandidateExecutor for Candidates<'_> {
     fn save_progress(&mut self, state: &ShrinkState, best_plan: &Plan) -> Result<(), Interruption> {
         self.control.save_progress(state, best_plan);
         Ok(())
+    }
+}
+
+/// Returns `None` only for a plan that would be a harness error as a seed. Rejecting one after a
+/// single timeout or a kill would make the shrunk plan depend on the host.
+fn retry_candidate(
+    limits: ExecutionLimits,
+    make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, ExecutorError>,
+) -> Result<Option<ExecutionResult>, Interruption> {
+    match retry_failed_attempts(limits, make_attempt).map_err(Err)? {
+        RetryOutcome::Completed(result) => Ok(Some(*result)),
+        RetryOutcome::Exhausted { last_attempt, .. } if !last_attempt.cause.is_timeout() => {
+            Err(Ok(last_attempt))
+        }
+        RetryOutcome::Exhausted { .. } | RetryOutcome::LimitExceeded => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use syncsim_core::result::Outcome;
+    use syncsim_runner::AttemptFailureCause::{self, CpuTimeout, HandlerTimeout, Killed};
+    use syncsim_runner::ExecutionReport;
+
+    use super::*;
+
+    /// Returns whether a candidate whose first attempts fail has a result, or `None` for a failed attempt.
+    fn has_result_after(causes: &[AttemptFailureCause]) -> Option<bool> {
+        let report = ExecutionReport {
+            result: ExecutionResult {
+                outcome: Outcome::Pass,
+                trace_hash: Default::default(),
+                client_count: 1,
+                edit_count: 1,
+                event_count: 1,
+                coverage: Default::default(),
+            },
+            checkpoints: Default::default(),
+            cpu_micros: 1,
+            peak_memory_bytes: 1,
+        };
+        let mut attempts = causes.iter().map(|&cause| {
+            Attempt::Failed(FailedAttempt {
+                cause,
+                message: String::new(),
+                cpu_micros: 0,
+                hang: None,
+            })
+        });
+        let result = retry_candidate(ExecutionLimits::default(), |_| {
+            Ok((attempts.next()).unwrap_or_else(|| Attempt::Completed(Box::new(report.clone()))))
+        });
+        result.ok().map(|result| result.is_some())
+    }
+
+    #[test]
+    fn candidate_is_rejected_only_by_repeated_timeouts() {
+        assert_eq!(has_result_after(&[HandlerTimeout]), Some(true));
+        assert_eq!(has_result_after(&[CpuTimeout, Killed, Killed]), Some(true));
+        assert_eq!(has_result_after(&[HandlerTimeout; 2]), Some(false));
+        assert_eq!(has_result_after(&[CpuTimeout; 3]), Some(false));
+        assert_eq!(has_result_after(&[Killed; 10]), None);
     }
 }

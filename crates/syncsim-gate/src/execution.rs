@@ -5,15 +5,12 @@ use syncsim_core::plan::Plan;
 use syncsim_core::result::{ExecutionResult, HarnessErrorReason, Outcome, Violation};
 use syncsim_runner::failure::Symptom;
 use syncsim_runner::protocol::RunnerError;
-use syncsim_runner::{Attempt, AttemptFailureCause, ExecutionLimits};
+use syncsim_runner::retry::{self, RetryOutcome};
+use syncsim_runner::{Attempt, ExecutionLimits};
 use syncsim_shrink::Recording;
 
 /// The fixed cost of an execution, in events.
 const WORK_PER_EXECUTION: u64 = 2_000;
-const MAX_ATTEMPT_COUNT: u32 = 10;
-const MAX_CPU_TIMEOUT_COUNT: u32 = 3;
-/// As on a farm, a plan hangs or exceeds its memory limit if this many attempts do.
-const CONFIRMING_ATTEMPT_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildRole {
@@ -65,37 +62,19 @@ pub trait PlanExecutor {
 /// Calls `make_attempt` until it has a result, with doubled timeouts after each timeout. Returns `None` for a plan
 /// that hangs or exceeds its memory limit repeatedly.
 pub fn retry_failed_attempts(
-    mut limits: ExecutionLimits,
-    mut make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
+    limits: ExecutionLimits,
+    make_attempt: impl FnMut(ExecutionLimits) -> Result<Attempt, RunnerError>,
 ) -> Result<Option<ExecutionResult>, GateError> {
-    let (mut attempt_count, mut cpu_timeout_count, mut limit_count) = (0, 0, 0);
-    loop {
-        attempt_count += 1;
-        let (cause, message) = match make_attempt(limits) {
-            Ok(Attempt::Completed(report)) => return Ok(Some(report.result)),
-            Ok(Attempt::Failed(attempt)) => (attempt.cause, attempt.message),
-            Err(RunnerError::Host(message)) => (AttemptFailureCause::WorkerLost, message),
-            Err(error) => return Err(error.into()),
-        };
-        match cause {
-            AttemptFailureCause::CpuTimeout => cpu_timeout_count += 1,
-            AttemptFailureCause::HandlerTimeout | AttemptFailureCause::MemoryLimit => {
-                limit_count += 1
-            }
-            _ => {}
-        }
-        if limit_count == CONFIRMING_ATTEMPT_COUNT {
-            return Ok(None);
-        }
-        if attempt_count == MAX_ATTEMPT_COUNT || cpu_timeout_count == MAX_CPU_TIMEOUT_COUNT {
-            return Err(GateError::AttemptsExhausted {
-                attempt_count,
-                message,
-            });
-        }
-        if cause.is_timeout() {
-            limits = limits.multiply_timeouts(2);
-        }
+    match retry::retry_failed_attempts(limits, make_attempt)? {
+        RetryOutcome::Completed(result) => Ok(Some(*result)),
+        RetryOutcome::LimitExceeded => Ok(None),
+        RetryOutcome::Exhausted {
+            attempt_count,
+            last_attempt,
+        } => Err(GateError::AttemptsExhausted {
+            attempt_count,
+            message: last_attempt.message,
+        }),
     }
 }
 
@@ -146,7 +125,7 @@ mod tests {
     fn failed_attempts_end_in_an_error_unless_a_hang_is_confirmed() {
         let limits = ExecutionLimits::default();
         for (cause, expected_factors, is_error) in [
-            (Killed, vec![1; MAX_ATTEMPT_COUNT as usize], true),
+            (Killed, vec![1; retry::MAX_ATTEMPT_COUNT as usize], true),
             (CpuTimeout, vec![1, 2, 4], true),
             (HandlerTimeout, vec![1, 2], false),
         ] {

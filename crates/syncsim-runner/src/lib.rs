@@ -11,6 +11,7 @@ pub mod hang;
 pub mod layout;
 pub mod protocol;
 pub mod remote;
+pub mod retry;
 mod scenario_digest;
 pub mod script_coverage;
 pub mod server_pair;
@@ -105,7 +106,9 @@ impl ExecutionLimits {
 impl Default for ExecutionLimits {
     fn default() -> Self {
         Self {
-            cpu_timeout_millis: 300_000,
+            // The handler timeout and the event limit end an execution that would never end. This
+            // is far above the slowest seed of a real stack, so that none is restarted.
+            cpu_timeout_millis: 2 * 3_600_000,
             memory_limit_bytes: 3 << 30,
             handler_timeout_millis: get_default_handler_timeout(),
         }

@@ -32,7 +32,7 @@ pub struct EngineArguments {
     /// The containment level of a native build [default: the best that this host has]
     #[arg(long, value_enum, value_name = "LEVEL")]
     pub containment: Option<Containment>,
-    /// The CPU time after which an execution is stopped [default: 5m]
+    /// The CPU time after which an execution is stopped [default: 2h]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     cpu_timeout: Option<Duration>,
     /// The CPU time of one handler; it may also take six times as much wall time [default: 10s]

@@ -55,6 +55,7 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
     let remote_client = connection.map(|connection| connection.client);
     protect_local_farms(arguments.output_directory.as_deref());
     let mut input = CampaignInput::from_arguments(&arguments.spec)?;
+    keep_released_cpu_timeout(arguments, &mut input.spec);
     let cargo_options = arguments.spec.engine.cargo.to_options();
     let gate = Gate::load(
         &arguments.gate,
@@ -126,6 +127,18 @@ pub async fn run_campaign(arguments: &RunArguments) -> CliResult<ExitStatus> {
         delete_local_farm(&farm_path)?;
     }
     print_summary(&summary, &output_path, arguments.json)
+}
+
+/// A campaign that an earlier release began with its default CPU timeout resumes with that one.
+fn keep_released_cpu_timeout(arguments: &RunArguments, spec: &mut CampaignSpec) {
+    const RELEASED_CPU_TIMEOUT_MILLIS: u64 = 300_000;
+    let path = (arguments.output_directory.as_deref()).filter(|_| !arguments.overwrite);
+    if let Some(Ok(Some(saved))) = path.map(CampaignRecord::load)
+        && saved.limits.cpu_timeout_millis == RELEASED_CPU_TIMEOUT_MILLIS
+    {
+        let limits = arguments.spec.engine.override_limits(saved.limits);
+        spec.limits.cpu_timeout_millis = limits.cpu_timeout_millis;
+    }
 }
 
 /// Returns the saved summary of a complete campaign, unless a shared farm has revised a verdict since.

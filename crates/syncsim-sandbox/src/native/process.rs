@@ -91,6 +91,10 @@ impl RunnerProcess {
         Ok((process, report))
     }
 
+    pub fn get_process_id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn create_abort_handle(&self) -> Result<AbortHandle, RunnerError> {
         let socket = self.socket.get_ref().try_clone();
         socket.map(AbortHandle).map_err(report_socket_error)

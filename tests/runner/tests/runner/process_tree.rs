@@ -46,6 +46,15 @@ pub fn wait_for_exit(process: Pid) {
     });
 }
 
+/// Waits until `process` has spent `tick_count` clock ticks in user mode.
+pub fn wait_for_cpu_ticks(process: Pid, tick_count: u64) {
+    wait_until(|| {
+        let status = std::fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+        let user_ticks = status.rsplit_once(") ")?.1.split(' ').nth(11)?;
+        (user_ticks.parse::<u64>().ok()? >= tick_count).then_some(())
+    });
+}
+
 pub fn wait_for_child(parent: Pid) -> Pid {
     wait_until(|| list_children(parent).pop())
 }

@@ -116,3 +116,25 @@ fn trace_can_end_early() {
         assert_eq!(execute_source(&mut executor, get_source(1)), expected);
     }
 }
+
+#[test]
+fn stopped_task_is_not_a_hang() {
+    let (mut executor, runner) = start_identified_executor("action=spin");
+    let limits = ExecutionLimits {
+        handler_timeout_millis: 1_500,
+        ..ExecutionLimits::default()
+    };
+    let attempt = std::thread::scope(|scope| {
+        let execution = scope.spawn(|| executor.execute(get_source(1), limits));
+        let task = wait_for_child(runner);
+        // Only the loop of the handler takes this long.
+        wait_for_cpu_ticks(task, 20);
+        kill_process(task, Signal::STOP).unwrap();
+        execution.join().unwrap()
+    });
+    let Ok(Attempt::Failed(attempt)) = attempt else {
+        panic!("expected a failed attempt: {attempt:?}");
+    };
+    assert_eq!(attempt.cause, AttemptFailureCause::Killed, "{attempt:?}");
+    assert!(attempt.message.contains("stalled"), "{attempt:?}");
+}

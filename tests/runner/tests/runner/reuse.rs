@@ -179,7 +179,8 @@ fn timeout_ends_a_reused_process() {
     let Attempt::Failed(attempt) = executor.execute(get_source(0), limits).unwrap() else {
         panic!("expected a failed attempt");
     };
-    assert_eq!(attempt.cause, AttemptFailureCause::HandlerTimeout);
+    assert_eq!(attempt.cause, AttemptFailureCause::Killed);
+    assert!(attempt.message.contains("stalled"), "{attempt:?}");
     assert_eq!(list_children(runner), []);
     assert_eq!(execute_source(&mut executor, get_source(0)), expected);
 }

@@ -1,0 +1,61 @@
+//! Watches the process tree of each native runner from outside, where confinement does not hide it.
+//!
+//! One thread samples all runners of this process. It records stalls, so that they are not taken
+//! for hangs, and moves a tree that is pinned to a contended core to an idle one. Only Linux has it.
+
+#[cfg(target_os = "linux")]
+mod balancer;
+#[cfg(target_os = "linux")]
+mod process_table;
+#[cfg(target_os = "linux")]
+mod sampler;
+mod stall_history;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use self::stall_history::StallHistory;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The monitoring of one runner process. It ends when the last clone is dropped.
+#[derive(Clone)]
+pub(crate) struct RunnerMonitor(Arc<Mutex<RunnerState>>);
+
+#[derive(Default)]
+struct RunnerState {
+    /// Whether the runner has had a task since the latest sample.
+    was_busy: bool,
+    is_busy: bool,
+    /// Covers only the current task.
+    stalls: StallHistory,
+}
+
+impl RunnerMonitor {
+    /// The runner may use the cores of the calling thread.
+    pub fn start(process_id: u32) -> Self {
+        let monitor = Self(Arc::default());
+        #[cfg(target_os = "linux")]
+        sampler::add_runner(process_id, &monitor);
+        #[cfg(not(target_os = "linux"))]
+        let _ = process_id;
+        monitor
+    }
+
+    /// Returns the value of `run_task`, and the stalls that were sampled while it ran.
+    pub fn observe_task<T>(&self, run_task: impl FnOnce() -> T) -> (T, StallHistory) {
+        *self.lock_state() = RunnerState {
+            was_busy: true,
+            is_busy: true,
+            stalls: StallHistory::default(),
+        };
+        let value = run_task();
+        let mut state = self.lock_state();
+        state.is_busy = false;
+        (value, std::mem::take(&mut state.stalls))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, RunnerState> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}
