@@ -14,6 +14,7 @@ use crate::id::{ClientId, EditId, NodeId};
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::plan::UnsyncedWrites;
 use crate::process_table::ProcessTable;
+use crate::simulator::WRITEBACK_DELAY;
 use crate::stall_log::StallLog;
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -37,6 +38,15 @@ struct WriteCounts {
     stored: u32,
     /// A write that a power loss may keep.
     synced: u32,
+    /// The time of the first write that `synced` does not cover.
+    first_unsynced_time: Option<VirtualTime>,
+}
+
+impl WriteCounts {
+    fn mark_synced(&mut self) {
+        self.synced = self.stored;
+        self.first_unsynced_time = None;
+    }
 }
 
 /// One start of a process.
@@ -199,13 +209,17 @@ impl ActivityLog {
         process: ProcessIndex,
         mode: UnsyncedWrites,
         had_unsynced_writes: bool,
+        writeback_end: VirtualTime,
     ) {
         let counts = &mut self.devices[self.table.get_device(process)].writes;
+        let has_written_back = (counts.first_unsynced_time)
+            .is_some_and(|time| time + WRITEBACK_DELAY <= writeback_end);
         match mode {
             UnsyncedWrites::Keep => return,
-            UnsyncedWrites::Lose => counts.stored = counts.synced,
-            UnsyncedWrites::KeepPrefix | UnsyncedWrites::Tear => counts.synced = counts.stored,
+            UnsyncedWrites::Lose if !has_written_back => counts.stored = counts.synced,
+            UnsyncedWrites::Lose | UnsyncedWrites::KeepPrefix | UnsyncedWrites::Tear => {}
         }
+        counts.mark_synced();
         if had_unsynced_writes {
             self.record_lost_writes(process);
         }
@@ -217,7 +231,7 @@ impl ActivityLog {
         self.record_lost_writes(process);
         let counts = &mut self.devices[self.table.get_device(process)].writes;
         counts.stored = if is_empty { 0 } else { counts.written };
-        counts.synced = counts.stored;
+        counts.mark_synced();
     }
 
     /// Records that the disk may lack something that the processes so far have written.
@@ -253,11 +267,12 @@ impl ActivityLog {
     }
 
     #[inline]
-    pub fn record_write(&mut self, process: ProcessIndex) {
+    pub fn record_write(&mut self, process: ProcessIndex, now: VirtualTime) {
         let device = self.table.get_device(process);
         let counts = &mut self.devices[device].writes;
         counts.written = self.edit_count;
         counts.stored = self.edit_count;
+        counts.first_unsynced_time.get_or_insert(now);
         if self.latest_writes[0].0 != device {
             self.latest_writes[1] = self.latest_writes[0];
         }
@@ -308,7 +323,7 @@ impl ActivityLog {
     #[inline]
     pub fn record_sync(&mut self, process: ProcessIndex, now: VirtualTime, end: VirtualTime) {
         let device = &mut self.devices[self.table.get_device(process)];
-        device.writes.synced = device.writes.stored;
+        device.writes.mark_synced();
         device.update_stalls(|stalls| stalls.record_stall(now, end));
         self.longest_sync = self.longest_sync.max(end - now);
     }

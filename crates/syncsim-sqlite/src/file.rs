@@ -121,7 +121,7 @@ impl OpenFile {
 
     pub fn write_bytes(&self, offset: u64, data: &[u8]) -> VfsResult<()> {
         call_storage(SQLITE_IOERR_WRITE, |context| {
-            context.write_handle(self.handle, offset, data)
+            context.write_handle_sectors(self.handle, offset, data)
         })
     }
 

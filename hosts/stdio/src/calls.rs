@@ -1,6 +1,7 @@
 //! Answers the calls of one node, and numbers its file handles.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde_json::{Value, json};
 use syncsim_core::engine::file_system::{FileHandle, StorageError, StorageResult};
@@ -9,6 +10,8 @@ use syncsim_core::engine::{Context, SyncId};
 use crate::protocol::Bytes;
 use crate::protocol::call::{Call, CallAnswer, Metadata};
 use crate::streams::StreamTable;
+
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 #[derive(Default)]
 pub struct HandleTable {
@@ -97,20 +100,25 @@ impl CallTarget<'_> {
                     Some(offset) => offset,
                     None => context.get_handle_metadata(handle)?.length,
                 };
-                context.write_handle(handle, offset, &data.0)?;
+                context.write_handle_sectors(handle, offset, &data.0)?;
                 offset.saturating_add(data.0.len() as u64).into()
             }
             Call::SetHandleLength { handle, length } => {
                 (context.set_handle_length(handles.find_handle(handle)?, length)?).into()
             }
-            Call::StartHandleSync { handle, sync } => {
-                let id = context.start_handle_sync(handles.find_handle(handle)?)?;
+            Call::StartHandleSync {
+                handle,
+                sync,
+                range,
+            } => {
+                let id = context
+                    .start_range_sync(handles.find_handle(handle)?, range.unwrap_or(WHOLE_FILE))?;
                 self.syncs.insert(id, sync);
                 Value::Null
             }
-            Call::SyncHandleBlocking { handle } => {
-                (context.sync_handle_blocking(handles.find_handle(handle)?)?).into()
-            }
+            Call::SyncHandleBlocking { handle, range } => (context
+                .sync_range_blocking(handles.find_handle(handle)?, range.unwrap_or(WHOLE_FILE))?)
+            .into(),
             Call::SetLock {
                 handle,
                 start,

@@ -254,6 +254,7 @@ impl StreamTable {
         self.streams.insert(number, stream);
         self.numbers.insert(id, number);
         self.set_keepalive(context, number, self.transport_timeout);
+        let _ = context.set_stream_reset_on_exit(id, false);
     }
 
     fn remove_stream(&mut self, number: u64) -> Option<Stream> {

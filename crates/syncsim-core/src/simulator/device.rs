@@ -33,6 +33,8 @@ pub(super) struct Device {
     /// because no other process of the device runs until that sync completes.
     blocking_process: Option<ProcessIndex>,
     pub(super) disk: Disk,
+    /// If set, the next crash finds only what was written back by this time.
+    pub(super) writeback_end: Option<VirtualTime>,
     pub(super) version: DeviceVersion,
     /// The number of reasons for which this device of the backend does not reach the others.
     pub(super) partition_count: u32,
@@ -57,6 +59,7 @@ impl Device {
             serial_number_count: 0,
             blocking_process: None,
             disk: Disk::new(),
+            writeback_end: None,
             version: DeviceVersion::default(),
             partition_count: 0,
             backups: BTreeMap::new(),

@@ -5,14 +5,14 @@
 
 use std::borrow::Cow;
 
+use super::lifecycle::StopScope;
 use super::pending::{
     Cause, Effect, Input, Internal, StorageEffect, StorageOperation, SyncCompletion,
 };
 use super::process::RunningSync;
-use super::storage::{KEY_VALUE_FILE, SyncScope, describe_batch};
+use super::storage::{KEY_VALUE_FILE, PageRange, SyncScope, describe_batch};
 use super::world::{World, create_record};
 use crate::contract::AcknowledgementLevel;
-use crate::engine::CloseReason;
 use crate::id::EditId;
 use crate::index::ProcessIndex;
 use crate::plan::{EffectKind, UnsyncedWrites};
@@ -41,9 +41,20 @@ impl World {
     #[inline(always)]
     fn apply_effect(&mut self, process: ProcessIndex, effect: Effect, cause: Cause) {
         let kind = match effect {
-            Effect::Storage(effect) => self.issue_storage_change(process, effect),
-            Effect::StartSync { scope, completion } => {
-                self.start_sync(process, scope, completion, cause);
+            Effect::Storage(effect) => {
+                let kind = self.issue_storage_change(process, effect);
+                // The order of the stores to different pages is unknown, so no crash falls between them.
+                if matches!(effect.operation, StorageOperation::Store) {
+                    return;
+                }
+                kind
+            }
+            Effect::StartSync {
+                scope,
+                pages,
+                completion,
+            } => {
+                self.start_sync(process, scope, pages, completion, cause);
                 EffectKind::SyncStart
             }
             Effect::Connect(connection) => {
@@ -98,7 +109,7 @@ impl World {
         }
         let state = &mut self.processes[process];
         let disk = &mut self.devices[state.get_device()].disk;
-        disk.commit(sync.scope, sync.end_sequence);
+        disk.commit_pages(sync.scope, sync.pages, sync.end_sequence);
         match sync.completion {
             SyncCompletion::Ordered(sync_number) | SyncCompletion::Unordered(sync_number) => {
                 let start_count = state.get_start_count();
@@ -126,16 +137,14 @@ impl World {
     }
 
     /// Forgets the effects of a stopped process that never happened.
-    pub(super) fn discard_deferred_effects(&mut self, process: ProcessIndex) {
+    pub(super) fn discard_deferred_effects(&mut self, process: ProcessIndex, scope: StopScope) {
         for (effect, cause) in std::mem::take(&mut self.processes[process].deferred_effects) {
             match effect {
                 Effect::Send(_, payload) | Effect::Notify(payload) => {
                     self.payloads.discard(payload)
                 }
                 // The engine has forgotten this connection, but its peer must still learn of the stop.
-                Effect::Close(connection, _) => {
-                    self.send_close(process, connection, CloseReason::Reset, cause)
-                }
+                Effect::Close(connection, _) => self.send_stop(process, connection, scope, cause),
                 _ => {}
             }
         }
@@ -150,8 +159,9 @@ impl World {
             content_hash,
             ..
         } = effect;
-        self.get_device_mut(process).disk.issued_count += 1;
-        self.activity.record_write(process);
+        let now = self.now;
+        self.get_device_mut(process).disk.issue_change(now);
+        self.activity.record_write(process, now);
         if self.has_had_operation {
             self.disturb_other_reads(process);
         }
@@ -166,6 +176,7 @@ impl World {
             StorageOperation::WriteWithDeletion => ("write", EffectKind::Delete),
             StorageOperation::Truncate => ("truncate", EffectKind::Delete),
             StorageOperation::Delete => ("delete", EffectKind::Delete),
+            StorageOperation::Store => ("store", EffectKind::Write),
             StorageOperation::Rename => ("rename", EffectKind::Delete),
         };
         if self.tracer.get_interest().trace {
@@ -221,6 +232,7 @@ impl World {
         &mut self,
         process: ProcessIndex,
         scope: SyncScope,
+        pages: PageRange,
         completion: SyncCompletion,
         cause: Cause,
     ) {
@@ -244,6 +256,7 @@ impl World {
         let is_blocking = completion == SyncCompletion::Blocking;
         state.running_syncs.push_back(RunningSync {
             scope,
+            pages,
             end_sequence,
             completion,
             completion_time,

@@ -2,7 +2,7 @@
 
 use super::context::WorldContext;
 use super::pending::SyncCompletion;
-use super::storage::{EntryDurability, FileId, SyncScope};
+use super::storage::{EntryDurability, FileId, SyncScope, WriteAtomicity};
 use super::storage_errors::StorageCall;
 use crate::engine::file_system::StorageResult;
 
@@ -30,7 +30,7 @@ impl WorldContext<'_> {
         let end = offset.saturating_add(data.len() as u64);
         if self.check_file(file, end) {
             self.check_storage_call(self.classify_write(file, end))?;
-            self.write_inode(file, offset, data);
+            self.write_inode(file, offset, data, WriteAtomicity::Byte);
         }
         Ok(())
     }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use super::context::WorldContext;
 use super::pending::{StorageOperation, SyncCompletion};
-use super::storage::{EntryDurability, FileId, OpenFile, OpenTarget, SyncScope};
+use super::storage::{
+    EntryDurability, FileId, OpenFile, OpenTarget, PAGE_BYTES, PageRange, SyncScope, WriteAtomicity,
+};
 use super::storage_calls::MAX_FILE_BYTES;
 use super::storage_errors::StorageCall;
 use crate::engine::SyncId;
@@ -21,7 +23,6 @@ impl WorldContext<'_> {
         self.check_storage_call(StorageCall::Allocation)?;
         let directory = self.get_disk_mut().create_directory(entry);
         self.emit_directory_change(StorageOperation::Create, directory, path);
-        self.schedule_writeback();
         Ok(())
     }
 
@@ -29,7 +30,6 @@ impl WorldContext<'_> {
         let (entry, directory) = self.get_disk().check_directory_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, directory, path, EntryDurability::DirectorySync);
-        self.schedule_writeback();
         Ok(())
     }
 
@@ -37,7 +37,6 @@ impl WorldContext<'_> {
         let (entry, file) = self.get_disk().check_file_removal(path)?;
         self.check_storage_call(StorageCall::Change)?;
         self.remove_entry(entry, file, path, EntryDurability::DirectorySync);
-        self.schedule_writeback();
         Ok(())
     }
 
@@ -45,7 +44,6 @@ impl WorldContext<'_> {
         if let Some(rename) = self.get_disk().check_rename(from, to)? {
             self.check_storage_call(StorageCall::Change)?;
             self.rename_entry(rename, to, EntryDurability::DirectorySync);
-            self.schedule_writeback();
         }
         Ok(())
     }
@@ -72,14 +70,11 @@ impl WorldContext<'_> {
         let file = match self.get_disk().check_open(path, access, mode)? {
             OpenTarget::Missing(entry) => {
                 self.check_storage_call(StorageCall::Allocation)?;
-                let file = self.create_entry(entry, path, EntryDurability::DirectorySync);
-                self.schedule_writeback();
-                file
+                self.create_entry(entry, path, EntryDurability::DirectorySync)
             }
             OpenTarget::Existing(file) if mode == OpenMode::CreateOrTruncate => {
                 self.check_storage_call(StorageCall::Change)?;
                 self.set_inode_length(file, 0);
-                self.schedule_writeback();
                 file
             }
             OpenTarget::Existing(file) => file,
@@ -157,17 +152,31 @@ impl WorldContext<'_> {
         offset: u64,
         data: &[u8],
     ) -> StorageResult<()> {
-        let open_file = self.get_open_file(handle)?;
-        if open_file.access == Access::Read {
-            return Err(StorageError::BadHandle);
-        }
-        if !data.is_empty() {
-            let file = open_file.file;
-            let end = offset.saturating_add(data.len() as u64);
-            check_length(end)?;
-            self.check_storage_call(self.classify_write(file, end))?;
-            self.write_inode(file, offset, data);
-            self.schedule_writeback();
+        self.write_open_file(handle, offset, data, WriteAtomicity::Byte)
+    }
+
+    pub fn write_handle_sectors(
+        &mut self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+    ) -> StorageResult<()> {
+        self.write_open_file(handle, offset, data, WriteAtomicity::Sector)
+    }
+
+    pub fn store_mapped_pages(
+        &mut self,
+        handle: FileHandle,
+        offset: u64,
+        content: &[u8],
+    ) -> StorageResult<()> {
+        let file = self.get_writable_file(handle)?;
+        let max_length = (self.get_disk().read_file(file).len() as u64).saturating_sub(offset);
+        let pages = content[..content.len().min(max_length as usize)].chunks(PAGE_BYTES);
+        for (page, offset) in pages.zip((offset as usize..).step_by(PAGE_BYTES)) {
+            if !self.get_disk().read_file(file)[offset..].starts_with(page) {
+                self.store_page(file, offset, page);
+            }
         }
         Ok(())
     }
@@ -181,21 +190,44 @@ impl WorldContext<'_> {
         let file = open_file.file;
         self.check_storage_call(StorageCall::Change)?;
         self.set_inode_length(file, length);
-        self.schedule_writeback();
         Ok(())
     }
 
     pub fn start_handle_sync(&mut self, handle: FileHandle) -> StorageResult<SyncId> {
+        self.start_range_sync(handle, 0..u64::MAX)
+    }
+
+    pub fn start_range_sync(
+        &mut self,
+        handle: FileHandle,
+        range: Range<u64>,
+    ) -> StorageResult<SyncId> {
         let scope = self.get_sync_scope(handle)?;
         let sync_number = self.allocate_sync_number();
-        self.emit_sync(scope, SyncCompletion::Unordered(sync_number));
+        self.emit_page_sync(
+            scope,
+            PageRange::from_bytes(range),
+            SyncCompletion::Unordered(sync_number),
+        );
         Ok(SyncId(sync_number.into()))
     }
 
     pub fn sync_handle_blocking(&mut self, handle: FileHandle) -> StorageResult<()> {
+        self.sync_range_blocking(handle, 0..u64::MAX)
+    }
+
+    pub fn sync_range_blocking(
+        &mut self,
+        handle: FileHandle,
+        range: Range<u64>,
+    ) -> StorageResult<()> {
         let scope = self.get_sync_scope(handle)?;
         self.check_blocking_sync(scope)?;
-        self.emit_sync(scope, SyncCompletion::Blocking);
+        self.emit_page_sync(
+            scope,
+            PageRange::from_bytes(range),
+            SyncCompletion::Blocking,
+        );
         Ok(())
     }
 
@@ -234,9 +266,28 @@ impl WorldContext<'_> {
         Ok(())
     }
 
-    fn schedule_writeback(&mut self) {
-        let now = self.world.now;
-        self.get_disk_mut().schedule_writeback(now);
+    fn write_open_file(
+        &mut self,
+        handle: FileHandle,
+        offset: u64,
+        data: &[u8],
+        atomicity: WriteAtomicity,
+    ) -> StorageResult<()> {
+        let file = self.get_writable_file(handle)?;
+        if !data.is_empty() {
+            let end = offset.saturating_add(data.len() as u64);
+            check_length(end)?;
+            self.check_storage_call(self.classify_write(file, end))?;
+            self.write_inode(file, offset, data, atomicity);
+        }
+        Ok(())
+    }
+
+    fn get_writable_file(&self, handle: FileHandle) -> StorageResult<FileId> {
+        let open_file = self.get_open_file(handle)?;
+        (open_file.access != Access::Read)
+            .then_some(open_file.file)
+            .ok_or(StorageError::BadHandle)
     }
 
     fn report_released_lock(&mut self) {

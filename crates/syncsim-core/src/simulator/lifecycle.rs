@@ -14,6 +14,14 @@ use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 
+/// What stops together with a process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum StopScope {
+    /// The operating system keeps running, and closes the sockets of the process.
+    Process,
+    Device,
+}
+
 impl World {
     /// Calls `apply` for each process that shares a device with `process`, beginning with that one.
     #[inline]
@@ -76,7 +84,11 @@ impl World {
     /// Crashes `process` without counting a fault. Returns whether its disk had unsynced writes.
     pub(super) fn restart_process(&mut self, process: ProcessIndex, crash: Crash) -> bool {
         self.record_trace(process, || TraceEvent::Crashed);
-        self.stop_process(process, crash.downtime, crash.cause);
+        let scope = match crash.unsynced_writes {
+            UnsyncedWrites::Keep => StopScope::Process,
+            _ => StopScope::Device,
+        };
+        self.stop_in_scope(process, scope, crash.downtime, crash.cause);
         let had_unsynced_writes = self.crash_device(process, crash);
         if self.list_running_starts(process).next().is_none() {
             self.get_device_mut(process).session_number += 1;
@@ -96,7 +108,7 @@ impl World {
                 if world.processes[other].is_running() {
                     world.record_trace(other, || TraceEvent::Crashed);
                     let cause = world.derive_process_cause(other, crash.cause);
-                    world.stop_process(other, crash.downtime, cause);
+                    world.stop_in_scope(other, StopScope::Device, crash.downtime, cause);
                 }
             });
         }
@@ -106,11 +118,17 @@ impl World {
             // The changes that are not issued belong to another process, which keeps running.
             return false;
         }
-        let had_unsynced_writes = device
-            .disk
-            .crash(crash.unsynced_writes, crash.cause.key, now);
-        self.activity
-            .record_crash(process, crash.unsynced_writes, had_unsynced_writes);
+        let writeback_end = device.writeback_end.take().unwrap_or(now);
+        let had_unsynced_writes =
+            device
+                .disk
+                .crash(crash.unsynced_writes, crash.cause.key, writeback_end);
+        self.activity.record_crash(
+            process,
+            crash.unsynced_writes,
+            had_unsynced_writes,
+            writeback_end,
+        );
         self.apply_pending_eviction(process);
         had_unsynced_writes
     }
@@ -135,7 +153,7 @@ impl World {
     ) {
         self.visit_device_processes(process, |world, process| {
             let cause = world.derive_process_cause(process, cause);
-            world.stop_process(process, downtime, cause)
+            world.stop_in_scope(process, StopScope::Device, downtime, cause)
         });
         self.activity
             .record_disk_replacement(process, disk.change_count == 0);
@@ -175,12 +193,22 @@ impl World {
         downtime: VirtualDuration,
         cause: Cause,
     ) {
+        self.stop_in_scope(process, StopScope::Process, downtime, cause);
+    }
+
+    fn stop_in_scope(
+        &mut self,
+        process: ProcessIndex,
+        scope: StopScope,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
         let number = self.processes[process].get_number();
         self.tracer.hasher.update(Tag::Crash, number, self.now.0);
         self.activity.record_stop(process, self.now);
         self.end_operation(process);
-        self.discard_deferred_effects(process);
-        self.close_connections(process, cause);
+        self.discard_deferred_effects(process, scope);
+        self.close_connections(process, scope, cause);
         self.get_device_mut(process)
             .disk
             .close_process_handles(process);

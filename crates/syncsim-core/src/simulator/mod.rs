@@ -68,4 +68,5 @@ mod world;
 pub use self::boundary::Context;
 pub use self::network::PROMPT_LATENCY;
 pub use self::stages::{Execution, execute_plan};
+pub(crate) use self::storage::WRITEBACK_DELAY;
 pub use self::storage::{FileId, SyncScope};

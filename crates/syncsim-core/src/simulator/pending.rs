@@ -1,7 +1,7 @@
 //! The items of the event queue, and the effects that a process may have pending.
 
 use super::payloads::PayloadId;
-use super::storage::{FileId, SyncScope};
+use super::storage::{FileId, PageRange, SyncScope};
 use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId, ErrorStatus, TimerId};
 use crate::id::EditId;
@@ -207,6 +207,7 @@ pub(super) enum Effect {
     Storage(StorageEffect),
     StartSync {
         scope: SyncScope,
+        pages: PageRange,
         completion: SyncCompletion,
     },
     Connect(ConnectionId),
@@ -250,4 +251,6 @@ pub(super) enum StorageOperation {
     Truncate,
     Delete,
     Rename,
+    /// A change of a page through a shared mapping.
+    Store,
 }

@@ -6,7 +6,7 @@ use super::idle::reconnect_loop::ReconnectMeter;
 use super::idle::retry_loop::RetryMeter;
 use super::operation::state::Operation;
 use super::pending::{Cause, DeviceInput, Effect, Input, SyncCompletion};
-use super::storage::SyncScope;
+use super::storage::{PageRange, SyncScope};
 use crate::engine::ConnectionId;
 use crate::id::NodeId;
 use crate::index::DeviceIndex;
@@ -25,6 +25,7 @@ pub(super) struct Crash {
 
 pub(super) struct RunningSync {
     pub(super) scope: SyncScope,
+    pub(super) pages: PageRange,
     /// The sync covers the disk's changes before this sequence number.
     pub(super) end_sequence: u64,
     pub(super) completion: SyncCompletion,

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::pending::{Cause, Input, Internal};
 use super::process::Crash;
 use super::simulation::{Abort, Simulation};
+use super::storage::WRITEBACK_DELAY;
 use crate::contract::{AcknowledgementLevel, FaultKind};
 use crate::engine::Engine;
 use crate::id::{ClientId, NodeId, NotebookId};
@@ -36,6 +37,7 @@ impl<E: Engine> Simulation<'_, E> {
     pub(super) fn check_recovery(&mut self, settled: &Observation<E::Model>) -> Result<(), Abort> {
         self.begin_recovery_stage();
         if self.survives_fault(FaultKind::BackendCrash) {
+            self.limit_backend_writeback();
             self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
         }
         let restarted_clients = self.sample_clients();
@@ -71,6 +73,27 @@ impl<E: Engine> Simulation<'_, E> {
 
     pub(super) fn survives_fault(&self, fault: FaultKind) -> bool {
         self.contract.survived_faults.contains(&fault)
+    }
+
+    /// Makes the backend's next power loss destroy what one right after the last `backend` acknowledgement
+    /// could have. Settlement outlasts the writeback, which would otherwise hide every missing sync.
+    /// What the backend wrote before that edit was made is written back in any case.
+    fn limit_backend_writeback(&mut self) {
+        let records = self.world.ledger.get_records().iter();
+        let candidates = records.map(|record| {
+            let acknowledged_at = record.acknowledged_backend_at;
+            let time = (record.time + WRITEBACK_DELAY).max(acknowledged_at.unwrap_or_default());
+            (acknowledged_at.is_some(), time)
+        });
+        let writeback_end = candidates.max().map(|(_, time)| time.min(self.world.now));
+        for &service in self
+            .world
+            .table
+            .clone()
+            .list_node_processes(NodeId::Backend)
+        {
+            self.world.get_device_mut(service).writeback_end = writeback_end;
+        }
     }
 
     fn begin_recovery_stage(&mut self) {

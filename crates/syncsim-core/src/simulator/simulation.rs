@@ -334,6 +334,11 @@ impl<'a, E: Engine> Simulation<'a, E> {
             Input::Closed(connection, CloseReason::ClosedByPeer) if world.is_stream(connection) => {
                 return self.handle_peer_close(process, connection, cause);
             }
+            Input::Closed(connection, CloseReason::TimedOut)
+                if world.is_retransmitting(process, connection) =>
+            {
+                return Ok(());
+            }
             Input::Opened(connection) => {
                 let (end, peer_end) = world.get_ends(connection, process);
                 if end.state != EndState::Opening {

@@ -6,7 +6,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::context::WorldContext;
 use super::handler::Choice;
 use super::pending::{Effect, StorageEffect, StorageOperation, SyncCompletion};
-use super::storage::{Disk, EntryDurability, EntryName, FileId, KEY_VALUE_FILE, Rename, SyncScope};
+use super::storage::{
+    Disk, EntryDurability, EntryName, FileId, KEY_VALUE_FILE, PageRange, Rename, SyncScope,
+    WriteAtomicity,
+};
 use super::storage_errors::{FailedCall, StorageCall};
 use crate::engine::SyncId;
 
@@ -42,7 +45,7 @@ impl WorldContext<'_> {
         let end = offset.saturating_add(data.len() as u64);
         if self.check_file(file, end) {
             self.require_storage_call(self.classify_write(file, end));
-            self.write_inode(file, offset, data);
+            self.write_inode(file, offset, data, WriteAtomicity::Byte);
         }
     }
 
@@ -208,8 +211,15 @@ impl WorldContext<'_> {
     }
 
     #[inline]
-    pub(super) fn write_inode(&mut self, file: FileId, offset: u64, data: &[u8]) {
-        self.get_disk_mut().write_file(file, offset as usize, data);
+    pub(super) fn write_inode(
+        &mut self,
+        file: FileId,
+        offset: u64,
+        data: &[u8],
+        atomicity: WriteAtomicity,
+    ) {
+        self.get_disk_mut()
+            .write_file(file, offset as usize, data, atomicity);
         self.emit_storage_change(
             StorageOperation::Write,
             file,
@@ -217,6 +227,12 @@ impl WorldContext<'_> {
             data.len(),
             xxh3_64(data),
         );
+    }
+
+    pub(super) fn store_page(&mut self, file: FileId, offset: usize, page: &[u8]) {
+        (self.get_disk_mut()).write_file(file, offset, page, WriteAtomicity::Sector);
+        let operation = StorageOperation::Store;
+        self.emit_storage_change(operation, file, offset as u32, page.len(), xxh3_64(page));
     }
 
     pub(super) fn set_inode_length(&mut self, file: FileId, length: u64) {
@@ -232,10 +248,25 @@ impl WorldContext<'_> {
     }
 
     pub(super) fn emit_sync(&mut self, scope: SyncScope, completion: SyncCompletion) {
+        self.emit_page_sync(scope, PageRange::ALL, completion);
+    }
+
+    pub(super) fn emit_page_sync(
+        &mut self,
+        scope: SyncScope,
+        pages: PageRange,
+        completion: SyncCompletion,
+    ) {
         self.world.handler.output.has_used_disk |= self.get_disk_mut().take_has_new_changes();
         let cause = self.world.derive_choice(Choice::Sync);
-        self.world
-            .emit_effect(Effect::StartSync { scope, completion }, cause);
+        self.world.emit_effect(
+            Effect::StartSync {
+                scope,
+                pages,
+                completion,
+            },
+            cause,
+        );
     }
 
     #[inline]

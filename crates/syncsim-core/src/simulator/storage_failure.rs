@@ -149,12 +149,13 @@ impl World {
     /// Undoes the unsynced writes in `scope`, unless they are in use by another running process, which
     /// would not learn of it, or by effects that wait for a blocking sync.
     pub(super) fn drop_unsynced_writes(&mut self, process: ProcessIndex, scope: SyncScope) {
+        let now = self.now;
         let mut processes = self.table.list_device_processes(process).iter();
         if processes.any(|&other| other != process && self.processes[other].is_running())
             || !self
                 .get_device_mut(process)
                 .disk
-                .drop_unsynced_writes(scope)
+                .drop_unsynced_writes(scope, now)
         {
             return;
         }

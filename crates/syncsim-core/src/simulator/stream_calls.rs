@@ -115,6 +115,26 @@ impl WorldContext<'_> {
         Ok(())
     }
 
+    pub fn set_stream_send_timeout(
+        &mut self,
+        stream: StreamId,
+        timeout: Duration,
+    ) -> StreamResult<()> {
+        self.find_stream_end(stream)?.get_stream_mut().send_timeout = Some(timeout.into());
+        Ok(())
+    }
+
+    pub fn set_stream_reset_on_exit(
+        &mut self,
+        stream: StreamId,
+        should_reset: bool,
+    ) -> StreamResult<()> {
+        self.find_stream_end(stream)?
+            .get_stream_mut()
+            .resets_on_exit = should_reset;
+        Ok(())
+    }
+
     fn create_stream(&mut self, connection: ConnectionId, port: u16) -> StreamId {
         // An invalid peer has been reported, and has no connection.
         if self.world.connections.find_mut(connection).is_some() {

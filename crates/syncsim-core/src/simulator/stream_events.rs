@@ -72,6 +72,10 @@ impl<E: Engine> Simulation<'_, E> {
         let had_peer_shut_down =
             std::mem::replace(&mut end.get_stream_mut().has_peer_shut_down, true);
         let peer = peer_end.process;
+        if end.get_stream_mut().send_capacity == 0 {
+            // A writer that waits for room probes the window of the closed end.
+            (self.world).reject_segment(process, connection, cause.derive(3));
+        }
         let peer = self.world.get_node_id(peer);
         self.world
             .record_trace(process, || TraceEvent::ConnectionClosed {

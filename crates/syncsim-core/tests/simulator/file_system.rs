@@ -166,6 +166,29 @@ fn rename_is_durable_without_a_sync_after_the_writeback() {
 }
 
 #[test]
+fn writeback_treats_named_files_keys_and_handles_alike() {
+    for (crash_millis, is_kept) in [(35_000, false), (38_000, true)] {
+        let writers: [fn(&mut Context<'_>); 3] = [
+            |context| context.put_value(b"key", b"value"),
+            |context| _ = context.open_file("file"),
+            |context| _ = create_file(context, "file"),
+        ];
+        for write in writers {
+            run_around_crash_at(
+                crash_millis,
+                UnsyncedWrites::Lose,
+                write,
+                move |context, ()| {
+                    let has_data =
+                        context.get_value(b"key").is_some() || context.find_file("file").is_some();
+                    assert_eq!(has_data, is_kept);
+                },
+            );
+        }
+    }
+}
+
+#[test]
 fn any_sync_makes_the_creation_and_the_rename_of_a_named_file_durable() {
     let before = |context: &mut Context<'_>| {
         context.open_file("next");

@@ -104,7 +104,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     config
         .keepalives_idle(KEEPALIVE_INTERVAL)
         .keepalives_interval(KEEPALIVE_INTERVAL)
-        .keepalives_retries(2);
+        .keepalives_retries(2)
+        // No keepalive is sent while a query is unacknowledged.
+        .tcp_user_timeout(3 * KEEPALIVE_INTERVAL);
     let api = Api {
         database: watch::Sender::new(None),
     };

@@ -119,8 +119,8 @@ export type Call =
   | { type: "read_handle"; handle: number; offset: number; max_length: number }
   | { type: "write_handle"; handle: number; offset?: number | null; data: Base64 }
   | { type: "set_handle_length"; handle: number; length: number }
-  | { type: "start_handle_sync"; handle: number; sync: number }
-  | { type: "sync_handle_blocking"; handle: number }
+  | { type: "start_handle_sync"; handle: number; sync: number; range?: ByteRange | null }
+  | { type: "sync_handle_blocking"; handle: number; range?: ByteRange | null }
   | { type: "set_lock"; handle: number; start: number; end?: number | null; mode?: LockMode | null }
   | { type: "resume_stream"; stream: number }
   | { type: "count_unsent_bytes"; stream: number }
@@ -133,6 +133,8 @@ export type Call =
   | { type: "rename_path"; from: string; to: string }
   | { type: "list_directory"; path: string }
   | { type: "get_path_metadata"; path: string };
+
+export type ByteRange = { start: number; end: number };
 
 export type CallAnswer = { result: unknown; errno?: number | null };
 

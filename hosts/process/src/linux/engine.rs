@@ -15,6 +15,7 @@ use crate::linux::driver::Notification;
 use crate::linux::image::Image;
 use crate::linux::kernel::address::{get_node_address, get_service_address};
 use crate::linux::kernel::lock_wait::LockWaits;
+use crate::linux::kernel::network::DEFAULT_SEND_TIMEOUT;
 use crate::linux::kernel::state::{MappedFiles, NodeSettings};
 use crate::linux::kernel::synthetic_file::BACKEND_HOST_NAME;
 use crate::linux::node::ProcessNode;
@@ -74,6 +75,10 @@ impl<M: Model> ProcessEngine<M> {
             address,
             service_names,
             host_names: self.manifest.host_names.clone(),
+            send_timeout: match self.manifest.contract.contains_key("transport_timeout") {
+                true => self.contract.transport_timeout.into(),
+                false => DEFAULT_SEND_TIMEOUT,
+            },
         };
         ProcessNode::start(context, settings, program, &variables, notification)
     }

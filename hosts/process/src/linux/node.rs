@@ -77,6 +77,7 @@ impl ProcessNode {
         kernel.begin_handler(context);
         change(kernel, context);
         run_threads(kernel, context);
+        kernel.flush_mapped_files(context);
         kernel.end_handler(context);
         end_handler();
         let result = apply_messages(context, &mut kernel.driver_output)?;

@@ -54,9 +54,11 @@ define_call_messages! {
         StartHandleSync {
             handle: u64,
             sync: u64,
+            range: Option<Range<u64>>,
         },
         SyncHandleBlocking {
             handle: u64,
+            range: Option<Range<u64>>,
         },
         /// Without an `end` the range is unbounded, and without a `mode` it is unlocked.
         SetLock {

@@ -55,6 +55,7 @@ def sync_until_disconnected(server: socket.socket) -> None:
     server.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     server.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
     server.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
+    server.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 75_000)
     with lock:
         connection = server
         for value in [len(log), *outbox.values()]:

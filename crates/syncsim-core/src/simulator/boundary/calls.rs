@@ -168,6 +168,12 @@ macro_rules! with_declared_calls {
                 /// Makes this end fail `timeout` after the stream has broken silently. By default only an end that
                 /// writes learns of that.
                 fn set_stream_keepalive(&mut self, stream: StreamId, timeout: Duration) -> StreamResult<()>;
+                /// Like `TCP_USER_TIMEOUT`: makes this end fail `timeout` after its first write on a silently broken
+                /// stream, instead of 60 s. From that write on, the keepalive does not apply.
+                fn set_stream_send_timeout(&mut self, stream: StreamId, timeout: Duration) -> StreamResult<()>;
+                /// By default the end of a process resets its streams. Without `should_reset`, it closes `stream`
+                /// as [`Context::close_stream`] does, and as Linux does. A power loss still resets it.
+                fn set_stream_reset_on_exit(&mut self, stream: StreamId, should_reset: bool) -> StreamResult<()>;
                 /// Opens the file, and creates it if it does not exist.
                 fn open_file(&mut self, name: &str) -> FileId;
                 /// Returns the file `name`, if it exists.
@@ -217,14 +223,25 @@ macro_rules! with_declared_calls {
                 fn read_handle(&self, handle: FileHandle, offset: u64, max_length: usize) -> StorageResult<&[u8]>;
                 /// Like `pwrite`. It writes all of `data`, and fills a gap before `offset` with zeros.
                 fn write_handle(&mut self, handle: FileHandle, offset: u64, data: &[u8]) -> StorageResult<()>;
+                /// Like [`Context::write_handle`], but a power loss tears the write only between sectors of 512
+                /// bytes. Code that was written for a real disk may rely on that.
+                fn write_handle_sectors(&mut self, handle: FileHandle, offset: u64, data: &[u8]) -> StorageResult<()>;
+                /// Passes the `content` of a shared mapping from `offset` on to the page cache. The pages that differ
+                /// become unsynced writes, which no storage error fails and no crash trigger counts. The file does not grow.
+                fn store_mapped_pages(&mut self, handle: FileHandle, offset: u64, content: &[u8]) -> StorageResult<()>;
                 /// Like `ftruncate`.
                 fn set_handle_length(&mut self, handle: FileHandle, length: u64) -> StorageResult<()>;
                 /// Starts a sync of the file's writes so far and of its creation, or of the entries of a directory.
                 /// `SyncCompleted` or `SyncFailed` follows: after the earlier syncs of this file, but possibly before
                 /// those of others.
                 fn start_handle_sync(&mut self, handle: FileHandle) -> StorageResult<SyncId>;
+                /// Like [`Context::start_handle_sync`], but only for the pages of 4 KiB that overlap `range`, as
+                /// with `O_DSYNC` and `msync`.
+                fn start_range_sync(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<SyncId>;
                 /// Like `fsync`: it blocks as [`Context::sync_blocking`] does.
                 fn sync_handle_blocking(&mut self, handle: FileHandle) -> StorageResult<()>;
+                /// Like [`Context::start_range_sync`], but it blocks as [`Context::sync_blocking`] does.
+                fn sync_range_blocking(&mut self, handle: FileHandle, range: Range<u64>) -> StorageResult<()>;
                 /// Like `fcntl` with `F_OFD_SETLK`: replaces the handle's own locks on `range`, or fails with
                 /// [`StorageError::Locked`]. `0..u64::MAX` is the whole file. Locks do not prevent any access.
                 fn try_lock_range(&mut self, handle: FileHandle, range: Range<u64>, mode: LockMode) -> StorageResult<()>;

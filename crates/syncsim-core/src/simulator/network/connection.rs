@@ -7,6 +7,7 @@ use super::ends::{End, EndState};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
+use crate::simulator::lifecycle::StopScope;
 use crate::simulator::pending::{Cause, Input, Internal};
 use crate::simulator::world::World;
 use crate::time::VirtualDuration;
@@ -132,18 +133,37 @@ impl World {
         }
     }
 
+    /// Tells the peer that `process` has stopped, unless the connection is broken.
+    pub(in crate::simulator) fn send_stop(
+        &mut self,
+        process: ProcessIndex,
+        connection: ConnectionId,
+        scope: StopScope,
+        cause: Cause,
+    ) {
+        let stream = self.get_ends(connection, process).0.stream.as_ref();
+        let is_orderly = scope == StopScope::Process
+            && stream.is_some_and(|stream| !stream.resets_on_exit && stream.received.is_empty());
+        let reason = match is_orderly {
+            true => CloseReason::ClosedByPeer,
+            false => CloseReason::Reset,
+        };
+        self.send_close(process, connection, reason, cause);
+    }
+
     /// Closes the connections of a process that has stopped.
-    pub(in crate::simulator) fn close_connections(&mut self, process: ProcessIndex, cause: Cause) {
+    pub(in crate::simulator) fn close_connections(
+        &mut self,
+        process: ProcessIndex,
+        scope: StopScope,
+        cause: Cause,
+    ) {
         for (connection, cause) in self.list_connection_causes(process, cause) {
             let (end, peer_end) = self.get_ends(connection, process);
             end.state = EndState::Closed;
             let peer = peer_end.process;
-            self.send_close(
-                process,
-                connection,
-                CloseReason::Reset,
-                cause.derive(self.processes[peer].get_number()),
-            );
+            let cause = cause.derive(self.processes[peer].get_number());
+            self.send_stop(process, connection, scope, cause);
         }
         self.processes[process].connections.clear();
     }
@@ -238,7 +258,7 @@ impl World {
         connection: ConnectionId,
     ) -> Option<VirtualDuration> {
         match &self.get_ends(connection, process).0.stream {
-            Some(stream) => stream.get_silence_timeout(SEND_TIMEOUT),
+            Some(stream) => stream.get_silence_timeout(),
             None => Some(self.contract.transport_timeout),
         }
     }

@@ -61,15 +61,36 @@ impl World {
         }
         let peer_end = self.get_ends(connection, sender).1;
         let peer = peer_end.process;
-        if peer_end.state == EndState::Closed
-            && self.is_reachable(sender)
-            && self.is_reachable(peer)
-        {
-            self.notify_closed_in_order(connection, sender, CloseReason::Reset, cause);
-        } else {
-            let timed_out = Input::Closed(connection, CloseReason::TimedOut);
-            self.schedule_timeout(SEND_TIMEOUT, sender, cause, timed_out);
+        let is_closed = peer_end.state == EndState::Closed;
+        // The operating system answers for a process whose end has not reset the stream.
+        let can_answer = !peer_end.get_stream_mut().resets_on_exit
+            && !self.processes[peer].is_running()
+            && self.get_device(peer).is_online()
+            || self.is_reachable(peer);
+        if is_closed && can_answer && self.is_reachable(sender) {
+            return self.notify_closed_in_order(connection, sender, CloseReason::Reset, cause);
         }
+        let now = self.now;
+        let stream = self.get_ends(connection, sender).0.get_stream_mut();
+        if let Some(timeout) = stream.send_timeout {
+            stream.retransmission_end.get_or_insert(now + timeout);
+        }
+        let timeout = stream.send_timeout.unwrap_or(SEND_TIMEOUT);
+        let timed_out = Input::Closed(connection, CloseReason::TimedOut);
+        self.schedule_timeout(timeout, sender, cause, timed_out);
+    }
+
+    /// Returns true while `process` retransmits on a broken stream. TCP sends no keepalive meanwhile.
+    pub(in crate::simulator) fn is_retransmitting(
+        &self,
+        process: ProcessIndex,
+        connection: ConnectionId,
+    ) -> bool {
+        let mut ends = self.connections[connection].ends.iter();
+        let stream = ends
+            .find(|end| end.process == process)
+            .and_then(|end| end.stream.as_ref());
+        stream.is_some_and(|stream| stream.retransmission_end > Some(self.now))
     }
 
     /// Lets the peer of `process` write `byte_count` more bytes, unless the stream is broken.

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use super::connection::SEND_TIMEOUT;
 use crate::engine::stream::StreamError;
-use crate::time::VirtualDuration;
+use crate::time::{VirtualDuration, VirtualTime};
 
 /// The most bytes of one direction that are written and not yet read.
 const WINDOW_BYTES: u32 = 128 << 10;
@@ -17,6 +18,12 @@ pub(in crate::simulator) struct StreamEnd {
     /// The bytes that were read and not yet reported to the peer.
     unreported_byte_count: u32,
     pub(in crate::simulator) keepalive: Option<VirtualDuration>,
+    /// Replaces `SEND_TIMEOUT`.
+    pub(in crate::simulator) send_timeout: Option<VirtualDuration>,
+    /// When `send_timeout` expires for the first segment that was lost.
+    pub(super) retransmission_end: Option<VirtualTime>,
+    /// Whether the end of the process resets the stream even if nothing is unread.
+    pub(in crate::simulator) resets_on_exit: bool,
     pub(in crate::simulator) has_shut_down: bool,
     pub(in crate::simulator) has_peer_shut_down: bool,
     /// Whether an `Input::Readable` is queued.
@@ -34,6 +41,9 @@ impl StreamEnd {
             send_capacity: WINDOW_BYTES,
             unreported_byte_count: 0,
             keepalive: None,
+            send_timeout: None,
+            retransmission_end: None,
+            resets_on_exit: true,
             has_shut_down: false,
             has_peer_shut_down: false,
             is_notification_queued: false,
@@ -44,10 +54,8 @@ impl StreamEnd {
 
     /// Returns how long a silently broken stream stays unreported, or `None` for ever. A sender with
     /// a full buffer probes the peer's window.
-    pub(super) fn get_silence_timeout(
-        &self,
-        send_timeout: VirtualDuration,
-    ) -> Option<VirtualDuration> {
+    pub(super) fn get_silence_timeout(&self) -> Option<VirtualDuration> {
+        let send_timeout = self.send_timeout.unwrap_or(SEND_TIMEOUT);
         let probe_timeout = (self.send_capacity == 0).then_some(send_timeout);
         probe_timeout.into_iter().chain(self.keepalive).min()
     }

@@ -1,5 +1,8 @@
 //! The content of one file, with an undo record for each unsynced change.
 
+use std::ops::Range;
+
+use super::tearing::{WriteAtomicity, select_surviving_changes};
 use crate::random::RandomKey;
 
 #[derive(Clone)]
@@ -8,9 +11,33 @@ struct Change {
     offset: usize,
     /// The number of bytes written, or `None` if the change set the file's length to `offset`.
     written_length: Option<usize>,
+    atomicity: WriteAtomicity,
     previous_length: usize,
     /// The bytes from `offset` on that the change overwrote or removed.
     previous_bytes: Vec<u8>,
+}
+
+/// A change that has been undone, and that can be applied again.
+pub(super) struct RedoRecord {
+    sequence: u64,
+    pub(super) offset: usize,
+    /// `None` if the change sets the file's length to `offset`.
+    pub(super) data: Option<Vec<u8>>,
+    pub(super) atomicity: WriteAtomicity,
+}
+
+impl RedoRecord {
+    /// Returns the part of a write that is within `range` of the file, unless that is empty.
+    pub(super) fn clip_write(&self, range: Range<usize>) -> Option<Self> {
+        let data = self.data.as_ref()?;
+        let start = range.start.max(self.offset);
+        let end = range.end.min(self.offset + data.len());
+        (start < end).then(|| Self {
+            offset: start,
+            data: Some(data[start - self.offset..end - self.offset].to_vec()),
+            ..*self
+        })
+    }
 }
 
 #[derive(Clone, Default)]
@@ -30,13 +57,19 @@ impl File {
     }
 
     #[inline]
-    pub(super) fn write(&mut self, sequence: u64, offset: usize, data: &[u8]) {
-        self.record_change(sequence, offset, Some(data.len()));
+    pub(super) fn write(
+        &mut self,
+        sequence: u64,
+        offset: usize,
+        data: &[u8],
+        atomicity: WriteAtomicity,
+    ) {
+        self.record_change(sequence, offset, Some(data.len()), atomicity);
         write_bytes(&mut self.content, offset, data);
     }
 
     pub(super) fn set_length(&mut self, sequence: u64, length: usize) {
-        self.record_change(sequence, length, None);
+        self.record_change(sequence, length, None, WriteAtomicity::Byte);
         self.content.resize(length, 0);
     }
 
@@ -58,36 +91,76 @@ impl File {
         }
     }
 
+    /// Like [`File::commit`], but only for the changes of the length and the bytes within `range`.
+    pub(super) fn commit_range(&mut self, end_sequence: u64, range: Range<usize>) {
+        let mut unsynced_records = Vec::<RedoRecord>::new();
+        for record in self.undo_all_changes() {
+            if record.sequence >= end_sequence {
+                unsynced_records.push(record);
+            } else if record.data.is_none() {
+                unsynced_records = (unsynced_records.iter())
+                    .filter_map(|earlier| earlier.clip_write(0..record.offset))
+                    .collect();
+                self.apply_record(&record);
+            } else if let Some(synced_part) = record.clip_write(range.clone()) {
+                self.apply_record(&synced_part);
+                unsynced_records.extend(record.clip_write(0..range.start));
+                unsynced_records.extend(record.clip_write(range.end..usize::MAX));
+            } else {
+                unsynced_records.push(record);
+            }
+        }
+        for record in unsynced_records {
+            let written_length = record.data.as_ref().map(Vec::len);
+            self.record_change(
+                record.sequence,
+                record.offset,
+                written_length,
+                record.atomicity,
+            );
+            self.apply_record(&record);
+        }
+    }
+
     /// Keeps, loses or tears each unsynced change. Bytes outside the changes stay intact.
     pub(super) fn tear(&mut self, key: RandomKey) {
-        let mut redo_records = Vec::new();
+        for record in select_surviving_changes(self.undo_all_changes(), key) {
+            self.apply_record(&record);
+        }
+    }
+
+    /// Returns the unsynced changes in their order.
+    fn undo_all_changes(&mut self) -> Vec<RedoRecord> {
+        let mut records = Vec::with_capacity(self.unsynced_changes.len());
         while let Some(change) = self.unsynced_changes.pop() {
-            let data = change
-                .written_length
-                .map(|length| self.content[change.offset..][..length].to_vec());
-            redo_records.push((change.offset, data));
+            records.push(RedoRecord {
+                sequence: change.sequence,
+                offset: change.offset,
+                data: (change.written_length)
+                    .map(|length| self.content[change.offset..][..length].to_vec()),
+                atomicity: change.atomicity,
+            });
             self.undo_change(&change);
         }
-        for (index, (offset, data)) in redo_records.into_iter().rev().enumerate() {
-            let key = key.derive(index as u64);
-            let Some(data) = data else {
-                if key.draw_below(2) == 0 {
-                    self.content.resize(offset, 0);
-                }
-                continue;
-            };
-            let split = key.derive(0).draw_below(data.len() as u64) as usize;
-            match key.draw_below(6) {
-                0 | 1 => write_bytes(&mut self.content, offset, &data),
-                2 => write_bytes(&mut self.content, offset, &data[..split]),
-                3 => write_bytes(&mut self.content, offset + split, &data[split..]),
-                _ => {}
-            }
+        records.reverse();
+        records
+    }
+
+    fn apply_record(&mut self, record: &RedoRecord) {
+        match &record.data {
+            Some(data) => write_bytes(&mut self.content, record.offset, data),
+            None => self.content.resize(record.offset, 0),
         }
     }
 
     #[inline]
-    fn record_change(&mut self, sequence: u64, offset: usize, written_length: Option<usize>) {
+    fn record_change(
+        &mut self,
+        sequence: u64,
+        offset: usize,
+        written_length: Option<usize>,
+        atomicity: WriteAtomicity,
+    ) {
         let previous_length = self.content.len();
         let end = written_length.map_or(previous_length, |length| {
             previous_length.min(offset + length)
@@ -97,6 +170,7 @@ impl File {
             sequence,
             offset,
             written_length,
+            atomicity,
             previous_length,
             previous_bytes,
         });

@@ -8,9 +8,12 @@ mod file;
 mod handles;
 mod key_value;
 mod path;
+mod tearing;
 #[cfg(test)]
 mod tests;
 mod writeback;
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +25,8 @@ pub(super) use self::handles::OpenFile;
 use self::key_value::KeyValueIndex;
 pub(super) use self::key_value::describe_batch;
 pub(super) use self::path::{OpenTarget, Rename};
+pub(super) use self::tearing::WriteAtomicity;
+pub(crate) use self::writeback::WRITEBACK_DELAY;
 use self::writeback::Writebacks;
 use crate::engine::file_system::FileAttributes;
 use crate::plan::UnsyncedWrites;
@@ -43,6 +48,32 @@ pub enum SyncScope {
     KeyValueStore,
     /// The entries of all directories, and no content.
     Directory,
+}
+
+/// The unit in which the page cache tracks changes.
+pub(super) const PAGE_BYTES: usize = 4096;
+
+/// The pages of a file that a sync covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct PageRange {
+    start: u32,
+    end: u32,
+}
+
+impl PageRange {
+    /// It ends beyond the largest file, and within the address space of a 32-bit target.
+    pub(super) const ALL: Self = Self {
+        start: 0,
+        end: u32::MAX / PAGE_BYTES as u32,
+    };
+
+    pub(super) fn from_bytes(range: Range<u64>) -> Self {
+        let limit_index = |index: u64| index.min(Self::ALL.end.into()) as u32;
+        Self {
+            start: limit_index(range.start / PAGE_BYTES as u64),
+            end: limit_index(range.end.div_ceil(PAGE_BYTES as u64)),
+        }
+    }
 }
 
 /// The log of the key-value store, which has no name in the directory.
@@ -141,9 +172,15 @@ impl Disk {
     }
 
     #[inline]
-    pub(super) fn write_file(&mut self, file: FileId, offset: usize, data: &[u8]) {
+    pub(super) fn write_file(
+        &mut self,
+        file: FileId,
+        offset: usize,
+        data: &[u8],
+        atomicity: WriteAtomicity,
+    ) {
         let (sequence, file) = self.begin_change(file);
-        file.write(sequence, offset, data);
+        file.write(sequence, offset, data, atomicity);
     }
 
     pub(super) fn set_file_length(&mut self, file: FileId, length: usize) {
@@ -168,7 +205,7 @@ impl Disk {
     pub(super) fn write_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)], buffer: &mut Vec<u8>) {
         key_value::encode_batch(batch.iter().copied(), buffer);
         let offset = self.read_file(KEY_VALUE_FILE).len();
-        self.write_file(KEY_VALUE_FILE, offset, buffer);
+        self.write_file(KEY_VALUE_FILE, offset, buffer, WriteAtomicity::Byte);
         self.key_value_index
             .insert_batch(&self.inodes[KEY_VALUE_FILE.0 as usize].file.content, offset);
     }
@@ -200,12 +237,26 @@ impl Disk {
         }
     }
 
+    /// Like [`Disk::commit`], but a scope of one file covers only the writes to its `pages`.
+    #[inline]
+    pub(super) fn commit_pages(&mut self, scope: SyncScope, pages: PageRange, end_sequence: u64) {
+        match scope {
+            SyncScope::File(file) if pages != PageRange::ALL && file != ROOT => {
+                let range = pages.start as usize * PAGE_BYTES..pages.end as usize * PAGE_BYTES;
+                (self.inodes[file.0 as usize].file).commit_range(end_sequence, range);
+                self.commit_directories(scope, end_sequence);
+            }
+            _ => self.commit(scope, end_sequence),
+        }
+    }
+
     /// Undoes the unsynced changes of the content in `scope`. Returns false if there are none, or if
     /// some change is not issued.
-    pub(super) fn drop_unsynced_writes(&mut self, scope: SyncScope) -> bool {
+    pub(super) fn drop_unsynced_writes(&mut self, scope: SyncScope, now: VirtualTime) -> bool {
         if self.issued_count != self.change_count {
             return false;
         }
+        self.complete_writebacks(now);
         let mut has_dropped = false;
         for &file in &self.dirty_files {
             let is_in_scope = match scope {
@@ -226,14 +277,17 @@ impl Disk {
         has_dropped
     }
 
-    /// Applies a process crash or a power loss. Returns whether an issued change was unsynced.
+    /// Applies a process crash or a power loss, before which the writeback has run until
+    /// `writeback_end`. Returns whether an issued change was unsynced.
     pub(super) fn crash(
         &mut self,
         unsynced_writes: UnsyncedWrites,
         key: RandomKey,
-        now: VirtualTime,
+        writeback_end: VirtualTime,
     ) -> bool {
-        self.complete_writebacks(now);
+        if unsynced_writes != UnsyncedWrites::Keep {
+            self.complete_writebacks(writeback_end);
+        }
         let dirty_files = self
             .dirty_files
             .iter()

@@ -54,7 +54,7 @@ fn apply_random_change(disk: &mut Disk, key: RandomKey) {
             disk.rename_entry(entry, other_entry, EntryDurability::AnySync);
         }
         (Some(file), 6) => disk.set_file_length(file, draw(5, 2_000)),
-        (Some(file), _) => disk.write_file(file, draw(5, 2_000), &data),
+        (Some(file), _) => disk.write_file(file, draw(5, 2_000), &data, WriteAtomicity::Byte),
     }
     disk.issued_count = disk.change_count;
 }
@@ -112,10 +112,10 @@ fn sync_covers_only_its_scope_and_earlier_writes() {
     let mut disk = Disk::new();
     let first = disk.create_file(disk.resolve_name("first"), EntryDurability::AnySync);
     let second = disk.create_file(disk.resolve_name("second"), EntryDurability::AnySync);
-    disk.write_file(first, 0, b"synced");
-    disk.write_file(second, 0, b"other file");
+    disk.write_file(first, 0, b"synced", WriteAtomicity::Byte);
+    disk.write_file(second, 0, b"other file", WriteAtomicity::Byte);
     let end_sequence = disk.change_count;
-    disk.write_file(first, 6, b" later");
+    disk.write_file(first, 6, b" later", WriteAtomicity::Byte);
     disk.issued_count = disk.change_count;
     disk.commit(SyncScope::File(first), end_sequence);
     let (files, _) = crash_copy(&disk, UnsyncedWrites::Lose, 0);
@@ -133,9 +133,9 @@ fn sync_covers_only_its_scope_and_earlier_writes() {
 fn torn_write_changes_only_its_own_range() {
     let mut disk = Disk::new();
     let file = disk.create_file(disk.resolve_name("file"), EntryDurability::AnySync);
-    disk.write_file(file, 0, b"aaaa");
+    disk.write_file(file, 0, b"aaaa", WriteAtomicity::Byte);
     disk.commit(SyncScope::All, disk.change_count);
-    disk.write_file(file, 1, b"bb");
+    disk.write_file(file, 1, b"bb", WriteAtomicity::Byte);
     disk.issued_count = disk.change_count;
     let contents: BTreeSet<_> = (0..200)
         .map(|seed| crash_copy(&disk, UnsyncedWrites::Tear, seed).0["file"].clone())
@@ -151,7 +151,7 @@ fn tearing_often_keeps_a_rename_that_follows_many_unsynced_writes() {
     let mut disk = Disk::new();
     let file = disk.create_file(disk.resolve_name("next"), EntryDurability::AnySync);
     for offset in 0..100 {
-        disk.write_file(file, offset, b"a");
+        disk.write_file(file, offset, b"a", WriteAtomicity::Byte);
     }
     disk.rename_entry(
         disk.resolve_name("next"),
@@ -199,7 +199,7 @@ fn removed_file_is_freed_once_it_is_closed_and_the_removal_is_durable() {
         let entry = disk.resolve_name("file");
         let file = disk.create_file(entry, EntryDurability::AnySync);
         let handle = disk.open_handle(ProcessIndex(0), file, Access::Read);
-        disk.write_file(file, 0, b"content");
+        disk.write_file(file, 0, b"content", WriteAtomicity::Byte);
         disk.remove_entry(entry, EntryDurability::AnySync);
         for should_close in [is_closed_first, !is_closed_first] {
             assert_eq!(disk.read_file(file), b"content");
@@ -305,12 +305,106 @@ fn power_loss_keeps_only_the_changes_that_were_written_back() {
         };
         let file = disk.create_file(entry, EntryDurability::DirectorySync);
         for (second, content) in [(0, b"old"), (20, b"new")] {
-            disk.write_file(file, 0, content);
-            disk.schedule_writeback(at_second(second));
+            disk.write_file(file, 0, content, WriteAtomicity::Byte);
+            while disk.issued_count < disk.change_count {
+                disk.issue_change(at_second(second));
+            }
         }
         disk.issued_count = disk.change_count;
         disk.crash(UnsyncedWrites::Lose, RandomKey(0), at_second(crash_second));
         let content = disk.find_entry(entry).map(|file| disk.read_file(file));
         assert_eq!(content, expected, "at {crash_second} s");
     }
+}
+
+/// Returns a disk with one synced file of `length` zeros.
+fn create_zeroed_file(length: usize) -> (Disk, FileId) {
+    let mut disk = Disk::new();
+    let entry = EntryName {
+        directory: ROOT,
+        name: "file",
+    };
+    let file = disk.create_file(entry, EntryDurability::AnySync);
+    disk.set_file_length(file, length);
+    disk.commit(SyncScope::All, disk.change_count);
+    (disk, file)
+}
+
+#[test]
+fn only_sector_writes_leave_each_sector_as_it_was_at_some_time() {
+    for atomicity in [WriteAtomicity::Sector, WriteAtomicity::Byte] {
+        let (mut torn_file_count, mut torn_sector_count) = (0, 0);
+        for key in (0..300).map(RandomKey) {
+            let (mut disk, file) = create_zeroed_file(2_048);
+            let mut versions = vec![disk.read_file(file).to_vec()];
+            for value in 1..5_u8 {
+                let [offset, length] = [0, 1]
+                    .map(|index| key.derive(value.into()).derive(index).draw_below(1_024) as usize);
+                disk.write_file(file, offset, &vec![value; length], atomicity);
+                versions.push(disk.read_file(file).to_vec());
+            }
+            disk.issued_count = disk.change_count;
+            disk.crash(UnsyncedWrites::Tear, key.derive(9), Default::default());
+            let content = disk.read_file(file);
+            torn_file_count += usize::from(versions.iter().all(|version| version != content));
+            torn_sector_count += (content.chunks(512).enumerate())
+                .filter(|(index, sector)| {
+                    !versions
+                        .iter()
+                        .any(|version| version[index * 512..].starts_with(sector))
+                })
+                .count();
+        }
+        assert!(
+            torn_file_count > 100,
+            "only {torn_file_count} files were torn"
+        );
+        assert_eq!(torn_sector_count == 0, atomicity == WriteAtomicity::Sector);
+    }
+}
+
+#[test]
+fn range_sync_makes_its_pages_durable_and_changes_no_read() {
+    let mut lossy_count = 0;
+    for key in (0..300).map(RandomKey) {
+        let (mut disk, file) = create_zeroed_file(PAGE_BYTES);
+        for value in 1..7_u8 {
+            let draw = |index, limit: usize| {
+                key.derive(value.into())
+                    .derive(index)
+                    .draw_below(limit as u64) as usize
+            };
+            match draw(0, 5) {
+                0 => disk.set_file_length(file, draw(1, 3 * PAGE_BYTES)),
+                _ => disk.write_file(
+                    file,
+                    draw(1, 3 * PAGE_BYTES),
+                    &vec![value; 1 + draw(2, 6_000)],
+                    WriteAtomicity::Sector,
+                ),
+            }
+        }
+        let content = disk.read_file(file).to_vec();
+        disk.issued_count = disk.change_count;
+        disk.commit_pages(
+            SyncScope::File(file),
+            PageRange::from_bytes(5_000..5_001),
+            disk.change_count,
+        );
+        assert_eq!(disk.read_file(file), content);
+        disk.crash(UnsyncedWrites::Lose, key, Default::default());
+        for (offset, &byte) in content.iter().enumerate() {
+            let expected = if offset / PAGE_BYTES == 1 { byte } else { 0 };
+            assert_eq!(
+                *disk.read_file(file).get(offset).unwrap_or(&0),
+                expected,
+                "{key:?}, offset {offset}"
+            );
+        }
+        lossy_count += u32::from(disk.read_file(file) != content);
+    }
+    assert!(
+        lossy_count > 250,
+        "only {lossy_count} crashes lost a change"
+    );
 }

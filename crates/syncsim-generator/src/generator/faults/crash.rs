@@ -81,6 +81,11 @@ impl Generator<'_> {
         });
         let unsynced_writes = if needs_tearing && torn_probability > Probability::ZERO {
             UnsyncedWrites::Tear
+        } else if trigger.is_some_and(|trigger| follows_acknowledgement(node, trigger))
+            && key.derive_named("power_loss").draw_below(2) == 0
+        {
+            // This is the moment at which a missing sync shows, long before the writeback.
+            UnsyncedWrites::Lose
         } else {
             draw_unsynced_writes(torn_probability, key.derive_named("writes"))
         };
@@ -113,6 +118,14 @@ impl Generator<'_> {
             self.targeting.record_return(at + downtime, target.client);
         }
     }
+}
+
+/// A backend's acknowledgements are messages.
+fn follows_acknowledgement(node: NodeId, trigger: CrashTrigger) -> bool {
+    matches!(
+        (node, trigger.after_effect),
+        (NodeId::Backend, EffectKind::Send) | (_, EffectKind::Acknowledgement)
+    )
 }
 
 fn draw_unsynced_writes(torn_probability: Probability, key: RandomKey) -> UnsyncedWrites {

@@ -1,5 +1,7 @@
 //! The calls on open files and directories.
 
+use std::ops::Range;
+
 use libc::{EBADF, EINVAL, ENOTDIR, ESPIPE};
 use syncsim_core::engine::FileId;
 use syncsim_core::engine::SyncScope;
@@ -15,6 +17,7 @@ use crate::manifest::normalize_path;
 
 /// The offset of the name in `linux_dirent64`.
 const NAME_OFFSET: usize = 19;
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
 impl Call<'_, '_> {
     pub fn write_file(
@@ -24,13 +27,15 @@ impl Call<'_, '_> {
         bytes: &[u8],
         offset: Option<u64>,
     ) -> CallResult {
+        self.kernel.flush_mapped_files(self.context);
         let description = self.kernel.get_description(id);
         let flags = description.status_flags;
         let start = match flags & libc::O_APPEND {
             0 => offset.unwrap_or(description.offset),
             _ => self.context.get_handle_metadata(opened.handle)?.length,
         };
-        self.context.write_handle(opened.handle, start, bytes)?;
+        self.context
+            .write_handle_sectors(opened.handle, start, bytes)?;
         if offset.is_none() && !bytes.is_empty() {
             description.offset = start + bytes.len() as u64;
         }
@@ -38,10 +43,11 @@ impl Call<'_, '_> {
             object.write_bytes(start, bytes);
         }
         self.record_modification(opened)?;
-        match flags & libc::O_DSYNC {
-            0 => Ok(bytes.len() as u64),
-            _ => self.wait_for_sync(opened.handle, bytes.len() as u64),
+        let length = bytes.len() as u64;
+        if flags & libc::O_DSYNC == 0 || length == 0 {
+            return Ok(length);
         }
+        self.wait_for_sync(opened.handle, start..start + length, length)
     }
 
     /// `lseek`.
@@ -82,6 +88,7 @@ impl Call<'_, '_> {
     }
 
     pub fn set_file_length(&mut self, opened: DiskFile, length: u64) -> CallResult {
+        self.kernel.flush_mapped_files(self.context);
         self.context.set_handle_length(opened.handle, length)?;
         if let Some(object) = self.kernel.find_mapped_file(opened.file) {
             object.set_length(length);
@@ -115,10 +122,7 @@ impl Call<'_, '_> {
     /// `fsync` and `fdatasync`. Only the calling thread waits.
     pub fn sync_descriptor(&mut self, number: i32) -> CallResult {
         match self.find_description(number)?.object {
-            Object::DiskFile(opened) => {
-                self.kernel.flush_mapped_file(self.context, opened.file)?;
-                self.wait_for_sync(opened.handle, 0)
-            }
+            Object::DiskFile(opened) => self.wait_for_sync(opened.handle, WHOLE_FILE, 0),
             Object::Directory(ref directory) if is_on_disk(&directory.path) => {
                 let path = directory.path.clone();
                 match self
@@ -134,13 +138,13 @@ impl Call<'_, '_> {
         }
     }
 
-    pub fn sync_mapped_file(&mut self, file: FileId) -> CallResult {
-        self.kernel.flush_mapped_file(self.context, file)?;
-        self.wait_for_sync(self.kernel.mapping_handles[&file], 0)
+    pub fn sync_mapped_range(&mut self, file: FileId, range: Range<u64>) -> CallResult {
+        self.wait_for_sync(self.kernel.mapping_handles[&file], range, 0)
     }
 
     /// `sync` and `syncfs`.
     pub fn sync_disk(&mut self) -> CallResult {
+        self.kernel.flush_mapped_files(self.context);
         let sync = self.context.start_sync(SyncScope::All);
         Err(self.block_for_result(WaitKey::Sync(sync)))
     }
@@ -204,14 +208,15 @@ impl Call<'_, '_> {
     }
 
     fn sync_and_close(&mut self, handle: FileHandle) -> CallResult {
-        let result = self.wait_for_sync(handle, 0);
+        let result = self.wait_for_sync(handle, WHOLE_FILE, 0);
         self.context.close_handle(handle)?;
         result
     }
 
-    /// Returns `value` from the call once a new sync of `handle` has completed.
-    fn wait_for_sync(&mut self, handle: FileHandle, value: u64) -> CallResult {
-        let sync = self.context.start_handle_sync(handle)?;
+    /// Returns `value` from the call once a new sync of `range` has completed.
+    fn wait_for_sync(&mut self, handle: FileHandle, range: Range<u64>, value: u64) -> CallResult {
+        self.kernel.flush_mapped_files(self.context);
+        let sync = self.context.start_range_sync(handle, range)?;
         self.get_pending_call().transferred_bytes = value;
         Err(self.block_for_result(WaitKey::Sync(sync)))
     }

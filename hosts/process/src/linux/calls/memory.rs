@@ -161,6 +161,7 @@ impl Call<'_, '_> {
         let Some(Region {
             range: mapped,
             backing: Backing::Shared(object),
+            offset,
             ..
         }) = region
         else {
@@ -170,9 +171,11 @@ impl Call<'_, '_> {
             _ if range.end > mapped.end => {
                 Err(CallError::Unsupported("of several mappings".into()))
             }
-            Some(file) if flags & libc::MS_SYNC != 0 => self.sync_mapped_file(file),
-            Some(file) => (self.kernel.flush_mapped_file(self.context, file)).map(|()| 0),
-            None => Ok(0),
+            Some(file) if flags & libc::MS_SYNC != 0 => {
+                let start = offset + (range.start - mapped.start);
+                self.sync_mapped_range(file, start..start + (range.end - range.start))
+            }
+            _ => Ok(0),
         }
     }
 

@@ -205,6 +205,7 @@ impl Call<'_, '_> {
         require(entry.is_err(), EEXIST)?;
         require(is_directory || !path.needs_directory, ENOENT)?;
         (self.kernel).prepare_creation(self.context, self.process_id, &path.text)?;
+        self.kernel.flush_mapped_files(self.context);
         if is_directory {
             self.context.create_directory(&path.text)?;
         } else {
@@ -231,6 +232,7 @@ impl Call<'_, '_> {
         check_flags(flags, libc::AT_REMOVEDIR)?;
         let path = self.resolve_link_path(directory, address)?;
         self.check_mutable(&path)?;
+        self.kernel.flush_mapped_files(self.context);
         match flags {
             0 => self.context.remove_file(&path.text)?,
             _ => self.context.remove_directory(&path.text)?,
@@ -264,6 +266,7 @@ impl Call<'_, '_> {
             }
             result => result.and(require(flags == 0, EEXIST))?,
         }
+        self.kernel.flush_mapped_files(self.context);
         self.context.rename_path(&source.text, &target.text)?;
         for path in [&source, &target] {
             self.kernel.record_entry_change(self.context, &path.text);

@@ -311,6 +311,7 @@ impl Call<'_, '_> {
             self.kernel.settings.address
         };
         let new_port = self.kernel.allocate_port();
+        self.kernel.flush_mapped_files(self.context);
         let socket = self.kernel.get_socket(id);
         let own_port = match socket.local_address {
             Some(SocketAddress::Internet(address)) => address.port(),

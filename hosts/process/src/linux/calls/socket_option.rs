@@ -86,7 +86,7 @@ impl Call<'_, '_> {
         require(level != IPPROTO_TCP || value[0] >= 0, EINVAL)?;
         let socket = self.kernel.get_socket(id);
         socket.options.insert((level, name), value);
-        socket.apply_keepalive(self.context);
+        self.kernel.apply_socket_options(self.context, id);
         Ok(0)
     }
 

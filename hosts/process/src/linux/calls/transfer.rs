@@ -69,7 +69,7 @@ impl Call<'_, '_> {
         let length = match description.object {
             Object::Pipe(_) | Object::Socket(_) => return self.receive_bytes(id, buffers, flags),
             Object::DiskFile(opened) => {
-                self.kernel.flush_mapped_file(self.context, opened.file)?;
+                self.kernel.flush_mapped_file(self.context, opened.file);
                 let bytes = self
                     .context
                     .read_handle(opened.handle, start, max_length as usize)?;

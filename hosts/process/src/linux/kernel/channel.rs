@@ -75,6 +75,7 @@ impl Kernel {
             }
             _ => {}
         }
+        self.update_reset_on_exit(context, id);
     }
 
     /// Takes what has arrived on the channel's stream, as far as there is room.
@@ -99,6 +100,7 @@ impl Kernel {
             }
         }
         if events != 0 {
+            self.update_reset_on_exit(context, id);
             self.notify_watchers(id, events);
         }
     }
@@ -121,10 +123,13 @@ impl Kernel {
         }
         let length = match channel.peer {
             Peer::Local(peer) => self.write_local_channel(peer, bytes)?,
-            Peer::Remote(stream) => match context.write_stream(stream, bytes) {
-                Err(StreamError::WouldBlock) => 0,
-                result => result?,
-            },
+            Peer::Remote(stream) => {
+                self.flush_mapped_files(context);
+                match context.write_stream(stream, bytes) {
+                    Err(StreamError::WouldBlock) => 0,
+                    result => result?,
+                }
+            }
             Peer::Output => {
                 self.output.append_bytes(context, bytes);
                 bytes.len()
@@ -163,8 +168,11 @@ impl Kernel {
                 self.get_channel(peer).has_input_ended = true;
                 self.notify_watchers(peer, ALL_EVENTS);
             }
-            // A stream that has failed has an event for that.
-            Peer::Remote(stream) => _ = context.shut_down_stream(stream),
+            Peer::Remote(stream) => {
+                self.flush_mapped_files(context);
+                // A stream that has failed has an event for that.
+                let _ = context.shut_down_stream(stream);
+            }
             Peer::None | Peer::Output | Peer::Driver => {}
         }
     }
@@ -172,11 +180,11 @@ impl Kernel {
     /// Tells the peer that `object`, a pipe or a socket, has been closed.
     pub fn close_channel(&mut self, context: &mut Context<'_>, mut object: Object) {
         let is_tcp = object.is_tcp_socket();
-        let is_reset = matches!(&object, Object::Socket(socket) if !socket.channel.received.is_empty()
-            || is_tcp && socket.find_option(libc::SOL_SOCKET, libc::SO_LINGER) == Some([1, 0]));
+        let is_reset = matches!(&object, Object::Socket(socket) if socket.is_reset_by_close());
         match object.get_channel_mut().map(|channel| channel.peer) {
             Some(Peer::Remote(stream)) => {
                 self.streams.remove(&stream);
+                self.flush_mapped_files(context);
                 // The only error is that the stream has ended already.
                 let _ = match is_reset {
                     true => context.reset_stream(stream),

@@ -1,7 +1,7 @@
 //! Keeps the shared mappings of a simulated file and its content on the disk alike.
 //!
-//! A `write` goes to both. A store into a mapping reaches the disk's page cache only when the file is
-//! read, synced or unmapped, so a crash before that loses it, as a power loss may.
+//! A `write` goes to both. The stores into mappings reach the disk's page cache before each effect after
+//! which the node can crash, and at the end of each handler, so a process crash keeps them.
 
 use std::collections::btree_map::Entry;
 use std::rc::Rc;
@@ -47,22 +47,25 @@ impl Kernel {
         Ok(object)
     }
 
-    /// Writes the pages of `file` that were changed through a mapping to the disk.
-    pub fn flush_mapped_file(&self, context: &mut Context<'_>, file: FileId) -> CallResult<()> {
-        let object = self
-            .find_mapped_file(file)
-            .filter(|it| it.may_be_dirty.get());
-        // The changes that only another node of the device has mapped are that node's to flush.
-        let (Some(object), Some(&handle)) = (object, self.mapping_handles.get(&file)) else {
-            return Ok(());
-        };
-        let length = context.get_handle_metadata(handle)?.length;
-        for (offset, page) in list_pages(&object.read_bytes(0, length as usize)) {
-            if context.read_handle(handle, offset, page.len())? != page {
-                context.write_handle(handle, offset, page)?;
-            }
+    /// Passes the pages that were changed through mappings to the page cache.
+    #[inline]
+    pub fn flush_mapped_files(&self, context: &mut Context<'_>) {
+        for &file in self.mapping_handles.keys() {
+            self.flush_mapped_file(context, file);
         }
-        Ok(())
+    }
+
+    /// Like `flush_mapped_files`, for one file.
+    pub fn flush_mapped_file(&self, context: &mut Context<'_>, file: FileId) {
+        if let Some(&handle) = self.mapping_handles.get(&file)
+            && let Some(object) = self.find_mapped_file(file)
+            && object.may_be_dirty.get()
+        {
+            // A handle is invalid only once the disk is gone.
+            object.visit_allocated_pages(|offset, pages| {
+                _ = context.store_mapped_pages(handle, offset, pages)
+            });
+        }
     }
 
     /// Flushes the files of regions that are being unmapped.
@@ -71,8 +74,7 @@ impl Kernel {
             if let Backing::Shared(object) | Backing::Private(object) = region.backing
                 && let Some(file) = object.file
             {
-                // Linux has no one to report a failure of this writeback to either.
-                let _ = self.flush_mapped_file(context, file);
+                self.flush_mapped_file(context, file);
                 if Rc::strong_count(&object) == 1
                     && let Some(handle) = self.mapping_handles.remove(&file)
                 {

@@ -13,6 +13,8 @@ use super::readiness::{ALL_EVENTS, READABLE, WRITABLE};
 use super::state::Kernel;
 
 const EPHEMERAL_PORTS: std::ops::Range<u64> = 32_768..61_000;
+/// How long Linux retransmits with its default `tcp_retries2` of 15.
+pub const DEFAULT_SEND_TIMEOUT: Duration = Duration::from_secs(938);
 /// The defaults of Linux for `TCP_KEEPIDLE`, `TCP_KEEPINTVL` and `TCP_KEEPCNT`.
 pub const KEEPALIVE_DEFAULTS: [(i32, i64); 3] = [
     (libc::TCP_KEEPIDLE, 7200),
@@ -36,18 +38,30 @@ impl Socket {
         }
     }
 
-    /// Passes the keepalive options to the socket's stream, if it has one.
-    pub fn apply_keepalive(&self, context: &mut Context<'_>) {
-        if let Peer::Remote(stream) = self.channel.peer
-            && self.is_enabled(SOL_SOCKET, SO_KEEPALIVE)
-        {
-            let [idle, interval, count] = KEEPALIVE_DEFAULTS.map(|(name, default)| {
-                (self.find_option(IPPROTO_TCP, name)).map_or(default, |it| it[0]) as u64
-            });
-            // A stream that has ended needs none.
-            let _ =
-                context.set_stream_keepalive(stream, Duration::from_secs(idle + interval * count));
-        }
+    /// Returns true if closing the connection resets it.
+    pub fn is_reset_by_close(&self) -> bool {
+        !self.channel.received.is_empty()
+            || self.family != libc::AF_UNIX
+                && self.find_option(SOL_SOCKET, libc::SO_LINGER) == Some([1, 0])
+    }
+
+    fn find_user_timeout(&self) -> Option<Duration> {
+        let [millis, _] = self.find_option(IPPROTO_TCP, libc::TCP_USER_TIMEOUT)?;
+        (millis > 0).then(|| Duration::from_millis(millis as u64))
+    }
+
+    /// Returns the time after which an idle connection to a silent peer fails.
+    fn find_keepalive_timeout(&self) -> Option<Duration> {
+        let [idle, interval, count] = KEEPALIVE_DEFAULTS.map(|(name, default)| {
+            (self.find_option(IPPROTO_TCP, name)).map_or(default, |value| value[0]) as u64
+        });
+        // `TCP_USER_TIMEOUT` replaces the count, and is examined whenever a probe has had no answer.
+        let probe_count = self.find_user_timeout().map_or(count, |timeout| {
+            let remaining_millis = (timeout.as_millis() as u64).saturating_sub(idle * 1_000);
+            remaining_millis.div_ceil(interval.max(1) * 1_000).max(1)
+        });
+        (self.is_enabled(SOL_SOCKET, SO_KEEPALIVE))
+            .then(|| Duration::from_secs(idle + interval * probe_count))
     }
 }
 
@@ -56,6 +70,29 @@ impl Kernel {
         match &mut self.get_description(id).object {
             Object::Socket(socket) => socket,
             _ => unreachable!("the description is a socket"),
+        }
+    }
+
+    /// Passes the options of a socket to its stream, if it has one that has not ended.
+    pub fn apply_socket_options(&mut self, context: &mut Context<'_>, id: DescriptionId) {
+        let default_timeout = self.settings.send_timeout;
+        let socket = self.get_socket(id);
+        if let Peer::Remote(stream) = socket.channel.peer {
+            let send_timeout = socket.find_user_timeout().unwrap_or(default_timeout);
+            let _ = context.set_stream_send_timeout(stream, send_timeout);
+            if let Some(timeout) = socket.find_keepalive_timeout() {
+                let _ = context.set_stream_keepalive(stream, timeout);
+            }
+        }
+        self.update_reset_on_exit(context, id);
+    }
+
+    /// Tells the stream of a socket, if it has one that has not ended, how a crash would now close it.
+    pub fn update_reset_on_exit(&mut self, context: &mut Context<'_>, id: DescriptionId) {
+        if let Object::Socket(socket) = &self.get_description(id).object
+            && let Peer::Remote(stream) = socket.channel.peer
+        {
+            let _ = context.set_stream_reset_on_exit(stream, socket.is_reset_by_close());
         }
     }
 
@@ -128,12 +165,12 @@ impl Kernel {
                 let id =
                     self.queue_connection(listener, Peer::Remote(stream), address, peer_address);
                 self.streams.insert(stream, id);
-                self.get_socket(id).apply_keepalive(context);
+                self.apply_socket_options(context, id);
             }
             StreamEvent::Connected { stream } => {
                 let id = self.streams[&stream];
                 self.get_socket(id).state = SocketState::Connected;
-                self.get_socket(id).apply_keepalive(context);
+                self.apply_socket_options(context, id);
                 self.notify_watchers(id, WRITABLE);
             }
             StreamEvent::Readable { stream } => self.fill_channel(context, self.streams[&stream]),

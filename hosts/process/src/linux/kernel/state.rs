@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use syncsim_core::engine::file_system::FileHandle;
 use syncsim_core::engine::stream::StreamId;
@@ -40,6 +41,8 @@ pub struct NodeSettings {
     pub service_names: Vec<String>,
     /// Further names of the main service.
     pub host_names: Vec<String>,
+    /// When a write on a silently broken connection fails, unless the socket has `TCP_USER_TIMEOUT`.
+    pub send_timeout: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

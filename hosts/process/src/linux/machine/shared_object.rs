@@ -6,10 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, SeekFrom, memfd_create, seek};
+use rustix::io::Errno;
 use syncsim_core::engine::FileId;
 
 use super::platform::require_success;
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
 
 static OBJECT_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -47,11 +50,20 @@ impl SharedObject {
         );
     }
 
-    /// The range must be within the object's length.
-    pub fn read_bytes(&self, offset: u64, length: usize) -> Vec<u8> {
-        let mut bytes = vec![0; length];
-        let result = self.pages.read_exact_at(&mut bytes, offset);
-        require_success("read shared memory", result);
-        bytes
+    /// Calls `visit` with the offset and the content of runs of pages. The other pages have never been
+    /// accessed, and hold zeros.
+    pub fn visit_allocated_pages(&self, mut visit: impl FnMut(u64, &[u8])) {
+        let mut buffer = vec![0; READ_BUFFER_BYTES];
+        let mut offset = 0;
+        loop {
+            offset = match seek(&self.pages, SeekFrom::Data(offset)) {
+                Err(Errno::NXIO) => return,
+                result => require_success("seek in shared memory", result),
+            };
+            let result = self.pages.read_at(&mut buffer, offset);
+            let length = require_success("read shared memory", result);
+            visit(offset, &buffer[..length]);
+            offset += length as u64;
+        }
     }
 }

@@ -4,6 +4,7 @@ import { constants } from "node:fs";
 import { constants as osConstants } from "node:os";
 
 import type { RealmServices } from "../../active-realm.js";
+import type { ByteRange } from "../../messages.js";
 import type { Call, Metadata, OpenMode } from "../../protocol.js";
 import { createFileError, createNodeError } from "../system-error.js";
 
@@ -115,9 +116,10 @@ export class Descriptors {
     const file = this.#findDiskFile(descriptor, "write");
     const offset = file.flags & O_APPEND ? undefined : (position ?? file.position);
     const data = bytes.toString("base64");
-    const end = this.makeCall({ type: "write_handle", handle: file.handle, offset, data }, "write");
-    if (position === undefined) file.position = end as number;
-    if (file.flags & O_DSYNC) this.sync(descriptor);
+    const call: Call = { type: "write_handle", handle: file.handle, offset, data };
+    const end = this.makeCall(call, "write") as number;
+    if (position === undefined) file.position = end;
+    if (file.flags & O_DSYNC) this.sync(descriptor, { start: end - bytes.length, end });
   }
 
   truncate(descriptor: number, length: number): void {
@@ -125,13 +127,14 @@ export class Descriptors {
     this.makeCall({ type: "set_handle_length", handle, length }, "ftruncate");
   }
 
-  sync(descriptor: number): void {
+  /** Without a `range`, it syncs the whole file. */
+  sync(descriptor: number, range?: ByteRange): void {
     if (descriptor === STDOUT || descriptor === STDERR) return;
     const { handle } = this.#findDiskFile(descriptor, "fsync");
     if (!this.startedSyncs)
-      return void this.makeCall({ type: "sync_handle_blocking", handle }, "fsync");
+      return void this.makeCall({ type: "sync_handle_blocking", handle, range }, "fsync");
     const startSync = (sync: number) =>
-      this.makeCall({ type: "start_handle_sync", handle, sync }, "fsync");
+      this.makeCall({ type: "start_handle_sync", handle, sync, range }, "fsync");
     this.startedSyncs.push(this.#realm.disk.trackSync(startSync));
   }
 
