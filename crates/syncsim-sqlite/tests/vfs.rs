@@ -8,6 +8,7 @@ use std::time::Duration;
 use rusqlite::{Connection, ErrorCode};
 use syncsim::{EngineResult, VirtualDuration, runtime};
 use syncsim_core::plan::{Action, CrashTrigger, EffectKind, UnsyncedWrites, action};
+use syncsim_core::random::RandomKey;
 
 use self::script::{CLIENT, do_nothing, record_line, run_script};
 
@@ -188,4 +189,78 @@ fn temporary_files_are_deleted_on_close() {
 fn install_outside_a_node_is_an_error() {
     let message = syncsim_sqlite::install().unwrap_err().to_string();
     assert!(message.contains("needs a running node"), "{message}");
+}
+
+/// Records the number of the recovered commit, and then that of each commit that has returned.
+async fn commit_repeatedly(journal_mode: &str, synchronous: &str) -> EngineResult<()> {
+    record_line("start");
+    let database = open_database(journal_mode)?;
+    database.pragma_update(None, "synchronous", synchronous)?;
+    database.pragma_update(None, "wal_autocheckpoint", 20)?;
+    assert_eq!(
+        query_text(&database, "SELECT * FROM pragma_integrity_check")?,
+        "ok"
+    );
+    let recovered: u32 =
+        query_text(&database, "SELECT coalesce(max(rowid), 0) FROM items")?.parse()?;
+    for number in recovered..recovered + 30 {
+        // The timer fires only after the syncs of the previous commit.
+        runtime::sleep(Duration::from_millis(100)).await;
+        record_line(number);
+        database.execute_batch(&format!(
+            "BEGIN; INSERT INTO items VALUES (randomblob({number} * 997 % 9000));
+             DELETE FROM items WHERE rowid < {number} - 8; COMMIT"
+        ))?;
+    }
+    std::future::pending().await
+}
+
+/// Returns true if no commit is lost in one power loss for each of `modes`, which `key` aims.
+fn keeps_commits(
+    journal_mode: &'static str,
+    synchronous: &'static str,
+    modes: &[UnsyncedWrites],
+    key: RandomKey,
+) -> bool {
+    let steps = (1..).zip(modes).map(|(index, &unsynced_writes)| {
+        let key = key.derive(index);
+        let crash = Action::Crash(action::Crash {
+            node: CLIENT,
+            trigger: Some(CrashTrigger {
+                after_effect: EffectKind::Storage,
+                count: 1 + key.derive(0).draw_below(25) as u32,
+            }),
+            unsynced_writes,
+            downtime: VirtualDuration::from_millis(10),
+        });
+        (index * 2_000 + key.draw_below(400), crash)
+    });
+    let lines = list_lines(steps.collect(), async move || {
+        commit_repeatedly(journal_mode, synchronous).await
+    });
+    let starts = Vec::from_iter(lines.split(|line| line == "start").skip(1));
+    assert_eq!(starts.len(), modes.len() + 1, "each power loss happens");
+    (starts.concat().iter()).is_sorted_by_key(|line| line.parse::<u32>().unwrap())
+}
+
+/// `SYNCSIM_POWER_LOSS_COUNT` sets the number of power losses for each journal mode.
+#[test]
+fn commits_are_lost_only_without_syncs() {
+    use UnsyncedWrites::{KeepPrefix, Lose, Tear};
+    let count = std::env::var("SYNCSIM_POWER_LOSS_COUNT").map_or(400, |text| text.parse().unwrap());
+    let modes = [Lose, KeepPrefix, Tear, Tear].repeat(10);
+    // `extra` is `full` with a sync of the journal's deletion, which is the commit.
+    for (journal_mode, synchronous) in [("wal", "full"), ("truncate", "full"), ("delete", "extra")]
+    {
+        for key in (0..count / modes.len() as u64).map(RandomKey) {
+            assert!(
+                keeps_commits(journal_mode, synchronous, &modes, key),
+                "{journal_mode}, {key:?}"
+            );
+        }
+        assert!(
+            !keeps_commits(journal_mode, "off", &[Lose], RandomKey(0)),
+            "{journal_mode}"
+        );
+    }
 }

@@ -20,6 +20,8 @@ mod mixed_hosts;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod process_examples;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod process_faults;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 mod process_host;
 mod project;
 mod schemas;

@@ -76,6 +76,8 @@ pub struct Design<M: Model> {
     pub contract: Contract,
     /// The backend rejects every fifth edit.
     pub rejects_edits: bool,
+    /// A client syncs each edit that it writes. Otherwise it must not acknowledge `local`.
+    pub syncs_edits: bool,
     /// The time for which a started client shows nothing.
     pub load_seconds: u64,
     /// The interval at which a client writes the operations that it has received.
@@ -106,6 +108,7 @@ impl<M: EditModel> Default for Design<M> {
                 ..Contract::default()
             },
             rejects_edits: false,
+            syncs_edits: true,
             load_seconds: 0,
             checkpoint_seconds: 0,
             evicts_items: false,

@@ -329,7 +329,9 @@ impl<M: EditModel> Client<M> for PollingClient<M> {
             &encode_key("outbox", id.0 as usize),
             &postcard::to_stdvec(&operation)?,
         );
-        context.sync_blocking(SyncScope::All);
+        if self.design.syncs_edits {
+            context.sync_blocking(SyncScope::All);
+        }
         let levels = &self.design.contract.acknowledgement_levels;
         if levels.contains(&AcknowledgementLevel::Local) {
             context.acknowledge_edit(id, AcknowledgementLevel::Local);

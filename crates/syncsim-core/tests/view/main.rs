@@ -374,3 +374,13 @@ fn about_half_of_the_plans_have_reads() {
     let plan_count = (0..400).filter(has_read).count();
     assert!((160..=240).contains(&plan_count), "{plan_count}");
 }
+
+#[test]
+fn client_may_show_an_unsynced_edit_that_was_written_back_before_a_power_loss() {
+    let mut design = Design::<RowModel> {
+        syncs_edits: false,
+        ..Design::default()
+    };
+    design.contract.acknowledgement_levels = [AcknowledgementLevel::Backend].into();
+    assert_seeds_pass(design, Scenario::parse(RESTART_SCENARIO).unwrap());
+}

@@ -1,0 +1,76 @@
+"""Observes one fault. The observation is the `kind` of an error on the driver protocol."""
+
+import errno
+import json
+import mmap
+import os
+import signal
+import socket
+import sys
+import time
+from pathlib import Path
+
+import database
+
+DRIVER_DESCRIPTOR = 3
+PORT = 7000
+PAGE_COUNT = 5
+
+
+def observe_files(_: str) -> str | None:
+    """Changes each page of a file in another way. The next start returns those that survived."""
+    if os.path.exists("/data/pages"):
+        return Path("/data/pages").read_bytes()[:: mmap.PAGESIZE].decode()
+    os.makedirs("/data", exist_ok=True)
+    descriptor = os.open("/data/pages", os.O_RDWR | os.O_CREAT)
+    os.write(descriptor, b"-" * PAGE_COUNT * mmap.PAGESIZE)
+    os.sync()
+    mapping = mmap.mmap(descriptor, 0)
+    os.pwrite(descriptor, b"w", 0)
+    mapping[mmap.PAGESIZE] = ord("s")
+    os.pwrite(os.open("/data/pages", os.O_RDWR | os.O_DSYNC), b"D", 2 * mmap.PAGESIZE)
+    mapping[3 * mmap.PAGESIZE] = ord("M")
+    mapping.flush(3 * mmap.PAGESIZE, mmap.PAGESIZE)
+    mapping[4 * mmap.PAGESIZE] = ord("s")
+    signal.pause()
+    return None
+
+
+def hold_connection(_: str) -> None:
+    with socket.create_server(("", PORT)) as server, server.accept()[0]:
+        signal.pause()
+
+
+def observe_connection(options: str) -> str:
+    """Returns how and in which second the connection ends."""
+    time.sleep(1)
+    start = time.monotonic() - 1
+    connection = socket.create_connection(("backend", PORT))
+    if "keepalive" in options:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 30)
+    if "user_timeout" in options:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 5_000)
+    if "late" in options:
+        time.sleep(19)
+    if "write" in options:
+        connection.send(b"x")
+    try:
+        result = connection.recv(1).decode() or "end of data"
+    except OSError as error:
+        result = errno.errorcode[error.errno or 0]
+    return f"{result} at {time.monotonic() - start:.0f} s"
+
+
+FUNCTIONS = {
+    ("backend", "files"): observe_files,
+    ("backend", "connection"): hold_connection,
+    ("client", "connection"): observe_connection,
+    ("backend", "sqlite"): database.commit_forever,
+    ("client", "sqlite"): database.check_commits,
+}
+role, probe, argument = sys.argv[1:]
+if function := FUNCTIONS.get((role, probe)):
+    verdict = {"kind": function(argument), "message": ""}
+    os.write(DRIVER_DESCRIPTOR, json.dumps({"error": verdict}).encode() + b"\n")
+signal.pause()
