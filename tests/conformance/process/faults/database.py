@@ -13,7 +13,7 @@ ROW_COUNT = 8
 def commit_forever(pragmas: str) -> str:
     """Sends the number of the recovered commit, and then that of each new one."""
     connection = socket.create_server(("", PORT)).accept()[0]
-    database = sqlite3.connect("/commits.db")
+    database = sqlite3.connect("/data/commits.db")
     database.executescript(
         f"{pragmas}; PRAGMA wal_autocheckpoint = 20;"
         "CREATE TABLE IF NOT EXISTS commits (id INTEGER PRIMARY KEY, number, padding)"
