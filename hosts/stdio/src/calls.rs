@@ -111,13 +111,17 @@ impl CallTarget<'_> {
                 sync,
                 range,
             } => {
-                let id = context
-                    .start_range_sync(handles.find_handle(handle)?, range.unwrap_or(WHOLE_FILE))?;
+                let id = context.start_range_sync(
+                    handles.find_handle(handle)?,
+                    range.map_or(WHOLE_FILE, Into::into),
+                )?;
                 self.syncs.insert(id, sync);
                 Value::Null
             }
-            Call::SyncHandleBlocking { handle, range } => (context
-                .sync_range_blocking(handles.find_handle(handle)?, range.unwrap_or(WHOLE_FILE))?)
+            Call::SyncHandleBlocking { handle, range } => (context.sync_range_blocking(
+                handles.find_handle(handle)?,
+                range.map_or(WHOLE_FILE, Into::into),
+            )?)
             .into(),
             Call::SetLock {
                 handle,

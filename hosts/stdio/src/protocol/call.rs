@@ -1,5 +1,7 @@
 //! The calls that a child makes inside a handler, and their answers.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use syncsim_core::engine::file_system;
@@ -54,11 +56,11 @@ define_call_messages! {
         StartHandleSync {
             handle: u64,
             sync: u64,
-            range: Option<Range<u64>>,
+            range: Option<ByteRange>,
         },
         SyncHandleBlocking {
             handle: u64,
-            range: Option<Range<u64>>,
+            range: Option<ByteRange>,
         },
         /// Without an `end` the range is unbounded, and without a `mode` it is unlocked.
         SetLock {
@@ -144,6 +146,20 @@ impl From<Access> for file_system::Access {
             Access::Write => Self::Write,
             Access::ReadWrite => Self::ReadWrite,
         }
+    }
+}
+
+/// The bytes of a file from `start` up to, but without, `end`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ByteRange {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl From<ByteRange> for Range<u64> {
+    fn from(range: ByteRange) -> Self {
+        range.start..range.end
     }
 }
 
