@@ -3,7 +3,8 @@
 //! This crate does no I/O and uses no thread, clock or `HashMap`, so it builds for wasm32 and every
 //! function in it is deterministic.
 
-mod activity;
+#[doc(hidden)]
+pub mod boundary;
 #[warn(missing_docs)]
 pub mod contract;
 pub mod distribution;
@@ -11,13 +12,12 @@ pub mod distribution;
 pub mod engine;
 #[warn(missing_docs)]
 pub mod excuse;
+#[warn(missing_docs)]
+mod execution;
 pub mod id;
 pub mod index;
 pub mod ledger;
-#[warn(missing_docs)]
-mod membership;
 pub mod model;
-mod oracle;
 pub mod plan;
 mod process_table;
 pub mod random;
@@ -26,9 +26,10 @@ pub mod result;
 pub mod simulator;
 #[warn(missing_docs)]
 pub mod stage;
-mod stall_log;
 mod text_serde;
 #[warn(missing_docs)]
 pub mod time;
 pub mod trace;
 pub mod unknown_name;
+#[warn(missing_docs)]
+mod world;

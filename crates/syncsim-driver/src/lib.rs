@@ -40,11 +40,11 @@ use std::io::{self, BufRead, BufReader};
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize, Serializer};
+use syncsim_core::boundary::ClientRequest;
 pub use syncsim_core::contract::AcknowledgementLevel;
 pub use syncsim_core::engine::{AccessChange, EngineError, EngineResult};
 pub use syncsim_core::id::{ClientId, EditId, ItemId, NotebookId};
 pub use syncsim_core::model;
-use syncsim_core::simulator::boundary::ClientRequest;
 
 pub use self::reporter::Reporter;
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use serde_json::json;
+use syncsim_core::boundary::types::*;
 use syncsim_core::engine::EngineError;
-use syncsim_core::simulator::boundary::types::*;
 
 /// Reports to the simulator. Clone it into any thread or task; none of its methods waits.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! The JSON form of the calls that `syncsim_core::with_declared_calls` declares.
 
 use serde_json::{Value, json};
-use syncsim_core::simulator::boundary::types::{DeviceSession, Metadata, StorageResult};
+use syncsim_core::boundary::types::{DeviceSession, Metadata, StorageResult};
 
 use crate::protocol::{Bytes, call};
 
@@ -90,7 +90,7 @@ macro_rules! define_call_messages {
             $($variants)*
             $($($call { $(
                 $argument: $(<$slice as $crate::JsonSlice>::Owned)?
-                    $(syncsim_core::simulator::boundary::types::$value)?,
+                    $(syncsim_core::boundary::types::$value)?,
             )* },)*)+
         }
 
@@ -102,7 +102,7 @@ macro_rules! define_call_messages {
                 match self {
                     $($(Self::$call { $($argument),* } => $crate::JsonResult::into_json(context.$call($(
                         $(<$slice as $crate::JsonSlice>::borrow_from(&$argument))?
-                        $(std::convert::identity::<syncsim_core::simulator::boundary::types::$value>($argument))?
+                        $(std::convert::identity::<syncsim_core::boundary::types::$value>($argument))?
                     ),*)),)*)+
                     _ => unreachable!("the caller handles each variant that is written out"),
                 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
+use syncsim_core::boundary::ClientRequest;
 use syncsim_core::engine::invariant::JsonValue;
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{
@@ -13,7 +14,6 @@ use syncsim_core::engine::{
 };
 use syncsim_core::id::{EditId, ItemId, NodeId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
-use syncsim_core::simulator::boundary::ClientRequest;
 
 use crate::calls::{CallTarget, HandleTable, borrow_batch};
 use crate::protocol::{Bytes, Effect, FaultDecision, Frame, NodeName, Request, Scope, StoredData};

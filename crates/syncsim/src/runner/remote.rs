@@ -7,8 +7,8 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Write};
 
 use serde::Serialize;
+use syncsim_core::boundary::{Call, CallChannel, RemoteLink, TimerNames};
 use syncsim_core::model::Model;
-use syncsim_core::simulator::boundary::{Call, CallChannel, RemoteLink, TimerNames};
 use syncsim_runner::protocol::{LENGTH_PREFIX_BYTES, RunnerError, append_message, decode_value};
 use syncsim_runner::remote::{RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest};
 use syncsim_runner::termination::TerminationCause;

@@ -1,8 +1,8 @@
 //! Requests to a remote engine, and the answers to its calls.
 
 use syncsim::runner::{RunnerError, abandon_execution, report_unsupported_call};
+use syncsim_core::boundary::{Call, CallServer};
 use syncsim_core::engine::{Context, EngineResult};
-use syncsim_core::simulator::boundary::{Call, CallServer};
 use syncsim_runner::protocol::append_message;
 use syncsim_runner::remote::{
     RemoteDescription, RemoteHandler, RemoteMessage, RemoteRequest, RemoteSetup,

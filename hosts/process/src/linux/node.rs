@@ -6,11 +6,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use syncsim::runner::report_unsupported_call;
+use syncsim_core::boundary::ClientRequest;
 use syncsim_core::engine::stream::StreamEvent;
 use syncsim_core::engine::{AccessChange, Client, Context, DeviceEvent, EngineResult, Event, Node};
 use syncsim_core::id::{EditId, ItemId, NotebookId};
 use syncsim_core::model::{Model, NotebookState};
-use syncsim_core::simulator::boundary::ClientRequest;
 use syncsim_stdio::{parse_item, parse_notebook};
 
 use crate::linux::crash::describe_ending;

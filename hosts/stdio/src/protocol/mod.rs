@@ -9,10 +9,10 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
+use syncsim_core::boundary::ClientRequest;
 use syncsim_core::contract::AcknowledgementLevel;
 use syncsim_core::engine::{CloseReason, EngineOptions};
 use syncsim_core::id::{ClientId, EditId, NodeId, NotebookId};
-use syncsim_core::simulator::boundary::ClientRequest;
 
 pub use self::bytes::Bytes;
 use self::call::{Call, StreamData};

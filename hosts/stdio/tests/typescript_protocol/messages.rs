@@ -12,7 +12,7 @@ use crate::syntax::{
 const SOURCES: [&str; 3] = [
     include_str!("../../src/protocol/mod.rs"),
     include_str!("../../src/protocol/call.rs"),
-    include_str!("../../../../crates/syncsim-core/src/simulator/boundary/client_request.rs"),
+    include_str!("../../../../crates/syncsim-core/src/boundary/client_request.rs"),
 ];
 const PRELUDE: &str = r#"import type * as Core from "../generated.js";
 

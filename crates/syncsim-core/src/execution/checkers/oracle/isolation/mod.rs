@@ -1,0 +1,355 @@
+//! The `isolation` oracle: no client receives a value of a notebook that it may not read, or
+//! one that its author may not write.
+//!
+//! The harness does not know an engine's encoding. It searches the delivered bytes for the values that
+//! only one edit writes, such as `title-12`, also in common encodings. A value that a client shows although
+//! no delivery contained it proves that the search misses some messages, and the outputs say so.
+
+mod decoding;
+mod suffix;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use self::suffix::{MAX_VALUE_BYTES, MIN_VALUE_BYTES, Suffix, is_delimited, list_suffixes};
+use crate::execution::checkers::membership::Memberships;
+use crate::id::{ClientId, EditId, ItemId, NotebookId};
+use crate::ledger::{EditRecord, Ledger};
+use crate::plan::Plan;
+use crate::result::{Oracle, Violation, Witness};
+use crate::time::VirtualTime;
+
+/// The most bytes that a value takes in a message.
+pub(crate) const MAX_ENCODED_VALUE_BYTES: usize = MAX_VALUE_BYTES * decoding::MAX_EXPANSION;
+
+/// The state against which a delivery is judged.
+#[derive(Clone, Copy)]
+pub(crate) struct Delivery<'a> {
+    pub receiver: ClientId,
+    pub time: VirtualTime,
+    pub ledger: &'a Ledger,
+    pub memberships: &'a Memberships,
+}
+
+pub(crate) struct IsolationOracle {
+    /// By client ID, the ascending notebooks that the plan lists for a client that lacks any. It is
+    /// empty if there is no such client.
+    partial_members: Vec<Option<Vec<NotebookId>>>,
+    /// By the ID of the edit that first wrote them.
+    values: Vec<Vec<Box<[u8]>>>,
+    /// For each client whose deliveries are all searched, by edit ID, whether one had a value of that
+    /// edit. These are the clients that are no member of some notebook at some time.
+    received_edits: BTreeMap<ClientId, Vec<bool>>,
+    /// The edits whose authors were no members, and may still be none.
+    unauthorized_edits: Vec<EditId>,
+    /// The values that were found in deliveries.
+    pub found_value_count: u64,
+    /// The first one. It is reported after the oracles that judge the final state.
+    pub violation: Option<Box<Violation>>,
+}
+
+impl IsolationOracle {
+    pub fn new(plan: &Plan) -> Self {
+        let notebooks: BTreeSet<_> = (plan.clients.iter())
+            .flat_map(|client| &client.notebooks)
+            .collect();
+        let mut partial_members = Vec::new();
+        let mut received_edits: BTreeMap<_, _> = (plan.steps.iter())
+            .filter(|step| step.action.get_edit().is_none())
+            .filter_map(|step| Some((step.action.as_kind().find_membership()?.0, Vec::new())))
+            .collect();
+        for client in
+            (plan.clients.iter()).filter(|client| client.notebooks.len() < notebooks.len())
+        {
+            let index = client.id.0 as usize;
+            partial_members.resize(partial_members.len().max(index + 1), None);
+            partial_members[index] = Some(client.notebooks.clone());
+            received_edits.insert(client.id, Vec::new());
+        }
+        Self {
+            partial_members,
+            received_edits,
+            unauthorized_edits: Vec::new(),
+            values: Vec::new(),
+            found_value_count: 0,
+            violation: None,
+        }
+    }
+
+    /// Records the values in `json`, the encoding of `edit`, that end with its ID. `is_authorized` tells
+    /// whether its author is a member.
+    pub fn record_edit(&mut self, edit: EditId, json: &[u8], is_authorized: bool) {
+        self.unauthorized_edits
+            .extend((!is_authorized).then_some(edit));
+        for suffix in list_suffixes(json).filter(|suffix| suffix.edit == edit) {
+            let word = json[..suffix.start].iter().rev();
+            let word_length = word.take_while(|byte| byte.is_ascii_alphabetic()).count();
+            let length = (word_length + suffix.end - suffix.start).min(MAX_VALUE_BYTES);
+            if length >= MIN_VALUE_BYTES {
+                let index = edit.0 as usize;
+                (self.values).resize(self.values.len().max(index + 1), Vec::new());
+                self.values[index].push(json[suffix.end - length..suffix.end].into());
+            }
+        }
+    }
+
+    /// Judges `bytes`, which a client has received.
+    pub fn check_delivery(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
+        if bytes.len() < MIN_VALUE_BYTES || !self.needs_search(delivery) {
+            return;
+        }
+        decoding::visit_decodings(bytes, &mut |decoded| self.check_values(delivery, decoded));
+    }
+
+    /// Returns how many of the values in `json`, which `clients` show, were in none of their deliveries.
+    pub fn count_undelivered_values(
+        &self,
+        clients: &[ClientId],
+        json: &[u8],
+        ledger: &Ledger,
+    ) -> u64 {
+        let receivers: Vec<_> = (clients.iter())
+            .filter_map(|client| self.received_edits.get_key_value(client))
+            .collect();
+        let count_receivers = |suffix: Suffix| {
+            let author = get_record(ledger, suffix.edit).client;
+            let lacks_value = |(client, edits): &&(&ClientId, &Vec<bool>)| {
+                **client != author && edits.get(suffix.edit.0 as usize) != Some(&true)
+            };
+            receivers.iter().filter(lacks_value).count() as u64
+        };
+        list_suffixes(json)
+            .filter(|suffix| self.find_value(json, suffix).is_some())
+            .map(count_receivers)
+            .sum()
+    }
+
+    /// Returns true if every delivery to `client` is searched.
+    pub fn is_searched(&self, client: ClientId) -> bool {
+        self.received_edits.contains_key(&client)
+    }
+
+    fn check_values(&mut self, delivery: Delivery<'_>, bytes: &[u8]) {
+        for digits in list_suffixes(bytes) {
+            let digits_end = digits.end;
+            let Some((Suffix { edit, end, .. }, value)) = (digits.list_prefixes())
+                .find_map(|suffix| self.find_value(bytes, &suffix).map(|value| (suffix, value)))
+            else {
+                continue;
+            };
+            let is_whole = is_delimited(bytes, end - value.len()..end);
+            if self.violation.is_none() {
+                if !self.is_readable(delivery, edit)
+                    && (is_whole || end == digits_end && !self.is_ambiguous(delivery, value))
+                {
+                    self.violation = Some(report_leaked_value(delivery, edit, value));
+                } else if is_whole
+                    && is_unauthorized(delivery, edit)
+                    && get_record(delivery.ledger, edit).client != delivery.receiver
+                {
+                    self.violation = Some(report_unauthorized_write(delivery, edit, value));
+                }
+            }
+            self.found_value_count += 1;
+            if let Some(edits) = self.received_edits.get_mut(&delivery.receiver) {
+                let index = edit.0 as usize;
+                edits.resize(edits.len().max(index + 1), false);
+                edits[index] = true;
+            }
+        }
+    }
+
+    /// Returns the recorded value that ends with `suffix` of `bytes`.
+    fn find_value(&self, bytes: &[u8], suffix: &Suffix) -> Option<&[u8]> {
+        let mut values = self.values.get(suffix.edit.0 as usize)?.iter();
+        values
+            .find(|value| bytes[..suffix.end].ends_with(value))
+            .map(|value| &**value)
+    }
+
+    /// A permanent member of every notebook may read any value. Its deliveries are searched only while an
+    /// edit is unauthorized, and until one shows that the encoding reveals values.
+    fn needs_search(&mut self, delivery: Delivery<'_>) -> bool {
+        self.unauthorized_edits
+            .retain(|&edit| is_unauthorized(delivery, edit));
+        self.violation.is_none()
+            && !self.received_edits.is_empty()
+            && (self.found_value_count == 0
+                || !self.unauthorized_edits.is_empty()
+                || self.is_searched(delivery.receiver))
+    }
+
+    fn find_partial_membership(&self, client: ClientId) -> Option<&[NotebookId]> {
+        self.partial_members.get(client.0 as usize)?.as_deref()
+    }
+
+    /// Returns true if the receiver made `edit`, or has been a member of its notebook since.
+    fn is_readable(&self, delivery: Delivery<'_>, edit: EditId) -> bool {
+        let index = (delivery.ledger.find_index(edit)).expect("a recorded edit is in the ledger");
+        let record = &delivery.ledger.get_records()[index];
+        let notebooks = self.find_partial_membership(delivery.receiver);
+        let is_listed = notebooks.is_none_or(|list| list.binary_search(&record.notebook).is_ok());
+        let membership = (delivery.memberships).get_membership(delivery.receiver, record.notebook);
+        record.client == delivery.receiver
+            || is_listed
+                && (!membership.is_excluded() || index < membership.revoked_edit_count as usize)
+    }
+
+    /// Returns true if `value` may be a readable value that is cut off, or that a digit follows.
+    fn is_ambiguous(&self, delivery: Delivery<'_>, value: &[u8]) -> bool {
+        (0..).zip(&self.values).any(|(id, others)| {
+            (others.iter()).any(|other| other.starts_with(value) || value.starts_with(other))
+                && self.is_readable(delivery, EditId(id))
+        }) || self.may_extend_short_value(delivery, value)
+    }
+
+    /// Values below [`MIN_VALUE_BYTES`] are not recorded, so any readable edit may have written one.
+    fn may_extend_short_value(&self, delivery: Delivery<'_>, value: &[u8]) -> bool {
+        let mut suffixes = (1..MIN_VALUE_BYTES).flat_map(|length| list_suffixes(&value[..length]));
+        suffixes.any(|Suffix { edit, .. }| {
+            delivery.ledger.get_record(edit).is_some() && self.is_readable(delivery, edit)
+        })
+    }
+}
+
+fn get_record(ledger: &Ledger, edit: EditId) -> &EditRecord {
+    ledger
+        .get_record(edit)
+        .expect("a recorded edit is in the ledger")
+}
+
+/// Returns true if the author of `edit` has been no member of its notebook at any time since.
+fn is_unauthorized(delivery: Delivery<'_>, edit: EditId) -> bool {
+    let record = get_record(delivery.ledger, edit);
+    let membership = (delivery.memberships).get_membership(record.client, record.notebook);
+    membership.is_excluded()
+        && delivery.ledger.find_index(edit) >= Some(membership.revoked_edit_count as usize)
+}
+
+pub(crate) fn report_revoked_item(
+    time: VirtualTime,
+    client: ClientId,
+    notebook: NotebookId,
+    item: ItemId,
+) -> Box<Violation> {
+    let message = format!(
+        "{client} still shows {item} at {time}, although it is no member of {notebook} and the \
+         contract has `hides_revoked_notebooks`"
+    );
+    let mut violation = Violation::new(Oracle::Isolation, "revoked_item", message);
+    violation.witness = Witness {
+        edit: None,
+        notebook: Some(notebook),
+        item: Some(item),
+        clients: vec![client],
+    };
+    violation
+}
+
+fn report_leaked_value(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {
+    create_violation("leaked_value", delivery.receiver, delivery, edit, value)
+}
+
+fn report_unauthorized_write(delivery: Delivery<'_>, edit: EditId, value: &[u8]) -> Box<Violation> {
+    let author = get_record(delivery.ledger, edit).client;
+    create_violation("unauthorized_write", author, delivery, edit, value)
+}
+
+fn create_violation(
+    kind: &str,
+    excluded_client: ClientId,
+    delivery: Delivery<'_>,
+    edit: EditId,
+    value: &[u8],
+) -> Box<Violation> {
+    let record = get_record(delivery.ledger, edit);
+    let message = format!(
+        "{} received the value {:?} of {edit} at {}, although {excluded_client} has been no member of {} since that edit",
+        delivery.receiver,
+        String::from_utf8_lossy(value),
+        delivery.time,
+        record.notebook
+    );
+    let mut violation = Violation::new(Oracle::Isolation, kind, message);
+    violation.witness = Witness {
+        edit: Some(edit),
+        notebook: Some(record.notebook),
+        item: None,
+        clients: vec![delivery.receiver, record.client],
+    };
+    violation.details.push(record.describe_history());
+    violation
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::index::ProcessIndex;
+    use crate::ledger::Requirement;
+
+    const RECEIVER: ClientId = ClientId(1);
+
+    /// The edits 1, 45 and 678 are in the receiver's notebook, and 12, 67 and 90 are not.
+    fn is_reported(bytes: &[u8]) -> bool {
+        let mut oracle = IsolationOracle {
+            partial_members: vec![None, Some(vec![NotebookId(0)])],
+            received_edits: [(RECEIVER, Vec::new())].into(),
+            unauthorized_edits: Vec::new(),
+            values: Vec::new(),
+            found_value_count: 0,
+            violation: None,
+        };
+        let mut ledger = Ledger::default();
+        for (id, notebook) in [(1, 0), (12, 1), (45, 0), (67, 1), (90, 1), (678, 0)] {
+            ledger.insert_record(EditRecord {
+                id: EditId(id),
+                client: ClientId(0),
+                process: ProcessIndex::default(),
+                notebook: NotebookId(notebook),
+                time: VirtualTime(0),
+                wall_clock_micros: 0,
+                is_queued: false,
+                waiting_wall_clock_micros: None,
+                start_count: 1,
+                disk_replacement_count: 0,
+                acknowledged_local_at: None,
+                acknowledged_backend_at: None,
+                rejected_at: None,
+                requirement: Requirement::Required,
+                excuse: None,
+                replica_generation: 0,
+            });
+            oracle.record_edit(
+                EditId(id),
+                format!(r#"{{"title":"title-{id}"}}"#).as_bytes(),
+                true,
+            );
+        }
+        let delivery = Delivery {
+            receiver: RECEIVER,
+            time: VirtualTime(0),
+            ledger: &ledger,
+            memberships: &Memberships::default(),
+        };
+        oracle.check_delivery(delivery, bytes);
+        oracle.violation.is_some()
+    }
+
+    #[test]
+    fn only_bytes_that_no_readable_value_explains_are_reported() {
+        for (bytes, expected) in [
+            (&b"..title-90.."[..], true),
+            (b"\"title-12\"", true),
+            (b"\x08title-12\x00", true),
+            (b"\xa8title-67", true),
+            (b"\"title-45\"", false),
+            (b"other-90", false),
+            // `title-1`, followed by a byte that is a digit.
+            (b"\x07title-12", false),
+            // The start of `title-678`.
+            (b"\"title-67", false),
+            (b"\x09title-67\r\n", false),
+        ] {
+            assert_eq!(is_reported(bytes), expected, "{}", bytes.escape_ascii());
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Continuing an operation when the engine has completed it.
+
+use crate::engine::Engine;
+use crate::execution::simulation::{Abort, Simulation};
+use crate::index::ProcessIndex;
+use crate::result::HarnessErrorReason;
+use crate::time::VirtualDuration;
+use crate::world::process::Process;
+use crate::world::process::operation::MAX_OPERATION_TIME;
+use crate::world::process::operation::state::{Continuation, Progress};
+use crate::world::scheduler::pending::{Input, OperationEvent, Pending, PendingKind};
+
+/// How often an oracle looks whether an operation of the plan has ended.
+const POLL_INTERVAL: VirtualDuration = VirtualDuration::from_millis(10);
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Handles an `Input::Operation`, unless the operation `id` has ended. The input comes from the
+    /// inbox, so the caller goes on to handle what this returns to the inbox.
+    #[cold]
+    pub(crate) fn handle_operation_event(
+        &mut self,
+        process: ProcessIndex,
+        id: u32,
+        event: OperationEvent,
+    ) -> Result<(), Abort> {
+        let operation = self.world.processes[process].operation.as_deref_mut();
+        let Some(operation) = operation.filter(|operation| operation.id == id) else {
+            return Ok(());
+        };
+        match event {
+            OperationEvent::Completed => self.resume_operation(process),
+            OperationEvent::Timeout => self.check_operation_time(process),
+            OperationEvent::IsolationEnd(tag) if tag == operation.attempt.tag => {
+                operation.attempt.is_isolated = false;
+                let held_inputs = std::mem::take(&mut operation.held_inputs);
+                self.world.return_inputs(process, held_inputs);
+                Ok(())
+            }
+            OperationEvent::IsolationEnd(_) => Ok(()),
+        }
+    }
+
+    /// Runs until the plan's edits and reads have completed. A burst of them may queue for any time,
+    /// which is not the engine's time to converge.
+    pub(crate) fn wait_for_operations(&mut self) -> Result<(), Abort> {
+        let is_busy = |process: &Process| {
+            let mut inputs = process.inbox.iter();
+            let has_edit = inputs.any(|(input, _)| matches!(input, Input::Edit(_)));
+            process.operation.is_some() || process.is_running() && has_edit
+        };
+        loop {
+            // The first round also starts the processes whose downtime has just ended.
+            self.run_until(self.world.now + POLL_INTERVAL)?;
+            if !self.world.processes.iter().any(is_busy) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Repeats `read` until the engine does not defer it, and runs the world in between. Only the
+    /// oracles call it, from outside the event loop.
+    pub(crate) fn wait_for_read<T>(
+        &mut self,
+        process: ProcessIndex,
+        read: impl Fn(&mut Self) -> Result<Option<T>, Abort>,
+    ) -> Result<T, Abort> {
+        while self.world.processes[process].operation.is_some() {
+            self.resume_timers();
+            self.run_until(self.world.now + POLL_INTERVAL)?;
+        }
+        loop {
+            if let Some(value) = read(self)? {
+                if self.world.processes[process].operation.is_some() {
+                    self.world.end_operation(process);
+                    self.advance_device(process)?;
+                }
+                return Ok(value);
+            }
+            self.world.set_continuation(process, Continuation::Observe);
+            self.resume_timers();
+            self.run_events()?;
+        }
+    }
+
+    fn resume_operation(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        let operation = self.world.get_operation(process);
+        operation.progress = Progress::Resumed;
+        match (operation.continuation.take()).expect("a deferred call has a continuation") {
+            Continuation::PrepareEdit { step_index, cause } => {
+                self.resume_edit(process, step_index, cause)?;
+            }
+            Continuation::FinishEdit { notebook, .. } => self.finish_edit(process, notebook)?,
+            Continuation::RecordReads { notebooks, is_step } => {
+                self.record_reads(process, notebooks, is_step)?;
+            }
+            Continuation::Observe => {
+                let deadline = Pending::from_kind(PendingKind::Deadline);
+                self.world.scheduler.push(self.world.now, deadline);
+                return Ok(());
+            }
+        }
+        if !self.world.is_operation_deferred(process) {
+            self.world.end_operation(process);
+        }
+        Ok(())
+    }
+
+    fn check_operation_time(&mut self, process: ProcessIndex) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let now = world.now;
+        let operation = world.get_operation(process);
+        let id = operation.id;
+        let started_at = operation.started_at;
+        if !(world.activity).has_run_for(process, started_at, now, MAX_OPERATION_TIME) {
+            world.schedule_operation_timeout(process, id);
+            return Ok(());
+        }
+        let node = world.get_node_id(process);
+        let description = &world.get_operation(process).description;
+        let message = format!(
+            "{description} of {node} began at {started_at} and did not complete within \
+             {MAX_OPERATION_TIME}; it may wait for timers, storage and locks, but not for the network"
+        );
+        Err(Abort::from_reason(HarnessErrorReason::Unsupported, message))
+    }
+}

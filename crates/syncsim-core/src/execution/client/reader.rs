@@ -1,0 +1,209 @@
+//! Calling a client's reads. Any of them may be deferred; see `operation`.
+
+use std::collections::VecDeque;
+
+use crate::boundary::Context;
+use crate::engine::{Client, Engine, EngineError, EngineResult, InvalidRead, validate_item_list};
+use crate::execution::simulation::{Abort, Simulation};
+use crate::id::{ItemId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::model::{Model, NotebookState, StateReader};
+use crate::trace::Handler;
+use crate::world::World;
+use crate::world::scheduler::pending::Cause;
+
+/// One notebook of one running client. A deferred read returns an error that stands for no failure,
+/// so pass every result to [`Simulation::finish_read`].
+pub(crate) struct ClientReader<'a, C> {
+    pub(crate) world: &'a mut World,
+    pub(crate) instance: &'a mut C,
+    pub(crate) process: ProcessIndex,
+    pub(crate) notebook: NotebookId,
+}
+
+impl World {
+    /// Enters a read handler of `process`. `argument` is hashed into the trace.
+    pub(crate) fn enter_read(&mut self, process: ProcessIndex, argument: u64) {
+        let state = &self.processes[process];
+        let key = (self.seed_key.derive_named("read"))
+            .derive(state.get_number())
+            .derive(self.now.0)
+            .derive(state.handled_event_count);
+        let cause = Cause::from_read(key, self.get_read_tag(process));
+        self.enter_handler(process, Handler::Read, cause, argument);
+    }
+}
+
+impl<C> ClientReader<'_, C> {
+    fn call_client<T>(
+        &mut self,
+        read: impl FnOnce(&mut C, &mut Context<'_>, NotebookId) -> EngineResult<T>,
+    ) -> EngineResult<T> {
+        let world = &mut *self.world;
+        world.enter_read(self.process, self.notebook.0.into());
+        let result = read(self.instance, &mut Context::new(world), self.notebook);
+        world.exit_handler();
+        let has_failed = (result.as_ref()).is_err_and(|error| error.get_invalid_read().is_none());
+        if has_failed && world.postpone_failed_read(self.process) {
+            return Err(EngineError::with_kind(
+                "failed_read",
+                "the read is repeated",
+            ));
+        }
+        if !world.is_operation_deferred(self.process) {
+            return result;
+        }
+        // The placeholder that a deferred read returns need not be valid.
+        if let Some(error) = result
+            .err()
+            .filter(|error| error.get_invalid_read().is_none())
+        {
+            world.report_returned_error(&error);
+        }
+        Err(EngineError::with_kind(
+            "deferred_read",
+            "the read was deferred",
+        ))
+    }
+}
+
+impl<M: Model, C: Client<M>> StateReader<M> for ClientReader<'_, C> {
+    fn list_items(&mut self) -> EngineResult<Vec<ItemId>> {
+        let items = self.call_client(C::list_items)?;
+        validate_item_list(&items)?;
+        Ok(items)
+    }
+
+    fn read_item(&mut self, item: ItemId) -> EngineResult<Option<M::Item>> {
+        self.call_client(|client, context, notebook| client.read_item(context, notebook, item))
+    }
+}
+
+/// The progress of reading a client with a partial cache, which may list an item that it has not
+/// loaded.
+struct LoadedItems<M: Model> {
+    /// `None` until the items are listed.
+    unread_items: Option<VecDeque<ItemId>>,
+    state: NotebookState<M>,
+}
+
+impl<M: Model> LoadedItems<M> {
+    fn read_remaining(
+        &mut self,
+        reader: &mut impl StateReader<M>,
+    ) -> EngineResult<NotebookState<M>> {
+        let unread_items = match &mut self.unread_items {
+            Some(items) => items,
+            None => self.unread_items.insert(reader.list_items()?.into()),
+        };
+        while let Some(&id) = unread_items.front() {
+            self.state
+                .extend(reader.read_item(id)?.map(|item| (id, item)));
+            unread_items.pop_front();
+        }
+        Ok(std::mem::take(&mut self.state))
+    }
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    pub(crate) fn create_client_reader(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> ClientReader<'_, E::Client> {
+        ClientReader {
+            world: &mut self.world,
+            instance: self.instances[process].get_client_mut(),
+            process,
+            notebook,
+        }
+    }
+
+    /// Like `finish_handler`, but returns `None` if the read was deferred.
+    pub(crate) fn finish_read<T>(
+        &mut self,
+        process: ProcessIndex,
+        result: EngineResult<T>,
+    ) -> Result<Option<T>, Abort> {
+        if self.world.is_operation_deferred(process) {
+            return self.finish_handler(Ok(None));
+        }
+        self.finish_handler(result.map(Some))
+    }
+
+    /// Reads a notebook for an oracle, and waits if the client defers the read.
+    pub(crate) fn read_notebook(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> Result<NotebookState<E::Model>, Abort> {
+        self.wait_for_read(process, |simulation| {
+            simulation.try_read_notebook(process, notebook)
+        })
+    }
+
+    /// Returns the state that the client has now, or `None` if it has deferred a read.
+    pub(crate) fn try_read_current_state(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> Result<Option<NotebookState<E::Model>>, Abort> {
+        loop {
+            match self.try_read_notebook(process, notebook)? {
+                Some(state) if !self.world.accept_read(process, &state) => {}
+                state => return Ok(state),
+            }
+        }
+    }
+
+    fn try_read_notebook(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> Result<Option<NotebookState<E::Model>>, Abort> {
+        let operation = self.world.processes[process].operation.as_deref_mut();
+        let loaded_items = operation.and_then(|operation| operation.loaded_items.take());
+        let result = match loaded_items.and_then(|items| items.downcast().ok()) {
+            Some(loaded_items) => self.read_loaded_items(process, notebook, *loaded_items),
+            None => self.call_read_notebook(process, notebook),
+        };
+        let state = self.finish_read(process, result)?;
+        if let Some(state) = &state {
+            self.has_visible_edit |= self.model.shows_any_edit(notebook, state);
+        }
+        Ok(state)
+    }
+
+    fn call_read_notebook(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+    ) -> EngineResult<NotebookState<E::Model>> {
+        let mut reader = self.create_client_reader(process, notebook);
+        let result = reader.call_client(E::Client::read_notebook);
+        match result.as_ref().map_err(|error| error.get_invalid_read()) {
+            // After settlement, `check_read_consistency` still reports the item.
+            Err(Some(InvalidRead::UnreadableItem(_))) if self.contract.partial_cache => {
+                let loaded_items = LoadedItems {
+                    unread_items: None,
+                    state: NotebookState::<E::Model>::new(),
+                };
+                self.read_loaded_items(process, notebook, loaded_items)
+            }
+            _ => result,
+        }
+    }
+
+    fn read_loaded_items(
+        &mut self,
+        process: ProcessIndex,
+        notebook: NotebookId,
+        mut loaded_items: LoadedItems<E::Model>,
+    ) -> EngineResult<NotebookState<E::Model>> {
+        let result = loaded_items.read_remaining(&mut self.create_client_reader(process, notebook));
+        if let (Err(_), Some(operation)) = (&result, &mut self.world.processes[process].operation) {
+            operation.loaded_items = Some(Box::new(loaded_items));
+        }
+        result
+    }
+}

@@ -1,0 +1,216 @@
+//! Finding connections and timers that each reconnection leaves behind.
+//!
+//! Such a leak stops growing during quiescence. So one client gets the same faults again and again,
+//! on a system that is otherwise idle.
+
+use super::fresh_start::EmptyDisks;
+use crate::contract::{Check, FaultKind};
+use crate::engine::Engine;
+use crate::execution::checkers::oracle::settlement;
+use crate::execution::simulation::{Abort, Simulation};
+use crate::index::{IndexedVec, ProcessIndex};
+use crate::time::VirtualDuration;
+use crate::world::scheduler::pending::{Cause, Input, PendingKind};
+
+/// One in this many seeds looks for a leak. Such a defect hardly depends on the plan.
+const CHECK_INTERVAL: u64 = 32;
+const MAX_CLIENT_COUNT: usize = 8;
+/// A round of resets has this many, each between one and two intervals after the previous one.
+const RESET_COUNT: u64 = 16;
+const RESET_INTERVAL: VirtualDuration = VirtualDuration::from_secs(10);
+/// A stall delays all messages of the client's connections by more than a heartbeat timeout.
+const STALL_DURATION: VirtualDuration = VirtualDuration::from_secs(300);
+const RECONNECTION_TIME: VirtualDuration = VirtualDuration::from_secs(90);
+/// A pool may open more connections after a fault, up to this many.
+const MAX_POOL_GROWTH: usize = 256;
+const MIN_LEAKED_TIMER_COUNT: usize = 4;
+/// Only timers with a delay below about 72 minutes are counted. Those that are still pending after
+/// `TIMER_EXPIRY` have been set again.
+const MAX_TIMER_MAGNITUDE: u8 = 32;
+const TIMER_EXPIRY: VirtualDuration = VirtualDuration::from_secs(75 * 60);
+/// What is left after this many times `TIMER_EXPIRY` has outlived a daily cleanup.
+const CLEANUP_PERIOD_COUNT: u32 = 20;
+/// The timers are counted this often, because their number fluctuates.
+const SAMPLE_COUNT: u64 = 8;
+
+/// Each has its own rounds, because a reset also closes the connections that a stall has left open.
+#[derive(Clone, Copy)]
+enum Fault {
+    Resets,
+    Stall,
+}
+
+type Counts = IndexedVec<ProcessIndex, usize>;
+
+impl<E: Engine> Simulation<'_, E> {
+    /// It adds faults, so it follows the other oracles.
+    pub(crate) fn check_fault_leaks(&mut self) -> Result<(), Abort> {
+        let key = self.world.seed_key.derive_named("fault leak check");
+        if key.draw_below(CHECK_INTERVAL) != 0
+            || self.plan.clients.len() > MAX_CLIENT_COUNT
+            || !self.contract.is_check_enabled(Check::EndlessActivity)
+        {
+            return Ok(());
+        }
+        let devices = self.list_client_devices(None);
+        let device = devices[key.derive(0).draw_below(devices.len() as u64) as usize];
+        self.begin_leak_check();
+        self.run_until(self.world.now + RECONNECTION_TIME)?;
+        for (fault, kind) in [
+            (Fault::Resets, FaultKind::ConnectionReset),
+            (Fault::Stall, FaultKind::MessageReordering),
+        ] {
+            if !self.survives_fault(kind) {
+                continue;
+            }
+            let connection_counts = self.count_connections();
+            let timer_counts = self.count_timers();
+            self.run_fault_round(device, fault)?;
+            let has_more_timers = find_growth(&timer_counts, &self.count_timers())
+                .is_some_and(|(_, growth)| growth >= MIN_LEAKED_TIMER_COUNT);
+            self.check_abandoned_connections(device, fault, &connection_counts)?;
+            if has_more_timers && self.survives_all_crashes() {
+                self.check_abandoned_timers(device, fault)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `fault` to the device of `process`, and lets it reconnect.
+    fn run_fault_round(&mut self, process: ProcessIndex, fault: Fault) -> Result<(), Abort> {
+        match fault {
+            Fault::Resets => {
+                for _ in 0..RESET_COUNT {
+                    let key = self.world.seed_key.derive_named("repeated reset");
+                    let key = key.derive(self.world.now.0);
+                    (self.world).break_connections(process, Cause::from_key(key), |_, _| true);
+                    let delay = RESET_INTERVAL.0 + key.derive(0).draw_below(RESET_INTERVAL.0);
+                    self.run_until(self.world.now + VirtualDuration(delay))?;
+                }
+            }
+            Fault::Stall => {
+                self.world.stall_connections(process, STALL_DURATION);
+                self.run_until(self.world.now + STALL_DURATION)?;
+            }
+        }
+        self.run_until(self.world.now + RECONNECTION_TIME)
+    }
+
+    /// Fails if a process gains connections in every round, and none between two rounds.
+    fn check_abandoned_connections(
+        &mut self,
+        device: ProcessIndex,
+        fault: Fault,
+        initial_counts: &Counts,
+    ) -> Result<(), Abort> {
+        let Some((process, _)) = find_growth(initial_counts, &self.count_connections()) else {
+            return Ok(());
+        };
+        let initial_count = initial_counts[process];
+        let max_event_count = self.world.event_count + self.count_spare_events();
+        let mut count = self.count_connections()[process];
+        let mut round_count = 1;
+        while count <= initial_count + MAX_POOL_GROWTH {
+            self.run_until(self.world.now + self.get_settlement_timeout())?;
+            if self.count_connections()[process] > count {
+                return Ok(());
+            }
+            self.run_fault_round(device, fault)?;
+            round_count += 1;
+            let previous_count = std::mem::replace(&mut count, self.count_connections()[process]);
+            if count <= previous_count || self.world.event_count > max_event_count {
+                return Ok(());
+            }
+        }
+        for _ in 0..CLEANUP_PERIOD_COUNT {
+            self.run_until(self.world.now + TIMER_EXPIRY)?;
+            if self.count_connections()[process] <= initial_count + MAX_POOL_GROWTH / 2 {
+                return Ok(());
+            }
+        }
+        let node = self.world.get_node_id(process);
+        Err(
+            settlement::report_abandoned_connections(node, round_count, initial_count..count)
+                .into(),
+        )
+    }
+
+    /// Fails if a round leaves a process with more periodic timers than it has after a restart.
+    fn check_abandoned_timers(&mut self, device: ProcessIndex, fault: Fault) -> Result<(), Abort> {
+        self.restart_with_empty_disks(EmptyDisks::None)?;
+        self.run_until(self.world.now + RECONNECTION_TIME)?;
+        self.read_running_clients()?;
+        let initial_counts = self.sample_timer_counts(usize::max)?;
+        self.run_fault_round(device, fault)?;
+        let mut leak = None;
+        for _ in 0..CLEANUP_PERIOD_COUNT {
+            leak = find_growth(&initial_counts, &self.sample_timer_counts(usize::min)?)
+                .filter(|&(_, growth)| growth >= MIN_LEAKED_TIMER_COUNT);
+            if leak.is_none() {
+                break;
+            }
+        }
+        let Some((process, growth)) = leak else {
+            return Ok(());
+        };
+        let node = self.world.get_node_id(process);
+        let counts = initial_counts[process]..initial_counts[process] + growth;
+        let names = self.list_timers().filter(|timer| timer.0 == process);
+        Err(settlement::report_timer_leak(node, counts, names.map(|timer| timer.1)).into())
+    }
+
+    /// Runs for `TIMER_EXPIRY`, and returns what `select` chooses of the counts near its end.
+    fn sample_timer_counts(&mut self, select: fn(usize, usize) -> usize) -> Result<Counts, Abort> {
+        self.run_until(self.world.now + TIMER_EXPIRY)?;
+        let mut counts = self.count_timers();
+        for index in 1..SAMPLE_COUNT {
+            let key = self
+                .world
+                .seed_key
+                .derive_named("timer sample")
+                .derive(index);
+            self.run_until(self.world.now + VirtualDuration(key.draw_below(RECONNECTION_TIME.0)))?;
+            for (count, &sample) in counts.iter_mut().zip(self.count_timers().iter()) {
+                *count = select(*count, sample);
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Counts both the connections that each process has opened and those that it has accepted.
+    fn count_connections(&self) -> Counts {
+        let mut counts = (self.world.processes).map(|process| process.connections.len());
+        for process in self.world.connections.list_failed_stream_owners() {
+            counts[process] += 1;
+        }
+        counts
+    }
+
+    fn count_timers(&self) -> Counts {
+        let mut counts = self.world.processes.map(|_| 0);
+        self.list_timers().for_each(|timer| counts[timer.0] += 1);
+        counts
+    }
+
+    /// Returns the process and the name of each pending timer that is counted.
+    fn list_timers(&self) -> impl Iterator<Item = (ProcessIndex, &'static str)> {
+        let world = &self.world;
+        world.scheduler.list_items().filter_map(move |pending| {
+            let PendingKind::Input(Input::Timer(id)) = pending.kind else {
+                return None;
+            };
+            let timer = world.timers.get(id)?;
+            let is_counted = timer.delay_magnitude <= MAX_TIMER_MAGNITUDE
+                && world.processes[timer.process].is_running_since(timer.start_count);
+            is_counted.then_some((timer.process, timer.name))
+        })
+    }
+}
+
+/// Returns the process whose count has grown most, and by how much, if any has.
+fn find_growth(before: &Counts, after: &Counts) -> Option<(ProcessIndex, usize)> {
+    (after.iter_indexed())
+        .map(|(process, count)| (process, count.saturating_sub(before[process])))
+        .filter(|&(_, growth)| growth > 0)
+        .max_by_key(|&(_, growth)| growth)
+}

@@ -1,0 +1,334 @@
+//! Finding livelocks that pass through timers.
+//!
+//! `meter` compares each timer's activity with the contract's idle budget. Being above it is no
+//! failure by itself, because edits and faults cause work. It is one if it lasts although no edit or
+//! fault follows. Before the barrier that is tested by a probe, which interrupts the plan. Activity
+//! that lasts may still be a poll, which `control` decides. The modules of leaks find what
+//! grows without an edit: connections, timers and storage.
+
+mod connection_leak;
+mod control;
+mod fault_leak;
+pub(crate) mod flood;
+pub(crate) mod fresh_start;
+pub(crate) mod idle_probe;
+pub(crate) mod idle_state;
+mod inactivity;
+mod storage_leak;
+mod traffic_checks;
+
+use self::idle_state::IdleState;
+use super::checkers::meters::timer::{
+    Excess, MIN_SLOW_MAGNITUDE, MIN_WINDOW, Overload, Reading, TimerMeter,
+};
+use super::checkers::oracle::settlement::{self, ActivityEnd};
+use super::simulation::{Abort, Simulation};
+use crate::contract::Check;
+use crate::engine::Engine;
+use crate::id::NodeId;
+use crate::time::{VirtualDuration, VirtualTime};
+use crate::world::World;
+use crate::world::process::timers::Timer;
+use crate::world::scheduler::pending::{Pending, PendingKind};
+
+/// The meter is evaluated after this many events, plus `CHECK_EVENTS_PER_PROCESS` for each process.
+const CHECK_EVENT_COUNT: u64 = 10_000;
+const CHECK_EVENTS_PER_PROCESS: u64 = 10;
+/// The events above the budget that start the first probe. Each further one needs twice as many.
+const PROBE_EVENT_COUNT: u64 = 30_000;
+/// Converging may take this many events above the budget, plus the two terms below.
+const CONVERGENCE_EVENT_COUNT: u64 = 200_000;
+const CONVERGENCE_EVENTS_PER_CLIENT: u64 = 10_000;
+/// For each edit and each member of its notebook.
+const CONVERGENCE_EVENTS_PER_DELIVERY: u64 = 10;
+/// Retries multiply the events while a delayed message or sync is outstanding.
+const DELAY_EVENT_FACTOR: u64 = 8;
+/// After the settlement timeout, this many consecutive windows above the budget are a failure.
+/// Fewer may be a compaction that proceeds in steps.
+const CONFIRMING_WINDOW_COUNT: u32 = 4;
+
+impl World {
+    /// Call it after the handler of `timer`.
+    #[inline(always)]
+    pub(crate) fn meter_timer(&mut self, timer: &Timer) {
+        let process = &mut self.processes[timer.process];
+        process.reconnect_meter.record_timer(timer);
+        process.retry_meter.record_timer(timer);
+        let is_exempt =
+            timer.delay_magnitude >= MIN_SLOW_MAGNITUDE && !self.handler.cause.is_from_edit();
+        if !is_exempt && self.handler.output.is_active() {
+            self.record_active_timer(timer);
+        }
+    }
+
+    fn get_meter_reading(&mut self) -> (&mut TimerMeter, Reading<'_>) {
+        let reading = Reading {
+            now: self.now,
+            edit_count: self.ledger.get_records().len(),
+            table: &self.table,
+            devices: &self.devices,
+        };
+        (&mut self.timer_meter, reading)
+    }
+
+    fn restart_meter_window(&mut self) {
+        let (meter, reading) = self.get_meter_reading();
+        meter.restart_window(reading);
+    }
+
+    fn list_overloads(&mut self) -> Vec<Overload> {
+        let (meter, reading) = self.get_meter_reading();
+        meter.list_overloads(reading)
+    }
+
+    #[inline(never)]
+    fn record_active_timer(&mut self, timer: &Timer) {
+        let has_edit = !self.ledger.get_records().is_empty();
+        self.timer_meter
+            .record_timer(timer, &self.handler, has_edit);
+        if self.event_count >= self.timer_meter.next_check_event_count {
+            let interval =
+                CHECK_EVENT_COUNT + CHECK_EVENTS_PER_PROCESS * self.processes.len() as u64;
+            self.timer_meter.next_check_event_count = self.event_count + interval;
+            let check = Pending::from_kind(PendingKind::IdleCheck);
+            self.scheduler.push(self.now, check);
+        }
+    }
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Starts to measure anew. No edit follows, and no fault has an effect after `fault_end`.
+    pub(crate) fn begin_idle_period(&mut self, fault_end: VirtualTime) {
+        self.restart_idle_measurement(Some(fault_end));
+    }
+
+    /// Handles a [`PendingKind::IdleCheck`].
+    #[cold]
+    pub(crate) fn check_timer_activity(&mut self) -> Result<(), Abort> {
+        self.evaluate_meter();
+        let Some(overload) = self.find_urgent_overload() else {
+            return Ok(());
+        };
+        let event_count = self.idle.overload_event_count;
+        let Some(fault_end) = self.idle.fault_end else {
+            let needs_probe = event_count >> self.idle.probe_count >= PROBE_EVENT_COUNT;
+            return if needs_probe {
+                self.probe_idleness()
+            } else {
+                Ok(())
+            };
+        };
+        let factor = if self.world.now <= fault_end {
+            DELAY_EVENT_FACTOR
+        } else {
+            1
+        };
+        if event_count / factor <= self.compute_convergence_event_limit() {
+            return Ok(());
+        }
+        Err(self.report_overload(overload, ActivityEnd::EventCount(event_count)))
+    }
+
+    /// Ends the quiescence period. Call `check_persistent_timers` after the other oracles.
+    pub(crate) fn wait_for_settled_timers(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
+        let mut overloads = self.wait_until_idle(timeout, |_| true)?;
+        inactivity::add_ended_resends(
+            &mut overloads,
+            std::mem::take(&mut self.idle.persistent_overloads),
+        );
+        self.idle.persistent_overloads = overloads;
+        Ok(())
+    }
+
+    /// Runs a part of the quiescence period, until `deadline`. A resend may give up before the
+    /// period ends, so it is looked for once it has outlasted `timeout`.
+    pub(crate) fn run_quiescence(
+        &mut self,
+        timeout: VirtualTime,
+        deadline: VirtualTime,
+    ) -> Result<(), Abort> {
+        let search_time =
+            timeout + VirtualDuration(MIN_WINDOW.0 * u64::from(CONFIRMING_WINDOW_COUNT));
+        if self.world.now < search_time && search_time <= deadline {
+            self.run_until(search_time)?;
+            self.idle.persistent_overloads = self.find_resends()?;
+        }
+        self.run_until(deadline)
+    }
+
+    /// Runs until no overload that `is_selected` accepts is left. Returns those that outlast
+    /// `timeout`, or fails if no poll could explain one.
+    fn wait_until_idle(
+        &mut self,
+        timeout: VirtualTime,
+        is_selected: impl Fn(&Overload) -> bool,
+    ) -> Result<Vec<Overload>, Abort> {
+        let mut overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, is_selected)?;
+        let polling_timers = &self.world.timer_meter.polling_timers;
+        let polls: Vec<_> = overloads
+            .extract_if(.., |it| polling_timers.contains(&it.class))
+            .collect();
+        Ok([self.wait_for_inactivity(overloads)?, polls].concat())
+    }
+
+    /// Returns the overloads that `is_selected` accepts in each of `max_window_count` windows after
+    /// `timeout`.
+    fn wait_for_windows(
+        &mut self,
+        timeout: VirtualTime,
+        max_window_count: u32,
+        is_selected: impl Fn(&Overload) -> bool,
+    ) -> Result<Vec<Overload>, Abort> {
+        let mut late_window_count = 0;
+        let mut excessive_window_count = 0;
+        let mut persistent_overloads: Vec<Overload> = Vec::new();
+        loop {
+            self.evaluate_meter();
+            let overloads = &self.idle.overloads;
+            let excessive =
+                (overloads.first()).filter(|first| first.excess == Excess::AbovePollingBudget);
+            let has_persisted = |overload: &&Overload| {
+                let mut earlier = persistent_overloads.iter();
+                late_window_count == 0 || earlier.any(|earlier| earlier.class == overload.class)
+            };
+            let selected = overloads.iter().filter(|overload| is_selected(overload));
+            persistent_overloads = selected.filter(has_persisted).copied().collect();
+            match excessive {
+                Some(overload) if excessive_window_count == CONFIRMING_WINDOW_COUNT => {
+                    let end = ActivityEnd::Timeout(self.get_settlement_timeout());
+                    return Err(self.report_overload(overload, end));
+                }
+                Some(_) => excessive_window_count += u32::from(self.world.now >= timeout),
+                None if persistent_overloads.is_empty()
+                    || late_window_count >= max_window_count =>
+                {
+                    return Ok(persistent_overloads);
+                }
+                None => excessive_window_count = 0,
+            }
+            late_window_count += u32::from(self.world.now >= timeout);
+            self.run_until(self.world.now + MIN_WINDOW)?;
+        }
+    }
+
+    /// Runs a window of the meter that `has_similar_activity` can then be asked about.
+    fn run_window(&mut self) -> Result<(), Abort> {
+        self.world.restart_meter_window();
+        // An `IdleCheck` would restart a complete window.
+        self.run_until(self.world.now + VirtualDuration(MIN_WINDOW.0 - 1))
+    }
+
+    fn has_similar_activity(&self, overload: &Overload) -> bool {
+        (self.world.timer_meter).has_similar_activity(overload, overload.process, self.world.now)
+    }
+
+    fn has_quiet_peer(&self, overload: &Overload) -> bool {
+        if overload.activity.node == NodeId::Backend {
+            return false;
+        }
+        let world = &self.world;
+        let notebooks = self.list_accessible_notebooks(overload.process);
+        let is_old = |process| world.find_previous_version(process).is_some();
+        let is_comparable = |&peer: &_| {
+            let peer_notebooks = self.list_accessible_notebooks(peer);
+            is_old(peer) == is_old(overload.process)
+                && notebooks.iter().all(|it| peer_notebooks.contains(it))
+        };
+        let is_active =
+            |&process| (world.timer_meter).has_similar_activity(overload, process, world.now);
+        (self.list_client_devices(None).into_iter())
+            .filter(is_comparable)
+            .any(|peer| {
+                !world
+                    .table
+                    .list_device_processes(peer)
+                    .iter()
+                    .any(is_active)
+            })
+    }
+
+    /// Lets an idle system run on after the other oracles.
+    fn begin_leak_check(&mut self) {
+        self.begin_phase("leak_check");
+        self.begin_idle_period(self.world.now);
+        self.resume_timers();
+    }
+
+    /// Returns how many events a search for a leak may take without risking the plan's event limit.
+    fn count_spare_events(&self) -> u64 {
+        self.event_limit.saturating_sub(self.world.event_count) / 4
+    }
+
+    /// Returns the worst overload that may be too costly to wait for: during the plan one that needs
+    /// a probe, and afterwards one that no poll could explain.
+    fn find_urgent_overload(&self) -> Option<&Overload> {
+        let polling_timers = &self.world.timer_meter.polling_timers;
+        (self.idle.overloads.iter()).find(|overload| match overload.excess {
+            Excess::AbovePollingBudget => true,
+            Excess::AboveBudget => {
+                self.idle.fault_end.is_none() && !polling_timers.contains(&overload.class)
+            }
+            Excess::Unexplained => false,
+        })
+    }
+
+    fn restart_idle_measurement(&mut self, fault_end: Option<VirtualTime>) {
+        self.world.restart_meter_window();
+        self.idle = IdleState {
+            last_check: (self.world.now, self.world.event_count),
+            probe_count: self.idle.probe_count,
+            persistent_overloads: std::mem::take(&mut self.idle.persistent_overloads),
+            fault_end,
+            ..IdleState::default()
+        };
+    }
+
+    fn evaluate_meter(&mut self) {
+        let now = self.world.now;
+        let is_enabled = self.contract.is_check_enabled(Check::EndlessActivity);
+        let mut overloads = match is_enabled {
+            true => self.world.list_overloads(),
+            false => Vec::new(),
+        };
+        for overload in &mut overloads {
+            overload.has_quiet_peer = self.has_quiet_peer(overload);
+        }
+        let is_complete = self.world.timer_meter.is_window_complete(self.world.now);
+        let get_worst_excess = |overloads: &[Overload]| Some(overloads.first()?.excess);
+        if is_complete || get_worst_excess(&overloads) >= get_worst_excess(&self.idle.overloads) {
+            self.idle.overloads = overloads;
+        }
+        let is_urgent = self.find_urgent_overload().is_some();
+        let idle = &mut self.idle;
+        let (last_time, last_event_count) =
+            std::mem::replace(&mut idle.last_check, (now, self.world.event_count));
+        let has_passed_fault_end =
+            (idle.fault_end).is_some_and(|end| (last_time..now).contains(&end));
+        if !is_urgent || has_passed_fault_end {
+            idle.overload_event_count = 0;
+        } else {
+            idle.overload_event_count += self.world.event_count - last_event_count;
+        }
+        if is_complete {
+            self.world.restart_meter_window();
+        }
+    }
+
+    /// Returns the number of pairs of an edit so far and a member of its notebook.
+    pub(crate) fn count_edit_deliveries(&self) -> u64 {
+        let records = self.world.ledger.get_records().iter();
+        records
+            .map(|record| self.groups[&record.notebook].len() as u64)
+            .sum()
+    }
+
+    pub(crate) fn compute_convergence_event_limit(&self) -> u64 {
+        CONVERGENCE_EVENT_COUNT
+            + CONVERGENCE_EVENTS_PER_CLIENT * self.plan.clients.len() as u64
+            + CONVERGENCE_EVENTS_PER_DELIVERY * self.count_edit_deliveries()
+    }
+
+    fn report_overload(&self, overload: &Overload, end: ActivityEnd) -> Abort {
+        settlement::report_endless_activity(&overload.activity, overload.window_end, end).into()
+    }
+}

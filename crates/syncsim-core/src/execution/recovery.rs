@@ -1,0 +1,250 @@
+//! The two stages of the `recovery` oracle: restarts, then clients that start from an empty disk.
+//!
+//! Both use only faults of the contract and only members of the plan, so the backend never waits
+//! for a client that exists for the oracle alone.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::checkers::oracle::digest::Observation;
+use super::checkers::oracle::recovery::{self, StartKind};
+use super::simulation::{Abort, Simulation};
+use crate::contract::{AcknowledgementLevel, FaultKind};
+use crate::engine::Engine;
+use crate::id::{ClientId, NodeId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::model::Model;
+use crate::plan::UnsyncedWrites;
+use crate::time::VirtualDuration;
+use crate::world::process::Crash;
+use crate::world::scheduler::pending::{Cause, Input, Internal};
+use crate::world::storage::WRITEBACK_DELAY;
+
+const RECOVERY_DOWNTIME: VirtualDuration = VirtualDuration::from_secs(1);
+const MAX_WIPED_CLIENT_COUNT: usize = 8;
+/// No further client is wiped once the wiped ones must download as many edits as the plan has, and
+/// at least this many.
+const MIN_DOWNLOAD_LIMIT: usize = 2_000;
+/// In one of this many seeds all clients are wiped and the backend restarts again, so that only its
+/// storage can serve them.
+const FULL_WIPE_INTERVAL: u64 = 8;
+/// With more clients, the wiped ones are not among the restarted ones, and one stage serves both.
+/// A stage costs the heartbeats of all clients.
+const MAX_TWO_STAGE_CLIENT_COUNT: usize = 32;
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Checks that restarted and new clients reach the state `settled`.
+    pub(crate) fn check_recovery(&mut self, settled: &Observation<E::Model>) -> Result<(), Abort> {
+        self.begin_recovery_stage();
+        if self.survives_fault(FaultKind::BackendCrash) {
+            self.limit_backend_writeback();
+            self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Lose)?;
+        }
+        let restarted_clients = self.sample_clients();
+        if self.survives_fault(FaultKind::ClientCrash) {
+            // Only their processes crash: no engine survives losing every copy at once.
+            for &client in &restarted_clients {
+                self.restart_for_recovery(client.into(), UnsyncedWrites::Keep)?;
+            }
+        }
+        let has_two_stages = self.plan.clients.len() <= MAX_TWO_STAGE_CLIENT_COUNT;
+        let excluded_clients: &[_] = if has_two_stages {
+            &[]
+        } else {
+            &restarted_clients
+        };
+        let new_clients = self.select_new_clients(excluded_clients);
+        if !has_two_stages {
+            self.start_with_empty_disks(&new_clients)?;
+        }
+        self.finish_recovery_stage()?;
+        self.check_started_clients(settled, &restarted_clients, StartKind::Restarted)?;
+
+        if has_two_stages && !new_clients.is_empty() {
+            self.begin_recovery_stage();
+            self.start_with_empty_disks(&new_clients)?;
+            if self.wipes_all_clients() && self.survives_fault(FaultKind::BackendCrash) {
+                self.restart_for_recovery(NodeId::Backend, UnsyncedWrites::Keep)?;
+            }
+            self.finish_recovery_stage()?;
+        }
+        self.check_started_clients(settled, &new_clients, StartKind::New)
+    }
+
+    pub(crate) fn survives_fault(&self, fault: FaultKind) -> bool {
+        self.contract.survived_faults.contains(&fault)
+    }
+
+    /// Makes the backend's next power loss destroy what one right after the last `backend` acknowledgement
+    /// could have. Settlement outlasts the writeback, which would otherwise hide every missing sync.
+    /// What the backend wrote before that edit was made is written back in any case.
+    fn limit_backend_writeback(&mut self) {
+        let records = self.world.ledger.get_records().iter();
+        let candidates = records.map(|record| {
+            let acknowledged_at = record.acknowledged_backend_at;
+            let time = (record.time + WRITEBACK_DELAY).max(acknowledged_at.unwrap_or_default());
+            (acknowledged_at.is_some(), time)
+        });
+        let writeback_end = candidates.max().map(|(_, time)| time.min(self.world.now));
+        for &service in self
+            .world
+            .table
+            .clone()
+            .list_node_processes(NodeId::Backend)
+        {
+            self.world.get_device_mut(service).writeback_end = writeback_end;
+        }
+    }
+
+    fn begin_recovery_stage(&mut self) {
+        self.begin_phase("recovery");
+        self.begin_idle_period(self.world.now);
+        self.resume_timers();
+    }
+
+    fn finish_recovery_stage(&mut self) -> Result<(), Abort> {
+        self.run_until(self.world.now + RECOVERY_DOWNTIME + self.get_settlement_timeout())?;
+        self.drain_events()
+    }
+
+    fn check_started_clients(
+        &mut self,
+        settled: &Observation<E::Model>,
+        clients: &[ClientId],
+        start_kind: StartKind,
+    ) -> Result<(), Abort> {
+        let recovered = self.observe_clients(clients)?;
+        let ledger = &self.world.ledger;
+        recovery::check_clients(&self.model, ledger, settled, &recovered, start_kind).map_err(
+            |mut violation| {
+                let witness_clients = &mut violation.witness.clients;
+                witness_clients.retain(|&client| Some(client) != self.implicit_member);
+                violation.into()
+            },
+        )
+    }
+
+    fn derive_recovery_cause(&self, purpose: &str, process: ProcessIndex) -> Cause {
+        let key = self.world.seed_key.derive_named(purpose);
+        Cause::from_key(key.derive(self.world.processes[process].get_number()))
+    }
+
+    /// Crashes every process of `node`.
+    fn restart_for_recovery(
+        &mut self,
+        node: NodeId,
+        unsynced_writes: UnsyncedWrites,
+    ) -> Result<(), Abort> {
+        for &process in self.world.table.clone().list_node_processes(node) {
+            if self.world.processes[process].is_closed {
+                continue;
+            }
+            let crash = Crash {
+                unsynced_writes,
+                downtime: RECOVERY_DOWNTIME,
+                cause: self.derive_recovery_cause("recovery", process),
+                is_exit: false,
+            };
+            self.world.restart_process(process, crash);
+            self.advance_device(process)?;
+        }
+        Ok(())
+    }
+
+    fn start_with_empty_disks(&mut self, clients: &[ClientId]) -> Result<(), Abort> {
+        for &client in clients {
+            let process = self.world.table.get_main_process(client.into());
+            let process = self.world.find_open_process(process);
+            let cause = self.derive_recovery_cause("recovery wipe", process);
+            if Some(client) == self.implicit_member {
+                self.world.schedule_internal(
+                    RECOVERY_DOWNTIME,
+                    process,
+                    cause,
+                    Internal::EndDowntime,
+                );
+            } else {
+                self.world.wipe_device(process, RECOVERY_DOWNTIME, cause);
+                // Whatever the client shows at this start was kept outside its device.
+                if E::Model::VIEW_SCHEMA.is_some() {
+                    let inbox = &mut self.world.processes[process].inbox;
+                    inbox.push_back((Input::Read { message_count: 0 }, cause));
+                }
+            }
+            self.advance_device(process)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the clients that start with an empty disk, ascending.
+    fn select_new_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
+        match self.implicit_member {
+            Some(client) if self.survives_fault(FaultKind::LateJoin) => vec![client],
+            None if self.wipes_all_clients() => {
+                self.plan.clients.iter().map(|client| client.id).collect()
+            }
+            None if self.survives_fault(FaultKind::Wipe) => {
+                self.select_wiped_clients(excluded_clients)
+            }
+            Some(_) | None => Vec::new(),
+        }
+    }
+
+    fn wipes_all_clients(&self) -> bool {
+        let key = self.world.seed_key.derive_named("full wipe");
+        let levels = &self.contract.acknowledgement_levels;
+        key.draw_below(FULL_WIPE_INTERVAL) == 0
+            && self.implicit_member.is_none()
+            && self.survives_fault(FaultKind::Wipe)
+            && self.plan.clients.len() <= MAX_WIPED_CLIENT_COUNT
+            && levels.contains(&AcknowledgementLevel::Backend)
+    }
+
+    /// Selects a member of each notebook, the notebook with the most edits first, within a bound on
+    /// the cost. A selected client stays so when other notebooks' members leave the plan.
+    fn select_wiped_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
+        let records = self.world.ledger.get_records();
+        let mut edit_counts = BTreeMap::<NotebookId, usize>::new();
+        for record in records {
+            *edit_counts.entry(record.notebook).or_default() += 1;
+        }
+        let mut notebooks: Vec<_> = edit_counts.keys().copied().collect();
+        notebooks.sort_by_key(|notebook| Reverse(edit_counts[notebook]));
+
+        let key = self.world.seed_key.derive_named("wiped clients");
+        let mut wiped_clients = BTreeSet::new();
+        let mut download_count = 0;
+        for notebook in notebooks {
+            let members = &self.groups[&notebook];
+            if members.iter().any(|member| wiped_clients.contains(member)) {
+                continue;
+            }
+            let Some(&client) = (members.iter())
+                .filter(|member| !excluded_clients.contains(member))
+                .filter(|&&member| !self.holds_last_copy(member, &wiped_clients))
+                .min_by_key(|member| key.derive(member.0.into()))
+            else {
+                continue;
+            };
+            wiped_clients.insert(client);
+            download_count += (self.list_notebooks(client).iter())
+                .filter_map(|notebook| edit_counts.get(notebook))
+                .sum::<usize>();
+            if wiped_clients.len() == MAX_WIPED_CLIENT_COUNT
+                || download_count >= MIN_DOWNLOAD_LIMIT.max(records.len())
+            {
+                break;
+            }
+        }
+        wiped_clients.into_iter().collect()
+    }
+
+    /// Without `backend` acknowledgements, the clients may hold the only copies of a notebook.
+    fn holds_last_copy(&self, client: ClientId, wiped_clients: &BTreeSet<ClientId>) -> bool {
+        let levels = &self.contract.acknowledgement_levels;
+        let loses_copy = |member: &ClientId| *member == client || wiped_clients.contains(member);
+        !levels.contains(&AcknowledgementLevel::Backend)
+            && (self.list_notebooks(client).iter())
+                .any(|notebook| self.groups[notebook].iter().all(loses_copy))
+    }
+}

@@ -1,0 +1,189 @@
+//! The state machine of an execution.
+
+use super::checkers::oracle::digest::Observation;
+use super::simulation::{Abort, Simulation};
+use crate::engine::Engine;
+use crate::engine::invariant::Invariant;
+use crate::id::TraceHash;
+use crate::plan::Plan;
+use crate::result::{
+    Coverage, ExecutionResult, HarnessError, HarnessErrorReason, Outcome, Violation,
+};
+use crate::stage::Stage;
+use crate::time::VirtualDuration;
+use crate::trace::Observer;
+
+/// Executes `plan`, settles, and evaluates the oracles. A panic of the engine is not caught here.
+pub fn execute_plan<E: Engine>(
+    engine: &E,
+    plan: &Plan,
+    observer: Box<dyn Observer>,
+) -> ExecutionResult {
+    Execution::new(engine, plan, observer).run_through(Stage::LAST)
+}
+
+/// One execution of a plan, which advances by one [`Stage`] at a time.
+///
+/// Dropping it drops the engine's processes. A caller that exits next may leak it instead.
+pub struct Execution<'a, E: Engine> {
+    /// `None` for an invalid plan.
+    progress: Option<Progress<'a, E>>,
+    state: State,
+}
+
+enum State {
+    Before(Stage),
+    Ended(Outcome),
+}
+
+/// The simulation, and what one stage leaves for a later one.
+struct Progress<'a, E: Engine> {
+    simulation: Simulation<'a, E>,
+    invariants: Vec<Invariant<'a>>,
+    /// Empty until settlement has ended.
+    settled: Observation<E::Model>,
+    /// It is found before a restart can remove the item, and reported with the history.
+    revoked_item: Option<Box<Violation>>,
+}
+
+impl<'a, E: Engine> Execution<'a, E> {
+    /// Returns an execution before its first stage, or one that has ended if `plan` is invalid.
+    pub fn new(engine: &'a E, plan: &'a Plan, observer: Box<dyn Observer>) -> Self {
+        if let Err(error) = plan.validate() {
+            let error = HarnessError {
+                reason: HarnessErrorReason::InvalidPlan,
+                message: error.to_string(),
+            };
+            return Self {
+                progress: None,
+                state: State::Ended(Outcome::HarnessError(error)),
+            };
+        }
+        let progress = Progress {
+            simulation: Simulation::new(engine, plan, observer),
+            invariants: engine.list_invariants(),
+            settled: Observation::new(),
+            revoked_item: None,
+        };
+        Self {
+            progress: Some(progress),
+            state: State::Before(Stage::Plan),
+        }
+    }
+
+    /// Returns the stage that [`Execution::run_stage`] runs, or `None` once the execution has ended.
+    pub fn get_next_stage(&self) -> Option<Stage> {
+        match self.state {
+            State::Before(stage) => Some(stage),
+            State::Ended(_) => None,
+        }
+    }
+
+    /// Runs the next stage, if there is one. A violation or a harness error ends the execution.
+    pub fn run_stage(&mut self) {
+        let (Some(stage), Some(progress)) = (self.get_next_stage(), &mut self.progress) else {
+            return;
+        };
+        self.state = match progress.run_stage(stage) {
+            Ok(()) => (Stage::ALL.into_iter().find(|&next| next > stage))
+                .map_or(State::Ended(Outcome::Pass), State::Before),
+            Err(abort) => State::Ended(progress.simulation.convert_abort(abort)),
+        };
+    }
+
+    /// Runs the remaining stages up to and including `last_stage`, and returns the result so far.
+    ///
+    /// Before [`Stage::LAST`], [`Outcome::Pass`] means only that no stage so far has failed. It is no
+    /// verdict.
+    pub fn run_through(&mut self, last_stage: Stage) -> ExecutionResult {
+        while (self.get_next_stage()).is_some_and(|stage| stage <= last_stage) {
+            self.run_stage();
+        }
+        let outcome = match &self.state {
+            State::Before(_) => Outcome::Pass,
+            State::Ended(outcome) => outcome.clone(),
+        };
+        match &self.progress {
+            Some(progress) => progress.simulation.create_result(outcome),
+            None => ExecutionResult {
+                outcome,
+                trace_hash: TraceHash(0),
+                client_count: 0,
+                edit_count: 0,
+                event_count: 0,
+                coverage: Coverage::default(),
+            },
+        }
+    }
+}
+
+impl<E: Engine> Progress<'_, E> {
+    fn run_stage(&mut self, stage: Stage) -> Result<(), Abort> {
+        let simulation = &mut self.simulation;
+        match stage {
+            Stage::Plan => simulation.run_plan(&self.invariants)?,
+            Stage::Settlement => self.settled = simulation.settle()?,
+            Stage::FinalState => {
+                simulation.check_final_state(&self.settled, &self.invariants)?;
+                self.revoked_item = simulation.find_revoked_item()?;
+            }
+            Stage::Recovery => simulation.check_recovery(&self.settled)?,
+            Stage::History => {
+                simulation.check_history(&self.settled)?;
+                self.revoked_item.take().map_or(Ok(()), Err)?;
+            }
+            Stage::Probes => {
+                simulation.check_persistent_timers()?;
+                simulation.check_stale_sends()?;
+                simulation.check_storage_growth()?;
+                simulation.check_fault_leaks()?;
+                simulation.check_leaked_state()?;
+                simulation.check_not_vacuous()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    fn run_plan(&mut self, invariants: &[Invariant<'_>]) -> Result<(), Abort> {
+        (self.plan.check_deployment(&self.contract)).map_err(|mismatch| {
+            Abort::from_reason(HarnessErrorReason::InvalidPlan, mismatch.to_string())
+        })?;
+        self.world.schedule_plan(self.plan);
+        self.run_with_invariants(invariants)?;
+        // A fault of the last step must still apply to what that step causes at the same time.
+        self.run_until(self.plan.barrier + VirtualDuration(1))
+    }
+
+    fn convert_abort(&self, abort: Abort) -> Outcome {
+        match (abort, &self.world.missing_api) {
+            (Abort::HarnessError(error), _) => Outcome::HarnessError(*error),
+            (Abort::Violation(mut violation), None) => {
+                violation.complete_details();
+                Outcome::Fail(violation)
+            }
+            (Abort::Violation(violation), Some(message)) => Outcome::HarnessError(HarnessError {
+                reason: HarnessErrorReason::Unsupported,
+                message: format!(
+                    "{message}\nThe engine continued without it, and failed {}: {}",
+                    violation.oracle, violation.message
+                ),
+            }),
+        }
+    }
+
+    fn create_result(&self, outcome: Outcome) -> ExecutionResult {
+        ExecutionResult {
+            outcome,
+            trace_hash: self.world.tracer.hasher.get_hash(),
+            client_count: self.plan.clients.len() as u32,
+            edit_count: self.executed_edit_count,
+            event_count: self.world.event_count,
+            coverage: Coverage {
+                edit_counts: self.count_edits(),
+                ..self.world.counters.create_coverage()
+            },
+        }
+    }
+}

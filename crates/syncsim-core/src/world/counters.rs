@@ -1,0 +1,74 @@
+//! The counters behind an execution's coverage.
+
+use crate::contract::{Contract, FaultKind};
+use crate::result::Coverage;
+
+pub(crate) struct Counters {
+    fault_counts: [u64; FaultKind::KNOWN.len()],
+    /// Engines have few timer names, so a search is faster than a map.
+    pub(crate) timer_counts: Vec<(&'static str, u64)>,
+    pub(crate) coverage: Coverage,
+}
+
+impl Counters {
+    pub(crate) fn new(contract: &Contract) -> Self {
+        let sometimes_counts = contract
+            .sometimes_assertions
+            .iter()
+            .map(|name| (name.clone(), 0))
+            .collect();
+        Self {
+            fault_counts: [0; FaultKind::KNOWN.len()],
+            timer_counts: Vec::new(),
+            coverage: Coverage {
+                sometimes_counts,
+                ..Coverage::default()
+            },
+        }
+    }
+
+    #[inline]
+    pub(crate) fn count_fault(&mut self, fault: FaultKind, count: u64) {
+        self.fault_counts[fault as usize] += count;
+    }
+
+    #[inline]
+    pub(crate) fn count_timer(&mut self, name: &'static str) {
+        let counts = &mut self.timer_counts;
+        let index = counts.iter().position(|entry| std::ptr::eq(entry.0, name));
+        match index.or_else(|| counts.iter().position(|entry| entry.0 == name)) {
+            Some(index) => counts[index].1 += 1,
+            None => counts.push((name, 1)),
+        }
+    }
+
+    pub(crate) fn count_sometimes(&mut self, name: &str) {
+        match self.coverage.sometimes_counts.get_mut(name) {
+            Some(count) => *count += 1,
+            None => _ = self.coverage.sometimes_counts.insert(name.to_owned(), 1),
+        }
+    }
+
+    pub(crate) fn count_fault_point(&mut self, name: &str) {
+        *self
+            .coverage
+            .fault_counts
+            .entry(format!("fault_point:{name}"))
+            .or_default() += 1;
+    }
+
+    pub(crate) fn create_coverage(&self) -> Coverage {
+        let mut coverage = self.coverage.clone();
+        let fault_counts = FaultKind::KNOWN.iter().zip(self.fault_counts);
+        let fired_faults = fault_counts.filter(|&(_, count)| count > 0);
+        coverage
+            .fault_counts
+            .extend(fired_faults.map(|(fault, count)| (fault.to_string(), count)));
+        coverage.timer_counts.extend(
+            self.timer_counts
+                .iter()
+                .map(|&(name, count)| (name.to_owned(), count)),
+        );
+        coverage
+    }
+}

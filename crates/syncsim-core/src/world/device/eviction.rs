@@ -1,0 +1,52 @@
+//! Clearing a device's storage under its running processes.
+
+use crate::contract::FaultKind;
+use crate::index::ProcessIndex;
+use crate::trace::TraceEvent;
+use crate::trace::hasher::Tag;
+use crate::world::World;
+use crate::world::scheduler::pending::{Cause, DeviceInput};
+
+impl World {
+    /// Applies the device's pending eviction, unless a handler is still inside a blocking sync.
+    #[inline]
+    pub(crate) fn apply_pending_eviction(&mut self, process: ProcessIndex) {
+        let device = self.get_device_mut(process);
+        if device.pending_eviction.is_some()
+            && device.get_blocking_process().is_none()
+            && device.disk.issued_count == device.disk.change_count
+            && let Some(cause) = device.pending_eviction.take()
+        {
+            self.evict_storage(process, cause);
+        }
+    }
+
+    #[cold]
+    fn evict_storage(&mut self, process: ProcessIndex, cause: Cause) {
+        self.counters.count_fault(FaultKind::Eviction, 1);
+        self.tracer.hasher.update(Tag::Device, u64::MAX, self.now.0);
+        self.record_trace(process, || TraceEvent::Evicted);
+        self.get_device_mut(process).evict_disk();
+        self.get_device_mut(process).eviction_count += 1;
+        self.activity.record_disk_replacement(process, true);
+        self.visit_device_processes(process, |world, process| {
+            if world.processes[process].is_running() {
+                world.begin_logical_start(process);
+                let cause = world.derive_process_cause(process, cause);
+                let state = &mut world.processes[process];
+                let input = state.create_device_input(DeviceInput::StorageEvicted);
+                state.inbox.push_front((input, cause));
+            }
+        });
+    }
+
+    /// Lets the oracles judge a running `process` as if it had restarted, because it may rely on
+    /// stored data that is gone.
+    pub(crate) fn begin_logical_start(&mut self, process: ProcessIndex) {
+        if self.processes[process].is_running() {
+            self.processes[process].logical_start_count =
+                self.get_device_mut(process).count_start();
+            self.activity.record_logical_start(process, self.now);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The version of the engine that each device runs, and upgrades.
+//!
+//! A version is named by its age: 0 is the engine under test, and 1 the contract's first previous
+//! version. The plan's `Upgrade` steps alone make a device older.
+
+use crate::contract::{FaultKind, PreviousVersion, UpgradeOrder};
+use crate::id::NodeId;
+use crate::index::ProcessIndex;
+use crate::plan::{EditIntent, Plan, UnsyncedWrites};
+use crate::time::VirtualDuration;
+use crate::trace::TraceEvent;
+use crate::world::World;
+use crate::world::calls::WorldContext;
+use crate::world::process::Crash;
+use crate::world::scheduler::pending::Cause;
+
+/// Versions.
+impl WorldContext<'_> {
+    pub fn get_version_age(&self) -> u32 {
+        let process = self.world.handler.process;
+        match self.world.find_previous_version(process) {
+            Some(version) if !version.is_separate_build => self.get_device().version.age,
+            Some(_) | None => 0,
+        }
+    }
+
+    pub fn get_build_age(&self) -> u32 {
+        self.get_device().version.age - self.get_version_age()
+    }
+}
+
+impl World {
+    /// Returns `None` if `process` runs the engine under test.
+    #[inline]
+    pub(crate) fn find_previous_version(&self, process: ProcessIndex) -> Option<&PreviousVersion> {
+        let index = self.get_device(process).version.age.checked_sub(1)?;
+        Some(&self.contract.previous_versions[index as usize])
+    }
+
+    /// Returns whether `process` runs a previous version that is a build of its own.
+    pub(crate) fn runs_separate_build(&self, process: ProcessIndex) -> bool {
+        (self.find_previous_version(process)).is_some_and(|version| version.is_separate_build)
+    }
+
+    /// Returns the edit that `process` makes in place of `intent`, if its version lacks that kind.
+    #[inline]
+    pub(crate) fn find_substitute_intent(
+        &self,
+        process: ProcessIndex,
+        intent: &EditIntent,
+    ) -> Option<EditIntent> {
+        let version = self.find_previous_version(process)?;
+        if version.may_make_edit(&intent.kind, &self.contract) {
+            return None;
+        }
+        Some(EditIntent {
+            kind: version.find_substitute_kind(&self.contract)?.clone(),
+            ..intent.clone()
+        })
+    }
+
+    /// Call it once all steps are prepared.
+    pub(crate) fn assign_initial_versions(&mut self, plan: &Plan) {
+        let max_age = self.contract.previous_versions.len() as u32;
+        if max_age == 0 {
+            return;
+        }
+        for device in self.devices.iter_mut() {
+            device.version.age = device.version.pending_upgrade_count.min(max_age);
+        }
+        if self.contract.upgrade_order == UpgradeOrder::Any {
+            return;
+        }
+        let table = self.table.clone();
+        let client_ages = (plan.clients.iter()).map(|client| {
+            let process = table.get_main_process(client.id.into());
+            self.get_device(process).version.age
+        });
+        let newest_age = client_ages.min().unwrap_or(0);
+        for &service in table.list_node_processes(NodeId::Backend) {
+            let version = &mut self.get_device_mut(service).version;
+            version.age = version.age.min(newest_age);
+        }
+    }
+
+    /// Applies one of the pending upgrades of the device of `process`.
+    pub(crate) fn apply_pending_upgrade(
+        &mut self,
+        process: ProcessIndex,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
+        let version = &mut self.get_device_mut(process).version;
+        version.pending_upgrade_count -= 1;
+        let age = version.pending_upgrade_count;
+        self.upgrade_device(process, age, downtime, cause);
+    }
+
+    /// Upgrades each device whose version cannot show every state, to the oldest one that can.
+    pub(crate) fn upgrade_incomplete_versions(&mut self) {
+        let versions = &self.contract.previous_versions;
+        let max_age = versions.iter().take_while(|it| it.is_complete()).count();
+        if max_age == versions.len() {
+            return;
+        }
+        let key = self.seed_key.derive_named("barrier upgrade");
+        for processes in self.table.clone().device_processes.iter() {
+            let cause = Cause::from_key(key.derive(self.processes[processes[0]].get_number()));
+            self.upgrade_device(processes[0], max_age as u32, VirtualDuration::ZERO, cause);
+        }
+    }
+
+    /// Restarts the device of `process` with the version `age`, unless it has that or a newer one.
+    fn upgrade_device(
+        &mut self,
+        process: ProcessIndex,
+        age: u32,
+        downtime: VirtualDuration,
+        cause: Cause,
+    ) {
+        if self.get_device(process).version.age <= age {
+            return;
+        }
+        if self.contract.upgrade_order == UpgradeOrder::BackendFirst
+            && self.get_node_id(process) != NodeId::Backend
+        {
+            for &service in self.table.clone().list_node_processes(NodeId::Backend) {
+                let cause = cause.derive(self.processes[service].get_number());
+                self.upgrade_device(service, age, downtime, cause);
+            }
+        }
+        self.visit_device_processes(process, |world, process| {
+            if world.processes[process].is_running() {
+                let crash = Crash {
+                    is_exit: false,
+                    unsynced_writes: UnsyncedWrites::Keep,
+                    downtime,
+                    cause: world.derive_process_cause(process, cause),
+                };
+                world.restart_process(process, crash);
+            }
+        });
+        self.get_device_mut(process).version.age = age;
+        self.record_trace(process, || TraceEvent::Upgraded { version_age: age });
+        self.counters.count_fault(FaultKind::Upgrade, 1);
+    }
+}

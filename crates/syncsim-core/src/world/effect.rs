@@ -1,0 +1,357 @@
+//! The ordered effects of handlers.
+//!
+//! An effect applies at once, waits behind a blocking sync, or is discarded because the process
+//! crashed earlier in the handler. Discarded effects never happened.
+
+use std::borrow::Cow;
+
+use super::process::RunningSync;
+use super::process::lifecycle::StopScope;
+use super::scheduler::pending::{
+    Cause, Effect, Input, Internal, StorageEffect, StorageOperation, SyncCompletion,
+};
+use super::storage::{KEY_VALUE_FILE, PageRange, SyncScope, describe_batch};
+use super::{World, create_record};
+use crate::contract::AcknowledgementLevel;
+use crate::id::EditId;
+use crate::index::ProcessIndex;
+use crate::plan::{EffectKind, UnsyncedWrites};
+use crate::time::VirtualDuration;
+use crate::trace::TraceEvent;
+use crate::trace::hasher::Tag;
+
+/// The duration of a sync unless a `SyncLatency` step says otherwise.
+const PROMPT_SYNC_LATENCY: VirtualDuration = VirtualDuration::from_millis(5);
+/// The longest text that names the keys of a batch in a trace.
+const MAX_BATCH_DESCRIPTION_BYTES: usize = 512;
+
+impl World {
+    /// Emits an effect of the running handler.
+    #[inline(always)]
+    pub(crate) fn emit_effect(&mut self, effect: Effect, cause: Cause) {
+        let process = self.handler.process;
+        let state = &mut self.processes[process];
+        if state.is_blocked() || state.triggered_crash.is_some() {
+            state.deferred_effects.push_back((effect, cause));
+        } else {
+            self.apply_effect(process, effect, cause);
+        }
+    }
+
+    #[inline(always)]
+    fn apply_effect(&mut self, process: ProcessIndex, effect: Effect, cause: Cause) {
+        let kind = match effect {
+            Effect::Storage(effect) => {
+                let kind = self.issue_storage_change(process, effect);
+                // The order of the stores to different pages is unknown, so no crash falls between them.
+                if matches!(effect.operation, StorageOperation::Store) {
+                    return;
+                }
+                kind
+            }
+            Effect::StartSync {
+                scope,
+                pages,
+                completion,
+            } => {
+                self.start_sync(process, scope, pages, completion, cause);
+                EffectKind::SyncStart
+            }
+            Effect::Connect(connection) => {
+                self.request_connection(process, connection, cause);
+                EffectKind::Connect
+            }
+            Effect::Send(connection, payload) => {
+                self.send_message(process, connection, payload, cause);
+                EffectKind::Send
+            }
+            Effect::Close(connection, reason) => {
+                let peer = self.get_ends(connection, process).1.process;
+                let peer = self.get_node_id(peer);
+                self.tracer
+                    .hasher
+                    .update(Tag::Close, connection.0.into(), 0);
+                self.record_trace(process, || TraceEvent::ConnectionClosed {
+                    connection,
+                    peer,
+                    reason: None,
+                });
+                self.send_close(process, connection, reason, cause);
+                EffectKind::Any
+            }
+            Effect::Acknowledge(edit, level) => {
+                self.record_answer(process, edit, Some(level));
+                EffectKind::Acknowledgement
+            }
+            Effect::Notify(payload) => {
+                self.send_notification(process, payload, cause);
+                EffectKind::Any
+            }
+            Effect::Exit => return self.trigger_exit(process, cause),
+            Effect::Reject(edit) => {
+                self.record_answer(process, edit, None);
+                EffectKind::Acknowledgement
+            }
+        };
+        if !self.processes[process].armed_crashes.is_empty() && !self.handler.is_read {
+            self.advance_crash_triggers(process, kind);
+        }
+    }
+
+    /// Completes the oldest sync of `process` that is due, and applies the effects that waited for it.
+    pub(crate) fn complete_sync(&mut self, process: ProcessIndex, cause: Cause) {
+        let state = &mut self.processes[process];
+        let index = (state.running_syncs.iter()).position(|sync| sync.completion_time <= self.now);
+        let sync = index.and_then(|index| state.running_syncs.remove(index));
+        let sync = sync.expect("each completion of a running process has its sync");
+        if self.fail_sync(process, &sync, cause) {
+            return;
+        }
+        let state = &mut self.processes[process];
+        let disk = &mut self.devices[state.get_device()].disk;
+        disk.commit_pages(sync.scope, sync.pages, sync.end_sequence);
+        match sync.completion {
+            SyncCompletion::Ordered(sync_number) | SyncCompletion::Unordered(sync_number) => {
+                let start_count = state.get_start_count();
+                state.inbox.push_back((
+                    Input::SyncCompleted {
+                        start_count,
+                        sync_number,
+                    },
+                    cause,
+                ));
+            }
+            SyncCompletion::Blocking => self.set_device_blocked(process, false),
+        }
+        self.record_trace(process, || TraceEvent::SyncCompleted);
+        self.advance_crash_triggers(process, EffectKind::SyncCompletion);
+        self.handler.is_read = false;
+        while let state = &mut self.processes[process]
+            && !state.is_blocked()
+            && state.triggered_crash.is_none()
+            && let Some((effect, cause)) = state.deferred_effects.pop_front()
+        {
+            self.apply_effect(process, effect, cause);
+        }
+        self.apply_pending_eviction(process);
+    }
+
+    /// Forgets the effects of a stopped process that never happened.
+    pub(crate) fn discard_deferred_effects(&mut self, process: ProcessIndex, scope: StopScope) {
+        for (effect, cause) in std::mem::take(&mut self.processes[process].deferred_effects) {
+            match effect {
+                Effect::Send(_, payload) | Effect::Notify(payload) => {
+                    self.payloads.discard(payload)
+                }
+                // The engine has forgotten this connection, but its peer must still learn of the stop.
+                Effect::Close(connection, _) => self.send_stop(process, connection, scope, cause),
+                _ => {}
+            }
+        }
+    }
+
+    #[inline]
+    fn issue_storage_change(&mut self, process: ProcessIndex, effect: StorageEffect) -> EffectKind {
+        let StorageEffect {
+            operation,
+            file,
+            offset,
+            content_hash,
+            ..
+        } = effect;
+        let now = self.now;
+        self.get_device_mut(process).disk.issue_change(now);
+        self.activity.record_write(process, now);
+        if self.has_had_operation {
+            self.disturb_other_reads(process);
+        }
+        let label = u64::from(offset) << 24 | u64::from(file.0 & 0x1f_ffff) << 3 | operation as u64;
+        self.tracer.hasher.update(Tag::Storage, label, content_hash);
+        let (operation, kind) = match operation {
+            StorageOperation::Create => ("create", EffectKind::Write),
+            StorageOperation::Write if offset == 0 && file != KEY_VALUE_FILE => {
+                ("write", EffectKind::FileStart)
+            }
+            StorageOperation::Write => ("write", EffectKind::Write),
+            StorageOperation::WriteWithDeletion => ("write", EffectKind::Delete),
+            StorageOperation::Truncate => ("truncate", EffectKind::Delete),
+            StorageOperation::Delete => ("delete", EffectKind::Delete),
+            StorageOperation::Store => ("store", EffectKind::Write),
+            StorageOperation::Rename => ("rename", EffectKind::Delete),
+        };
+        if self.tracer.get_interest().trace {
+            self.trace_storage_change(process, operation, effect);
+        }
+        kind
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn trace_storage_change(
+        &mut self,
+        process: ProcessIndex,
+        operation: &str,
+        effect: StorageEffect,
+    ) {
+        let state = &self.processes[process];
+        let disk = &self.devices[state.get_device()].disk;
+        let mut buffer = [0; MAX_BATCH_DESCRIPTION_BYTES];
+        let file = if effect.file == KEY_VALUE_FILE {
+            // The log already ends with the batches whose effects are still deferred.
+            let later_batches = state
+                .deferred_effects
+                .iter()
+                .map(|(effect, _)| match effect {
+                    Effect::Storage(later) if later.file == KEY_VALUE_FILE => later.length as usize,
+                    _ => 0,
+                });
+            let log = disk.read_file(KEY_VALUE_FILE);
+            let end = log.len() - later_batches.sum::<usize>();
+            describe_batch(&log[end - effect.length as usize..end], &mut buffer)
+        } else {
+            disk.get_name(effect.file)
+        };
+        let event = TraceEvent::Storage {
+            operation: Cow::Borrowed(operation),
+            file: Cow::Borrowed(file),
+            offset: effect.offset.into(),
+            length: effect.length.into(),
+            content_hash: effect.content_hash,
+        };
+        let record = create_record(
+            &self.table,
+            self.event_count,
+            self.now,
+            Some(process),
+            event,
+        );
+        self.tracer.observer.record_trace(&record);
+    }
+
+    fn start_sync(
+        &mut self,
+        process: ProcessIndex,
+        scope: SyncScope,
+        pages: PageRange,
+        completion: SyncCompletion,
+        cause: Cause,
+    ) {
+        let latency = self
+            .faults
+            .sync_latency
+            .as_ref()
+            .map_or(PROMPT_SYNC_LATENCY, |sampler| sampler.sample(cause.key));
+        let state = &mut self.processes[process];
+        let previous_completion = (state.running_syncs.iter())
+            .rfind(|earlier| match (earlier.completion, completion) {
+                (_, SyncCompletion::Unordered(_)) => earlier.scope == scope,
+                (earlier, _) => !matches!(earlier, SyncCompletion::Unordered(_)),
+            })
+            .map(|sync| sync.completion_time);
+        let completion_time = previous_completion
+            .unwrap_or_default()
+            .max(self.now + latency);
+        let end_sequence = self.devices[state.get_device()].disk.issued_count;
+        let start_count = state.get_start_count();
+        let is_blocking = completion == SyncCompletion::Blocking;
+        state.running_syncs.push_back(RunningSync {
+            scope,
+            pages,
+            end_sequence,
+            completion,
+            completion_time,
+            has_lost_writes: false,
+        });
+        if is_blocking {
+            self.set_device_blocked(process, true);
+        }
+        self.activity
+            .record_sync(process, self.now, completion_time);
+        self.tracer
+            .hasher
+            .update(Tag::Sync, is_blocking.into(), end_sequence);
+        self.record_trace(process, || TraceEvent::SyncStarted { is_blocking });
+        self.schedule_internal(
+            completion_time - self.now,
+            process,
+            cause,
+            Internal::CompleteSync { start_count },
+        );
+    }
+
+    /// Records an acknowledgement, or for `None` a rejection.
+    fn record_answer(
+        &mut self,
+        process: ProcessIndex,
+        edit: EditId,
+        level: Option<AcknowledgementLevel>,
+    ) {
+        match level {
+            Some(level) => {
+                self.tracer
+                    .hasher
+                    .update(Tag::Acknowledgement, edit.0.into(), level as u64);
+                self.record_trace(process, || TraceEvent::Acknowledged { edit, level });
+            }
+            None => {
+                self.tracer.hasher.update(Tag::Rejection, edit.0.into(), 0);
+                self.record_trace(process, || TraceEvent::Rejected { edit });
+            }
+        }
+        self.record_answer_evidence(process, edit, level);
+        let Some(record) = self.ledger.get_record_mut(edit) else {
+            return self.report_engine_error(
+                process,
+                "unknown_edit",
+                &format!("answered {edit}, which no client made"),
+            );
+        };
+        match level {
+            Some(AcknowledgementLevel::Local) => &mut record.acknowledged_local_at,
+            Some(AcknowledgementLevel::Backend) => &mut record.acknowledged_backend_at,
+            None => &mut record.rejected_at,
+        }
+        .get_or_insert(self.now);
+        if record.rejected_at.is_some()
+            && record.acknowledged_backend_at.is_some()
+            && !self.may_revise_answer(edit)
+        {
+            let message = format!("{edit} was both rejected and acknowledged `backend`");
+            self.report_engine_error(process, "rejected_acknowledged_edit", &message);
+        } else if level.is_none() && !self.contract.rejects_edits {
+            let message = format!("rejected {edit}, but the contract's `rejects_edits` is false");
+            self.report_engine_error(process, "undeclared_rejection", &message);
+        }
+    }
+
+    fn advance_crash_triggers(&mut self, process: ProcessIndex, kind: EffectKind) {
+        let is_storage = matches!(
+            kind,
+            EffectKind::Write
+                | EffectKind::FileStart
+                | EffectKind::Delete
+                | EffectKind::SyncStart
+                | EffectKind::SyncCompletion
+        );
+        let state = &mut self.processes[process];
+        state.armed_crashes.retain_mut(|(trigger, crash)| {
+            let expected = trigger.after_effect;
+            if expected == kind
+                || expected == EffectKind::Any
+                || expected == EffectKind::Write && kind == EffectKind::FileStart
+                || expected == EffectKind::Storage && is_storage
+            {
+                trigger.count = trigger.count.saturating_sub(1);
+                // A power loss that coincides with a process crash waits for the next process.
+                let follows_process_crash = crash.unsynced_writes != UnsyncedWrites::Keep
+                    && (state.triggered_crash)
+                        .is_some_and(|first| first.unsynced_writes == UnsyncedWrites::Keep);
+                if trigger.count == 0 && !follows_process_crash {
+                    state.triggered_crash.get_or_insert(*crash);
+                    return false;
+                }
+            }
+            true
+        });
+    }
+}

@@ -1,0 +1,371 @@
+//! The simulated environment: time, queue, network, devices and trace. It holds no engine code.
+
+pub(crate) mod calls;
+pub(crate) mod counters;
+pub(crate) mod device;
+pub(crate) mod effect;
+pub(crate) mod network;
+pub(crate) mod process;
+pub(crate) mod scheduler;
+pub(crate) mod storage;
+pub(crate) mod tracer;
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use self::counters::Counters;
+use self::device::Device;
+use self::device::backend_backups::BackendBackups;
+use self::device::backend_pause::BackendPause;
+use self::network::payloads::Payloads;
+use self::network::{Conditions, Connections, Proxy, ProxyRule};
+use self::process::Process;
+use self::process::handler::{Choice, RunningHandler};
+use self::process::timers::Timers;
+use self::scheduler::Scheduler;
+use self::scheduler::pending::{Cause, Input, Internal, Pending, PendingKind};
+use self::tracer::Tracer;
+use crate::contract::{Check, Contract};
+use crate::distribution::Sampler;
+use crate::execution::checkers::activity::ActivityLog;
+use crate::execution::checkers::isolation_state::IsolationState;
+use crate::execution::checkers::meters::payload::PayloadMeter;
+use crate::execution::checkers::meters::stale_sends::StaleSends;
+use crate::execution::checkers::meters::timer::TimerMeter;
+use crate::execution::checkers::oracle::isolation::IsolationOracle;
+use crate::execution::steps::access_state::AccessState;
+use crate::id::NodeId;
+use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
+use crate::ledger::Ledger;
+use crate::plan::Plan;
+use crate::process_table::ProcessTable;
+use crate::random::{Probability, RandomKey};
+use crate::result::Violation;
+use crate::time::{VirtualDuration, VirtualTime};
+use crate::trace::hasher::Tag;
+use crate::trace::{Handler, HandlerFrame, Observer, TraceEvent, TraceRecord};
+
+/// The faults that apply to every process. The default value has none.
+#[derive(Default)]
+pub(crate) struct AmbientFaults {
+    pub(crate) conditions: Conditions,
+    pub(crate) proxy_rules: Vec<ProxyRule>,
+    pub(crate) sync_latency: Option<Sampler<VirtualDuration>>,
+    pub(crate) fault_points: BTreeMap<String, Probability>,
+}
+
+pub(crate) struct World {
+    pub(crate) now: VirtualTime,
+    pub(crate) seed_key: RandomKey,
+    /// The number of handlers entered.
+    pub(crate) event_count: u64,
+    /// Whether any read or edit has been deferred.
+    pub(crate) has_had_operation: bool,
+    /// Whether a storage read of the running handler has failed. A read cannot record that itself.
+    pub(crate) unrecorded_read_failure: Cell<bool>,
+    pub(crate) handler: RunningHandler,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) table: Rc<ProcessTable>,
+    pub(crate) processes: IndexedVec<ProcessIndex, Process>,
+    pub(crate) devices: IndexedVec<DeviceIndex, Device>,
+    pub(crate) timers: Timers,
+    pub(crate) timer_meter: TimerMeter,
+    pub(crate) payload_meter: PayloadMeter,
+    pub(crate) stale_sends: StaleSends,
+    pub(crate) backend_pause: BackendPause,
+    pub(crate) connections: Connections,
+    pub(crate) payloads: Payloads,
+    pub(crate) proxy: Proxy,
+    /// `None` unless the contract asks for that oracle.
+    pub(crate) isolation: Option<IsolationState>,
+    pub(crate) access: AccessState,
+    pub(crate) backend_backups: BackendBackups,
+    pub(crate) faults: AmbientFaults,
+    pub(crate) contract: Contract,
+    pub(crate) ledger: Ledger,
+    pub(crate) activity: ActivityLog,
+    pub(crate) counters: Counters,
+    /// The first failed assertion or misuse of the context.
+    violation: Option<Box<Violation>>,
+    /// The first message of `Context::report_missing_api`.
+    pub(crate) missing_api: Option<String>,
+    pub(crate) tracer: Tracer,
+    pub(crate) scratch_buffer: Vec<u8>,
+}
+
+impl World {
+    pub(crate) fn new(plan: &Plan, contract: &Contract, observer: Box<dyn Observer>) -> Self {
+        let table = Rc::new(ProcessTable::from_plan(plan));
+        Self {
+            now: VirtualTime(0),
+            seed_key: RandomKey::from_seed(plan.seed).derive_named("execution"),
+            event_count: 0,
+            has_had_operation: false,
+            unrecorded_read_failure: Cell::new(false),
+            handler: RunningHandler::default(),
+            scheduler: Scheduler::new(),
+            processes: table.rows.map(Process::new),
+            devices: table.device_processes.map(|_| Device::new()),
+            timers: Timers::default(),
+            timer_meter: TimerMeter::new(plan, contract, &table),
+            payload_meter: PayloadMeter::default(),
+            stale_sends: StaleSends::default(),
+            backend_pause: BackendPause::new(plan.clients.len() as u32),
+            connections: Connections::new(contract.transport_mode),
+            payloads: Payloads::default(),
+            proxy: Proxy::default(),
+            isolation: (contract.isolates_notebooks && contract.is_check_enabled(Check::Isolation))
+                .then(|| IsolationOracle::new(plan).into()),
+            access: AccessState::default(),
+            backend_backups: BackendBackups::default(),
+            faults: AmbientFaults {
+                conditions: Conditions::new(contract),
+                ..AmbientFaults::default()
+            },
+            contract: contract.clone(),
+            ledger: Ledger::default(),
+            activity: ActivityLog::new(table.clone()),
+            counters: Counters::new(contract),
+            violation: None,
+            missing_api: None,
+            tracer: Tracer::new(observer),
+            table,
+            scratch_buffer: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_node_id(&self, process: ProcessIndex) -> NodeId {
+        self.processes[process].get_node_id()
+    }
+
+    /// Returns the device that `process` runs on.
+    #[inline(always)]
+    pub(crate) fn get_device(&self, process: ProcessIndex) -> &Device {
+        &self.devices[self.processes[process].get_device()]
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_device_mut(&mut self, process: ProcessIndex) -> &mut Device {
+        &mut self.devices[self.processes[process].get_device()]
+    }
+
+    /// Returns the current time as the plan's steps count it.
+    pub(crate) fn get_plan_time(&self) -> VirtualTime {
+        self.scheduler.to_plan_time(self.now)
+    }
+
+    #[inline(always)]
+    pub(crate) fn schedule_input(
+        &mut self,
+        time: VirtualTime,
+        process: ProcessIndex,
+        cause: Cause,
+        input: Input,
+    ) {
+        self.scheduler.push(
+            time,
+            Pending {
+                process,
+                cause,
+                kind: PendingKind::Input(input),
+            },
+        );
+    }
+
+    /// Schedules a timer or a transport timeout. Neither fires while timers are stopped.
+    #[inline(always)]
+    pub(crate) fn schedule_timeout(
+        &mut self,
+        delay: VirtualDuration,
+        process: ProcessIndex,
+        cause: Cause,
+        input: Input,
+    ) {
+        let pending = Pending {
+            process,
+            cause,
+            kind: PendingKind::Input(input),
+        };
+        self.scheduler.push_timeout(self.now + delay, pending);
+    }
+
+    #[inline]
+    pub(crate) fn schedule_internal(
+        &mut self,
+        delay: VirtualDuration,
+        process: ProcessIndex,
+        cause: Cause,
+        event: Internal,
+    ) {
+        self.scheduler.push(
+            self.now + delay,
+            Pending {
+                process,
+                cause,
+                kind: PendingKind::Internal(event),
+            },
+        );
+    }
+
+    /// Prepares for a call into engine code. `input` identifies what the handler receives.
+    #[inline(always)]
+    pub(crate) fn enter_handler(
+        &mut self,
+        process: ProcessIndex,
+        handler: Handler,
+        cause: Cause,
+        input: u64,
+    ) {
+        let state = &mut self.processes[process];
+        debug_assert!(
+            state.is_running() || handler == Handler::Stop,
+            "only a running process handles an event"
+        );
+        state.handled_event_count += 1;
+        self.tracer.hasher.update(
+            Tag::Handler,
+            state.get_number() << 8 | handler as u64,
+            self.now.0,
+        );
+        self.tracer.hasher.update(Tag::Input, 0, input);
+        self.handler = RunningHandler::new(process, handler, cause);
+        match self.tracer.find_frame_target(self.now) {
+            Some(progress) => progress.set_frame(&self.create_frame(handler)),
+            None => self.report_frame(handler),
+        }
+        self.event_count += 1;
+    }
+
+    /// Records that the engine has returned, so that a crash is no longer blamed on it.
+    #[inline(always)]
+    pub(crate) fn exit_handler(&mut self) {
+        self.tracer.exit_handler();
+        self.record_read_failure();
+    }
+
+    #[inline(always)]
+    fn create_frame(&self, handler: Handler) -> HandlerFrame {
+        let process = self.handler.process;
+        HandlerFrame {
+            event_index: self.event_count,
+            time: self.now,
+            node: self.get_node_id(process),
+            handler,
+            wall_clock_micros: self.get_device(process).clock.get_micros(self.now),
+            random_key: self.handler.cause.key.0,
+            trace_hash: self.tracer.hasher.get_hash(),
+            edit_count: self.ledger.get_records().len() as u32,
+        }
+    }
+
+    #[inline(never)]
+    fn report_frame(&mut self, handler: Handler) {
+        self.tracer.report_frame(&self.create_frame(handler));
+    }
+
+    /// Returns the cause of the running handler's next choice of this kind.
+    #[inline]
+    pub(crate) fn derive_choice(&mut self, choice: Choice) -> Cause {
+        self.handler.derive_choice(choice)
+    }
+
+    /// Returns the cause of the running handler's next message to `peer`. Messages to other processes
+    /// do not change it.
+    #[inline]
+    pub(crate) fn derive_message_cause(
+        &mut self,
+        peer: ProcessIndex,
+        is_link_working: bool,
+    ) -> Cause {
+        let peer = &mut self.processes[peer];
+        let peer_number = peer.get_number();
+        let (event_count, message_count) = &mut peer.latest_sender;
+        *message_count = if *event_count == self.event_count {
+            *message_count + 1
+        } else {
+            0
+        };
+        *event_count = self.event_count;
+        self.handler.output.peer_count += u32::from(is_link_working && *message_count == 0);
+        self.handler
+            .cause
+            .derive(1 << 62 | peer_number << 32 | u64::from(*message_count))
+    }
+
+    /// `create_event` must not allocate, so that tracing does not move the engine's addresses.
+    #[inline]
+    pub(crate) fn record_trace<'a>(
+        &mut self,
+        process: impl Into<Option<ProcessIndex>>,
+        create_event: impl FnOnce() -> TraceEvent<'a>,
+    ) {
+        if self.tracer.get_interest().trace {
+            let record = create_record(
+                &self.table,
+                self.event_count,
+                self.now,
+                process.into(),
+                create_event(),
+            );
+            self.tracer.observer.record_trace(&record);
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn has_violation(&self) -> bool {
+        self.violation.is_some()
+    }
+
+    pub(crate) fn take_violation(&mut self) -> Option<Box<Violation>> {
+        self.violation.take()
+    }
+
+    /// Reports an error that the running handler returned.
+    #[cold]
+    pub(crate) fn report_returned_error(&mut self, error: &crate::engine::EngineError) {
+        let process = self.handler.process;
+        match error.get_invalid_read() {
+            Some(read) if self.violation.is_none() => {
+                self.violation =
+                    Some(read.create_violation(self.get_node_id(process), self.now, &self.ledger));
+            }
+            _ => self.report_engine_error(process, error.get_kind(), &error.to_string()),
+        }
+    }
+
+    #[cold]
+    pub(crate) fn report_engine_error(&mut self, process: ProcessIndex, kind: &str, message: &str) {
+        if self.violation.is_none() {
+            let node = self.get_node_id(process);
+            self.violation = Some(
+                crate::execution::checkers::oracle::engine_error::create_violation(
+                    node,
+                    &self.table.describe_process(process),
+                    self.now,
+                    kind,
+                    message,
+                ),
+            );
+        }
+    }
+}
+
+/// Takes the parts of the world that it needs, so that the record can go to the world's observer.
+pub(crate) fn create_record<'a>(
+    table: &'a ProcessTable,
+    event_count: u64,
+    time: VirtualTime,
+    process: Option<ProcessIndex>,
+    event: TraceEvent<'a>,
+) -> TraceRecord<'a> {
+    TraceRecord {
+        event_index: event_count.saturating_sub(1),
+        time,
+        node: process.map(|process| table.rows[process].node),
+        event,
+        process: process.and_then(|process| table.find_process_name(process).map(Cow::Borrowed)),
+    }
+}

@@ -1,0 +1,109 @@
+//! The events that are not due yet.
+
+pub(crate) mod pending;
+pub(crate) mod queue;
+
+use self::pending::{Internal, Pending, PendingKind};
+use self::queue::EventQueue;
+use crate::time::{VirtualDuration, VirtualTime};
+
+/// Events with their times, ascending.
+pub(crate) type TimedEvents = Vec<(VirtualTime, Pending)>;
+
+pub(crate) struct Scheduler {
+    queue: EventQueue<Pending>,
+    /// While timeouts are stopped, the pending timers and transport timeouts. The queue then has none.
+    stopped_timeouts: Option<TimedEvents>,
+    /// The total length of the idle probes, by which every later step is delayed.
+    plan_delay: VirtualDuration,
+}
+
+impl Scheduler {
+    pub(crate) fn new() -> Self {
+        Self {
+            queue: EventQueue::new(),
+            stopped_timeouts: None,
+            plan_delay: VirtualDuration::ZERO,
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn push(&mut self, time: VirtualTime, event: Pending) {
+        self.queue.push(time, event);
+    }
+
+    /// Adds a timer or a transport timeout. Neither fires while timeouts are stopped.
+    #[inline(always)]
+    pub(crate) fn push_timeout(&mut self, time: VirtualTime, event: Pending) {
+        match &mut self.stopped_timeouts {
+            Some(stopped_timeouts) => stopped_timeouts.push((time, event)),
+            None => self.queue.push(time, event),
+        }
+    }
+
+    /// Adds the plan's next step, which precedes all other events of its time. `at` is the time that
+    /// the plan states.
+    pub(crate) fn push_step(&mut self, at: VirtualTime, event: Pending) {
+        self.queue.push_with_priority(at + self.plan_delay, event);
+    }
+
+    #[inline(always)]
+    pub(crate) fn pop(&mut self) -> Option<(VirtualTime, Pending)> {
+        self.queue.pop()
+    }
+
+    /// Returns the events that can fire, in no particular order.
+    pub(crate) fn list_items(&self) -> impl Iterator<Item = Pending> {
+        self.queue.list_items()
+    }
+
+    /// Removes all events that can fire. Later ones may have any time from `now` on.
+    pub(crate) fn take_all(&mut self, now: VirtualTime) -> TimedEvents {
+        self.queue.take_all(now)
+    }
+
+    /// Removes the events of the matching kinds. The others keep their order.
+    pub(crate) fn take_matching(
+        &mut self,
+        now: VirtualTime,
+        is_taken: impl Fn(PendingKind) -> bool,
+    ) -> TimedEvents {
+        let mut events = self.queue.take_all(now);
+        for (time, event) in events.extract_if(.., |(_, event)| !is_taken(event.kind)) {
+            self.queue.push(time, event);
+        }
+        events
+    }
+
+    pub(crate) fn stop_timeouts(&mut self, now: VirtualTime) {
+        assert!(
+            self.stopped_timeouts.is_none(),
+            "timeouts resume before they stop again"
+        );
+        self.stopped_timeouts = Some(self.take_matching(now, PendingKind::is_timeout));
+    }
+
+    /// Those that became due fire at `now`. Does nothing if timeouts are not stopped.
+    pub(crate) fn resume_timeouts(&mut self, now: VirtualTime) {
+        for (time, event) in self.stopped_timeouts.take().unwrap_or_default() {
+            self.queue.push(time.max(now), event);
+        }
+    }
+
+    /// Delays the rest of the plan by `delay`, and puts back its `events` that much later.
+    pub(crate) fn postpone_plan(&mut self, events: TimedEvents, delay: VirtualDuration) {
+        self.plan_delay = self.plan_delay + delay;
+        for (time, event) in events {
+            if matches!(event.kind, PendingKind::Internal(Internal::Step(_))) {
+                self.queue.push_with_priority(time + delay, event);
+            } else {
+                self.queue.push(time + delay, event);
+            }
+        }
+    }
+
+    /// Returns `now` as the plan's steps count it.
+    pub(crate) fn to_plan_time(&self, now: VirtualTime) -> VirtualTime {
+        VirtualTime(now.0 - self.plan_delay.0)
+    }
+}

@@ -1,0 +1,199 @@
+//! What a failed storage call does to its process, to the disk and to the oracles.
+
+use std::borrow::Cow;
+
+use super::SyncScope;
+use super::errors::{FailedCall, StorageCall};
+use crate::contract::FaultKind;
+use crate::engine::file_system::{StorageError, StorageResult};
+use crate::index::ProcessIndex;
+use crate::plan::StorageFailure;
+use crate::trace::TraceEvent;
+use crate::trace::hasher::Tag;
+use crate::world::World;
+use crate::world::calls::WorldContext;
+use crate::world::process::RunningSync;
+use crate::world::scheduler::pending::{Cause, DeviceInput, SyncCompletion};
+
+impl WorldContext<'_> {
+    #[inline]
+    pub fn check_storage_read(&self) -> StorageResult<()> {
+        let Some(call) = self
+            .get_device()
+            .storage_errors
+            .count_call(StorageCall::Read)
+        else {
+            return Ok(());
+        };
+        self.world.unrecorded_read_failure.set(true);
+        Err(call.get_error())
+    }
+
+    #[inline]
+    pub(crate) fn check_storage_call(&mut self, call: StorageCall) -> StorageResult<()> {
+        self.count_storage_call(call)
+            .map_or(Ok(()), |call| Err(call.get_error()))
+    }
+
+    /// Drops the writes in `scope` if the failure says so.
+    pub(crate) fn check_blocking_sync(&mut self, scope: SyncScope) -> StorageResult<()> {
+        let Some(call) = self.count_storage_call(StorageCall::Sync) else {
+            return Ok(());
+        };
+        if call.drops_writes() {
+            self.world
+                .drop_unsynced_writes(self.world.handler.process, scope);
+        }
+        Err(call.get_error())
+    }
+
+    /// Precedes a call that returns no `Result`. If that fails, the process exits before its effect.
+    /// Returns the failure.
+    #[inline]
+    pub(crate) fn require_storage_call(&mut self, call: StorageCall) -> Option<FailedCall> {
+        let failed_call = self.count_storage_call(call)?;
+        self.handle_unreportable_failure(failed_call);
+        Some(failed_call)
+    }
+
+    #[cold]
+    fn handle_unreportable_failure(&mut self, call: FailedCall) {
+        if self.may_exit_process() {
+            return self.exit_process();
+        }
+        self.report_misuse(
+            "unhandled_storage_error",
+            format_args!(
+                "a {} failed ({}) in a call that returns no `Result`; use the calls that do, or set the contract's `exits_on_storage_error`",
+                call.get_operation_name(),
+                call.get_error()
+            ),
+        );
+    }
+
+    /// The calls that follow an exit never happen, so they do not count.
+    #[inline]
+    fn count_storage_call(&mut self, call: StorageCall) -> Option<FailedCall> {
+        let process = self.world.handler.process;
+        let errors = &self.get_device().storage_errors;
+        if errors.is_empty() || self.world.is_exiting(process) {
+            return None;
+        }
+        let failed_call = errors.count_call(call)?;
+        self.world.record_read_failure();
+        self.world.record_failed_call(process, failed_call);
+        Some(failed_call)
+    }
+}
+
+impl World {
+    /// Records the reads of the running handler that have failed, as one failure.
+    #[inline(always)]
+    pub(crate) fn record_read_failure(&mut self) {
+        if self.unrecorded_read_failure.get() {
+            self.unrecorded_read_failure.set(false);
+            self.record_failed_call(self.handler.process, FailedCall(StorageFailure::Read));
+        }
+    }
+
+    /// Returns true if the asynchronous `sync`, which is due, fails. Its event is then queued.
+    #[inline]
+    pub(crate) fn fail_sync(
+        &mut self,
+        process: ProcessIndex,
+        sync: &RunningSync,
+        cause: Cause,
+    ) -> bool {
+        let (SyncCompletion::Ordered(sync_number) | SyncCompletion::Unordered(sync_number)) =
+            sync.completion
+        else {
+            return false;
+        };
+        let failed_call = self
+            .get_device(process)
+            .storage_errors
+            .count_call(StorageCall::Sync);
+        let Some(call) = failed_call.or(sync
+            .has_lost_writes
+            .then_some(FailedCall(StorageFailure::Sync)))
+        else {
+            return false;
+        };
+        self.record_failed_call(process, call);
+        let state = &mut self.processes[process];
+        if call.drops_writes() {
+            state
+                .storage_history
+                .dropped_scopes
+                .insert(sync_number, sync.scope);
+        }
+        let input = state.create_device_input(DeviceInput::SyncFailed { sync_number });
+        state.inbox.push_back((input, cause));
+        true
+    }
+
+    /// Call it inside the handler that learns of the failure of a sync. Returns the error.
+    pub(crate) fn deliver_sync_failure(
+        &mut self,
+        process: ProcessIndex,
+        sync_number: u32,
+    ) -> StorageError {
+        self.record_storage_fault(process);
+        let history = &mut self.processes[process].storage_history;
+        if let Some(scope) = history.dropped_scopes.remove(&sync_number) {
+            self.drop_unsynced_writes(process, scope);
+        }
+        StorageError::Io
+    }
+
+    /// Undoes the unsynced writes in `scope`, unless they are in use by another running process, which
+    /// would not learn of it, or by effects that wait for a blocking sync.
+    pub(crate) fn drop_unsynced_writes(&mut self, process: ProcessIndex, scope: SyncScope) {
+        let now = self.now;
+        let mut processes = self.table.list_device_processes(process).iter();
+        if processes.any(|&other| other != process && self.processes[other].is_running())
+            || !self
+                .get_device_mut(process)
+                .disk
+                .drop_unsynced_writes(scope, now)
+        {
+            return;
+        }
+        for sync in &mut self.processes[process].running_syncs {
+            sync.has_lost_writes = true;
+        }
+        self.record_trace(process, || TraceEvent::UnsyncedWritesDropped);
+        self.activity.record_lost_writes(process);
+        self.begin_logical_start(process);
+    }
+
+    /// Records that the running handler has met a storage error or an eviction.
+    pub(crate) fn record_storage_fault(&mut self, process: ProcessIndex) {
+        let history = &mut self.processes[process].storage_history;
+        history.has_met_fault = true;
+        history.fault_event_count = self.event_count;
+    }
+
+    #[cold]
+    fn record_failed_call(&mut self, process: ProcessIndex, call: FailedCall) {
+        self.counters.count_fault(FaultKind::StorageError, 1);
+        self.tracer
+            .hasher
+            .update(Tag::Device, call.0 as u64, self.now.0);
+        let error = match call.get_error() {
+            StorageError::NoSpace => "the disk is full",
+            _ => "input/output error",
+        };
+        self.record_trace(process, || TraceEvent::StorageFailed {
+            operation: Cow::Borrowed(call.get_operation_name()),
+            error: Cow::Borrowed(error),
+        });
+        self.record_storage_fault(process);
+        self.processes[process].storage_history.has_unreported_error = true;
+        // The engine has `persistence_delay` to repeat the call, and need not repeat a write to a cache.
+        let retry_time = self.now + self.contract.persistence_delay;
+        self.activity
+            .record_timer_delay(process, self.now, retry_time);
+        self.activity.record_storage_failure(process, self.now);
+    }
+}
