@@ -1,4 +1,5 @@
-//! What runs inside one execution of a plan: the simulator, the models and the oracles.
+//! What runs inside one execution of a plan: the `world`, the `execution` that runs an engine against
+//! it, and the checkers and models that judge the result. [`simulator`] has the entry points.
 //!
 //! This crate does no I/O and uses no thread, clock or `HashMap`, so it builds for wasm32 and every
 //! function in it is deterministic.
@@ -18,6 +19,7 @@ pub mod id;
 pub mod index;
 pub mod ledger;
 pub mod model;
+mod observation;
 pub mod plan;
 mod process_table;
 pub mod random;

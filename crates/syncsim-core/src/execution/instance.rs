@@ -12,7 +12,7 @@ pub(crate) enum Instance<E: Engine> {
 
 impl<E: Engine> Instance<E> {
     #[inline(always)]
-    pub(crate) fn handle_event(
+    pub(super) fn handle_event(
         &mut self,
         context: &mut Context<'_>,
         event: Event<'_>,
@@ -24,7 +24,7 @@ impl<E: Engine> Instance<E> {
         }
     }
 
-    pub(crate) fn handle_stream_event(
+    pub(super) fn handle_stream_event(
         &mut self,
         context: &mut Context<'_>,
         event: StreamEvent,
@@ -36,7 +36,7 @@ impl<E: Engine> Instance<E> {
         }
     }
 
-    pub(crate) fn handle_access_change(
+    pub(super) fn handle_access_change(
         &mut self,
         context: &mut Context<'_>,
         change: AccessChange,
@@ -48,7 +48,7 @@ impl<E: Engine> Instance<E> {
         }
     }
 
-    pub(crate) fn handle_error_response(
+    pub(super) fn handle_error_response(
         &mut self,
         context: &mut Context<'_>,
         response: ErrorResponse,
@@ -56,7 +56,7 @@ impl<E: Engine> Instance<E> {
         (self.get_client_mut()).handle_error_response(context, response)
     }
 
-    pub(crate) fn handle_device_event(
+    pub(super) fn handle_device_event(
         &mut self,
         context: &mut Context<'_>,
         event: DeviceEvent<'_>,
@@ -68,7 +68,7 @@ impl<E: Engine> Instance<E> {
         }
     }
 
-    pub(crate) fn get_client_mut(&mut self) -> &mut E::Client {
+    pub(super) fn get_client_mut(&mut self) -> &mut E::Client {
         match self {
             Self::Client(client) => client,
             Self::Backend(_) | Self::Stopped => {

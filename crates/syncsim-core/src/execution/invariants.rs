@@ -23,7 +23,7 @@ const DELAYS: [VirtualDuration; 3] = [
 
 impl<E: Engine> Simulation<'_, E> {
     /// Runs up to the last time before the barrier at which `invariants` are evaluated.
-    pub(crate) fn run_with_invariants(
+    pub(super) fn run_with_invariants(
         &mut self,
         invariants: &[Invariant<'_>],
     ) -> Result<(), Abort> {
@@ -42,7 +42,7 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(())
     }
 
-    pub(crate) fn check_invariants(
+    pub(super) fn check_invariants(
         &mut self,
         invariants: &[Invariant<'_>],
         is_settled: bool,
@@ -54,7 +54,7 @@ impl<E: Engine> Simulation<'_, E> {
         let world = &mut self.world;
         let is_settled = is_settled
             && !(world.processes.list_indexes()).any(|process| world.runs_separate_build(process));
-        let counts = &mut world.counters.coverage.check_counts;
+        let counts = &mut self.checkers.coverage.check_counts;
         *counts.entry(SETTLED_INVARIANTS_CHECK.into()).or_default() += u64::from(is_settled);
         let state = self.collect_system_state(is_settled)?;
         self.world.tracer.observer.enter_model();
@@ -96,7 +96,7 @@ impl<E: Engine> Simulation<'_, E> {
                 );
             }
         }
-        system.edits = (self.world.ledger.get_records().iter())
+        system.edits = (self.checkers.get_ledger().get_records().iter())
             .map(|record| EditStatus {
                 id: record.id,
                 client: record.client,

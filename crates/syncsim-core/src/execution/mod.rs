@@ -1,17 +1,23 @@
 //! The execution of one plan: it runs the engine against the world, and asks the checkers.
+//!
+//! `stages` is the state machine and `simulation` the event loop. `steps` applies the plan to the world,
+//! `inputs` and `client` call the engine, and `settlement`, `recovery` and `probes` follow the barrier.
+//! `checkers` is private to this module, so the world cannot name it.
 
-pub(crate) mod checkers;
-pub(crate) mod client;
-pub(crate) mod evaluation;
-pub(crate) mod inspection;
-pub(crate) mod instance;
-pub(crate) mod invariants;
-pub(crate) mod probes;
-pub(crate) mod recovery;
-pub(crate) mod settlement;
-pub(crate) mod simulation;
-pub(crate) mod stages;
-pub(crate) mod steps;
-pub(crate) mod stream_events;
+mod checkers;
+mod client;
+mod device_events;
+mod evaluation;
+mod inputs;
+mod inspection;
+mod instance;
+mod invariants;
+mod probes;
+mod recovery;
+mod settlement;
+mod simulation;
+mod stages;
+mod steps;
+mod stream_events;
 
 pub use self::stages::{Execution, execute_plan};

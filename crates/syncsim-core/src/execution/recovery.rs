@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::checkers::oracle::digest::Observation;
+use super::checkers::oracle::digest::ClientStates;
 use super::checkers::oracle::recovery::{self, StartKind};
 use super::simulation::{Abort, Simulation};
 use crate::contract::{AcknowledgementLevel, FaultKind};
@@ -34,7 +34,7 @@ const MAX_TWO_STAGE_CLIENT_COUNT: usize = 32;
 
 impl<E: Engine> Simulation<'_, E> {
     /// Checks that restarted and new clients reach the state `settled`.
-    pub(crate) fn check_recovery(&mut self, settled: &Observation<E::Model>) -> Result<(), Abort> {
+    pub(super) fn check_recovery(&mut self, settled: &ClientStates<E::Model>) -> Result<(), Abort> {
         self.begin_recovery_stage();
         if self.survives_fault(FaultKind::BackendCrash) {
             self.limit_backend_writeback();
@@ -71,7 +71,7 @@ impl<E: Engine> Simulation<'_, E> {
         self.check_started_clients(settled, &new_clients, StartKind::New)
     }
 
-    pub(crate) fn survives_fault(&self, fault: FaultKind) -> bool {
+    pub(super) fn survives_fault(&self, fault: FaultKind) -> bool {
         self.contract.survived_faults.contains(&fault)
     }
 
@@ -79,7 +79,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// could have. Settlement outlasts the writeback, which would otherwise hide every missing sync.
     /// What the backend wrote before that edit was made is written back in any case.
     fn limit_backend_writeback(&mut self) {
-        let records = self.world.ledger.get_records().iter();
+        let records = self.checkers.get_ledger().get_records().iter();
         let candidates = records.map(|record| {
             let acknowledged_at = record.acknowledged_backend_at;
             let time = (record.time + WRITEBACK_DELAY).max(acknowledged_at.unwrap_or_default());
@@ -109,12 +109,12 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn check_started_clients(
         &mut self,
-        settled: &Observation<E::Model>,
+        settled: &ClientStates<E::Model>,
         clients: &[ClientId],
         start_kind: StartKind,
     ) -> Result<(), Abort> {
         let recovered = self.observe_clients(clients)?;
-        let ledger = &self.world.ledger;
+        let ledger = self.checkers.get_ledger();
         recovery::check_clients(&self.model, ledger, settled, &recovered, start_kind).map_err(
             |mut violation| {
                 let witness_clients = &mut violation.witness.clients;
@@ -203,7 +203,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Selects a member of each notebook, the notebook with the most edits first, within a bound on
     /// the cost. A selected client stays so when other notebooks' members leave the plan.
     fn select_wiped_clients(&self, excluded_clients: &[ClientId]) -> Vec<ClientId> {
-        let records = self.world.ledger.get_records();
+        let records = self.checkers.get_ledger().get_records();
         let mut edit_counts = BTreeMap::<NotebookId, usize>::new();
         for record in records {
             *edit_counts.entry(record.notebook).or_default() += 1;

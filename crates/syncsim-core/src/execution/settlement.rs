@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::fmt::Write;
 
-use super::checkers::oracle::digest::Observation;
+use super::checkers::oracle::digest::ClientStates;
 use super::checkers::oracle::settlement;
 use super::simulation::{Abort, Simulation};
 use crate::contract::Check;
@@ -34,7 +34,7 @@ pub(crate) struct ActivityBaseline {
 
 impl<E: Engine> Simulation<'_, E> {
     /// Stops the faults and settles. Returns the final state of all clients.
-    pub(crate) fn settle(&mut self) -> Result<Observation<E::Model>, Abort> {
+    pub(super) fn settle(&mut self) -> Result<ClientStates<E::Model>, Abort> {
         self.begin_phase("barrier");
         self.world.upgrade_incomplete_versions();
         let timeout = self.end_faults()?;
@@ -43,7 +43,7 @@ impl<E: Engine> Simulation<'_, E> {
         let at_timeout = self.observe_clients(&all_clients)?;
         let is_idle = self.is_idle();
         let is_measured = is_idle || self.plan.settlement.quiescence_period > VirtualDuration::ZERO;
-        let coverage = &mut self.world.counters.coverage;
+        let coverage = &mut self.checkers.coverage;
         coverage.count_check(&self.contract, Check::EndlessActivity, is_measured.into());
         if is_idle {
             return Ok(at_timeout);
@@ -78,8 +78,8 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Ends every fault. Returns the time by which the clients must have converged.
-    pub(crate) fn end_faults(&mut self) -> Result<VirtualTime, Abort> {
-        let mut last_fault_time = self.world.stop_faults(self.plan);
+    pub(super) fn end_faults(&mut self) -> Result<VirtualTime, Abort> {
+        let mut last_fault_time = self.get_step_runner().stop_faults();
         self.begin_idle_period(last_fault_time);
         for process in self.world.processes.list_indexes() {
             self.advance_device(process)?;
@@ -92,21 +92,21 @@ impl<E: Engine> Simulation<'_, E> {
         Ok(last_fault_time + self.get_settlement_timeout())
     }
 
-    pub(crate) fn get_settlement_timeout(&self) -> VirtualDuration {
+    pub(super) fn get_settlement_timeout(&self) -> VirtualDuration {
         self.plan
             .settlement
             .timeout
             .max(self.contract.max_convergence_time)
     }
 
-    pub(crate) fn begin_phase(&mut self, name: &'static str) {
+    pub(super) fn begin_phase(&mut self, name: &'static str) {
         self.world.record_trace(None, || TraceEvent::Phase {
             name: Cow::Borrowed(name),
         });
     }
 
     /// Returns up to 8 clients, ascending. A sampled client stays so when others leave the plan.
-    pub(crate) fn sample_clients(&self) -> Vec<ClientId> {
+    pub(super) fn sample_clients(&self) -> Vec<ClientId> {
         let key = self.world.seed_key.derive_named("sampled clients");
         let mut clients: Vec<_> = self.plan.clients.iter().map(|client| client.id).collect();
         clients.sort_by_key(|client| key.derive(client.0.into()));
@@ -116,7 +116,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Stops firing timers and transport timeouts, and runs until all messages and syncs are done.
-    pub(crate) fn drain_events(&mut self) -> Result<(), Abort> {
+    pub(super) fn drain_events(&mut self) -> Result<(), Abort> {
         self.begin_phase("drain");
         self.world.scheduler.stop_timeouts(self.world.now);
 
@@ -135,7 +135,7 @@ impl<E: Engine> Simulation<'_, E> {
         })
     }
 
-    pub(crate) fn resume_timers(&mut self) {
+    pub(super) fn resume_timers(&mut self) {
         self.world.scheduler.resume_timeouts(self.world.now);
     }
 
@@ -145,15 +145,15 @@ impl<E: Engine> Simulation<'_, E> {
 
     fn check_unchanged(
         &self,
-        earlier: &Observation<E::Model>,
-        later: &Observation<E::Model>,
+        earlier: &ClientStates<E::Model>,
+        later: &ClientStates<E::Model>,
         timeout_time: VirtualTime,
         baseline: &ActivityBaseline,
     ) -> Result<(), Abort> {
         let describe_activity = || self.describe_activity(baseline);
         Ok(settlement::check_unchanged(
             &self.model,
-            &self.world.ledger,
+            self.checkers.get_ledger(),
             earlier,
             later,
             timeout_time,
@@ -175,7 +175,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Names the busiest processes and timers since `baseline`.
-    pub(crate) fn describe_activity(&self, baseline: &ActivityBaseline) -> String {
+    pub(super) fn describe_activity(&self, baseline: &ActivityBaseline) -> String {
         let processes = self
             .world
             .processes

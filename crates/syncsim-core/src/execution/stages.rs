@@ -1,6 +1,6 @@
 //! The state machine of an execution.
 
-use super::checkers::oracle::digest::Observation;
+use super::checkers::oracle::digest::ClientStates;
 use super::simulation::{Abort, Simulation};
 use crate::engine::Engine;
 use crate::engine::invariant::Invariant;
@@ -41,7 +41,7 @@ struct Progress<'a, E: Engine> {
     simulation: Simulation<'a, E>,
     invariants: Vec<Invariant<'a>>,
     /// Empty until settlement has ended.
-    settled: Observation<E::Model>,
+    settled: ClientStates<E::Model>,
     /// It is found before a restart can remove the item, and reported with the history.
     revoked_item: Option<Box<Violation>>,
 }
@@ -62,7 +62,7 @@ impl<'a, E: Engine> Execution<'a, E> {
         let progress = Progress {
             simulation: Simulation::new(engine, plan, observer),
             invariants: engine.list_invariants(),
-            settled: Observation::new(),
+            settled: ClientStates::new(),
             revoked_item: None,
         };
         Self {
@@ -129,12 +129,17 @@ impl<E: Engine> Progress<'_, E> {
             }
             Stage::Recovery => simulation.check_recovery(&self.settled)?,
             Stage::History => {
-                simulation.check_history(&self.settled)?;
+                (simulation.checkers).check_history(
+                    &simulation.model,
+                    &self.settled,
+                    simulation.has_visible_edit,
+                    simulation.world.now,
+                )?;
                 self.revoked_item.take().map_or(Ok(()), Err)?;
             }
             Stage::Probes => {
                 simulation.check_persistent_timers()?;
-                simulation.check_stale_sends()?;
+                simulation.checkers.meters.check_stale_sends()?;
                 simulation.check_storage_growth()?;
                 simulation.check_fault_leaks()?;
                 simulation.check_leaked_state()?;
@@ -150,10 +155,24 @@ impl<E: Engine> Simulation<'_, E> {
         (self.plan.check_deployment(&self.contract)).map_err(|mismatch| {
             Abort::from_reason(HarnessErrorReason::InvalidPlan, mismatch.to_string())
         })?;
-        self.world.schedule_plan(self.plan);
+        self.get_step_runner().schedule_plan();
         self.run_with_invariants(invariants)?;
         // A fault of the last step must still apply to what that step causes at the same time.
         self.run_until(self.plan.barrier + VirtualDuration(1))
+    }
+
+    fn check_not_vacuous(&self) -> Result<(), Abort> {
+        let vacuity = self.checkers.find_vacuity(
+            self.planned_edit_count,
+            self.executed_edit_count,
+            self.has_visible_edit,
+        );
+        vacuity.map_or(Ok(()), |message| {
+            Err(Abort::from_reason(
+                HarnessErrorReason::VacuousExecution,
+                message,
+            ))
+        })
     }
 
     fn convert_abort(&self, abort: Abort) -> Outcome {
@@ -182,7 +201,10 @@ impl<E: Engine> Simulation<'_, E> {
             event_count: self.world.event_count,
             coverage: Coverage {
                 edit_counts: self.count_edits(),
-                ..self.world.counters.create_coverage()
+                ..self
+                    .world
+                    .counters
+                    .add_to_coverage(self.checkers.coverage.clone())
             },
         }
     }

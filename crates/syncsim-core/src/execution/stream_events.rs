@@ -17,7 +17,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Call it once the handler of `Input::Opened` has been entered.
     #[cold]
     #[inline(never)]
-    pub(crate) fn report_opened_stream(
+    pub(super) fn report_opened_stream(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -37,7 +37,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Call it once the handler of `Input::Closed` has been entered.
     #[cold]
     #[inline(never)]
-    pub(crate) fn report_failed_stream(
+    pub(super) fn report_failed_stream(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -59,7 +59,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Handles the orderly close of the peer, which leaves this end open.
     #[cold]
     #[inline(never)]
-    pub(crate) fn handle_peer_close(
+    pub(super) fn handle_peer_close(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -91,7 +91,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     #[cold]
     #[inline(never)]
-    pub(crate) fn handle_segment(
+    pub(super) fn handle_segment(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -120,7 +120,8 @@ impl<E: Engine> Simulation<'_, E> {
         if is_queued && !was_queued {
             world.schedule_input(world.now, process, cause, Input::Readable(connection));
         }
-        world.record_delivery(sender, world.get_node_id(sender), process, cause);
+        self.record_delivery(sender, process, cause);
+        let world = &mut self.world;
         if !is_queued {
             world.enter_handler(process, Handler::Message, cause, message.0);
         }
@@ -144,7 +145,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     #[cold]
     #[inline(never)]
-    pub(crate) fn report_readable_stream(
+    pub(super) fn report_readable_stream(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -162,7 +163,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     #[cold]
     #[inline(never)]
-    pub(crate) fn handle_window_update(
+    pub(super) fn handle_window_update(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,

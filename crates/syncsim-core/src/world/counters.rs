@@ -1,5 +1,7 @@
 //! The counters behind an execution's coverage.
 
+use std::collections::BTreeMap;
+
 use crate::contract::{Contract, FaultKind};
 use crate::result::Coverage;
 
@@ -7,7 +9,8 @@ pub(crate) struct Counters {
     fault_counts: [u64; FaultKind::KNOWN.len()],
     /// Engines have few timer names, so a search is faster than a map.
     pub(crate) timer_counts: Vec<(&'static str, u64)>,
-    pub(crate) coverage: Coverage,
+    sometimes_counts: BTreeMap<String, u64>,
+    fault_point_counts: BTreeMap<String, u64>,
 }
 
 impl Counters {
@@ -20,10 +23,8 @@ impl Counters {
         Self {
             fault_counts: [0; FaultKind::KNOWN.len()],
             timer_counts: Vec::new(),
-            coverage: Coverage {
-                sometimes_counts,
-                ..Coverage::default()
-            },
+            sometimes_counts,
+            fault_point_counts: BTreeMap::new(),
         }
     }
 
@@ -42,23 +43,27 @@ impl Counters {
         }
     }
 
-    pub(crate) fn count_sometimes(&mut self, name: &str) {
-        match self.coverage.sometimes_counts.get_mut(name) {
+    pub(super) fn count_sometimes(&mut self, name: &str) {
+        match self.sometimes_counts.get_mut(name) {
             Some(count) => *count += 1,
-            None => _ = self.coverage.sometimes_counts.insert(name.to_owned(), 1),
+            None => _ = self.sometimes_counts.insert(name.to_owned(), 1),
         }
     }
 
-    pub(crate) fn count_fault_point(&mut self, name: &str) {
+    pub(super) fn count_fault_point(&mut self, name: &str) {
         *self
-            .coverage
-            .fault_counts
+            .fault_point_counts
             .entry(format!("fault_point:{name}"))
             .or_default() += 1;
     }
 
-    pub(crate) fn create_coverage(&self) -> Coverage {
-        let mut coverage = self.coverage.clone();
+    pub(crate) fn add_to_coverage(&self, mut coverage: Coverage) -> Coverage {
+        coverage
+            .sometimes_counts
+            .extend(self.sometimes_counts.clone());
+        coverage
+            .fault_counts
+            .extend(self.fault_point_counts.clone());
         let fault_counts = FaultKind::KNOWN.iter().zip(self.fault_counts);
         let fired_faults = fault_counts.filter(|&(_, count)| count > 0);
         coverage

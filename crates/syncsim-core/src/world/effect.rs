@@ -15,6 +15,7 @@ use super::{World, create_record};
 use crate::contract::AcknowledgementLevel;
 use crate::id::EditId;
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::{EffectKind, UnsyncedWrites};
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
@@ -28,7 +29,7 @@ const MAX_BATCH_DESCRIPTION_BYTES: usize = 512;
 impl World {
     /// Emits an effect of the running handler.
     #[inline(always)]
-    pub(crate) fn emit_effect(&mut self, effect: Effect, cause: Cause) {
+    pub(super) fn emit_effect(&mut self, effect: Effect, cause: Cause) {
         let process = self.handler.process;
         let state = &mut self.processes[process];
         if state.is_blocked() || state.triggered_crash.is_some() {
@@ -137,7 +138,7 @@ impl World {
     }
 
     /// Forgets the effects of a stopped process that never happened.
-    pub(crate) fn discard_deferred_effects(&mut self, process: ProcessIndex, scope: StopScope) {
+    pub(super) fn discard_deferred_effects(&mut self, process: ProcessIndex, scope: StopScope) {
         for (effect, cause) in std::mem::take(&mut self.processes[process].deferred_effects) {
             match effect {
                 Effect::Send(_, payload) | Effect::Notify(payload) => {
@@ -161,7 +162,7 @@ impl World {
         } = effect;
         let now = self.now;
         self.get_device_mut(process).disk.issue_change(now);
-        self.activity.record_write(process, now);
+        self.observe(process, Observation::StorageWritten);
         if self.has_had_operation {
             self.disturb_other_reads(process);
         }
@@ -265,8 +266,12 @@ impl World {
         if is_blocking {
             self.set_device_blocked(process, true);
         }
-        self.activity
-            .record_sync(process, self.now, completion_time);
+        self.observe(
+            process,
+            Observation::SyncStarted {
+                end: completion_time,
+            },
+        );
         self.tracer
             .hasher
             .update(Tag::Sync, is_blocking.into(), end_sequence);
@@ -298,30 +303,15 @@ impl World {
                 self.record_trace(process, || TraceEvent::Rejected { edit });
             }
         }
-        self.record_answer_evidence(process, edit, level);
-        let Some(record) = self.ledger.get_record_mut(edit) else {
-            return self.report_engine_error(
-                process,
-                "unknown_edit",
-                &format!("answered {edit}, which no client made"),
-            );
-        };
-        match level {
-            Some(AcknowledgementLevel::Local) => &mut record.acknowledged_local_at,
-            Some(AcknowledgementLevel::Backend) => &mut record.acknowledged_backend_at,
-            None => &mut record.rejected_at,
-        }
-        .get_or_insert(self.now);
-        if record.rejected_at.is_some()
-            && record.acknowledged_backend_at.is_some()
-            && !self.may_revise_answer(edit)
-        {
-            let message = format!("{edit} was both rejected and acknowledged `backend`");
-            self.report_engine_error(process, "rejected_acknowledged_edit", &message);
-        } else if level.is_none() && !self.contract.rejects_edits {
-            let message = format!("rejected {edit}, but the contract's `rejects_edits` is false");
-            self.report_engine_error(process, "undeclared_rejection", &message);
-        }
+        let logical_start_count = self.processes[process].logical_start_count;
+        self.observe(
+            process,
+            Observation::EditAnswered {
+                edit,
+                level,
+                logical_start_count,
+            },
+        );
     }
 
     fn advance_crash_triggers(&mut self, process: ProcessIndex, kind: EffectKind) {

@@ -1,14 +1,17 @@
-//! The simulated environment: time, queue, network, devices and trace. It holds no engine code.
+//! The simulated environment: time, the event queue, the network, devices and processes.
+//!
+//! It runs no engine code and judges nothing. What the checkers must know leaves it as an
+//! [`Observation`]. A handler reaches it through the calls of `calls`.
 
 pub(crate) mod calls;
-pub(crate) mod counters;
+mod counters;
 pub(crate) mod device;
-pub(crate) mod effect;
+mod effect;
 pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod scheduler;
 pub(crate) mod storage;
-pub(crate) mod tracer;
+mod tracer;
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -27,22 +30,15 @@ use self::process::timers::Timers;
 use self::scheduler::Scheduler;
 use self::scheduler::pending::{Cause, Input, Internal, Pending, PendingKind};
 use self::tracer::Tracer;
-use crate::contract::{Check, Contract};
+use crate::contract::Contract;
 use crate::distribution::Sampler;
-use crate::execution::checkers::activity::ActivityLog;
-use crate::execution::checkers::isolation_state::IsolationState;
-use crate::execution::checkers::meters::payload::PayloadMeter;
-use crate::execution::checkers::meters::stale_sends::StaleSends;
-use crate::execution::checkers::meters::timer::TimerMeter;
-use crate::execution::checkers::oracle::isolation::IsolationOracle;
-use crate::execution::steps::access_state::AccessState;
+use crate::engine::EngineError;
 use crate::id::NodeId;
 use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
-use crate::ledger::Ledger;
+use crate::observation::{EngineFailure, Observation, ObservationRecord};
 use crate::plan::Plan;
 use crate::process_table::ProcessTable;
 use crate::random::{Probability, RandomKey};
-use crate::result::Violation;
 use crate::time::{VirtualDuration, VirtualTime};
 use crate::trace::hasher::Tag;
 use crate::trace::{Handler, HandlerFrame, Observer, TraceEvent, TraceRecord};
@@ -64,31 +60,25 @@ pub(crate) struct World {
     /// Whether any read or edit has been deferred.
     pub(crate) has_had_operation: bool,
     /// Whether a storage read of the running handler has failed. A read cannot record that itself.
-    pub(crate) unrecorded_read_failure: Cell<bool>,
+    unrecorded_read_failure: Cell<bool>,
+    /// Whether the running handler has read its disk.
+    unrecorded_read: Cell<bool>,
     pub(crate) handler: RunningHandler,
     pub(crate) scheduler: Scheduler,
     pub(crate) table: Rc<ProcessTable>,
     pub(crate) processes: IndexedVec<ProcessIndex, Process>,
     pub(crate) devices: IndexedVec<DeviceIndex, Device>,
     pub(crate) timers: Timers,
-    pub(crate) timer_meter: TimerMeter,
-    pub(crate) payload_meter: PayloadMeter,
-    pub(crate) stale_sends: StaleSends,
     pub(crate) backend_pause: BackendPause,
     pub(crate) connections: Connections,
     pub(crate) payloads: Payloads,
     pub(crate) proxy: Proxy,
-    /// `None` unless the contract asks for that oracle.
-    pub(crate) isolation: Option<IsolationState>,
-    pub(crate) access: AccessState,
-    pub(crate) backend_backups: BackendBackups,
+    backend_backups: BackendBackups,
     pub(crate) faults: AmbientFaults,
     pub(crate) contract: Contract,
-    pub(crate) ledger: Ledger,
-    pub(crate) activity: ActivityLog,
     pub(crate) counters: Counters,
-    /// The first failed assertion or misuse of the context.
-    violation: Option<Box<Violation>>,
+    /// Those that the checkers have not received yet, the oldest first.
+    pub(crate) observations: Vec<ObservationRecord>,
     /// The first message of `Context::report_missing_api`.
     pub(crate) missing_api: Option<String>,
     pub(crate) tracer: Tracer,
@@ -104,31 +94,24 @@ impl World {
             event_count: 0,
             has_had_operation: false,
             unrecorded_read_failure: Cell::new(false),
+            unrecorded_read: Cell::new(false),
             handler: RunningHandler::default(),
             scheduler: Scheduler::new(),
             processes: table.rows.map(Process::new),
             devices: table.device_processes.map(|_| Device::new()),
             timers: Timers::default(),
-            timer_meter: TimerMeter::new(plan, contract, &table),
-            payload_meter: PayloadMeter::default(),
-            stale_sends: StaleSends::default(),
             backend_pause: BackendPause::new(plan.clients.len() as u32),
             connections: Connections::new(contract.transport_mode),
             payloads: Payloads::default(),
             proxy: Proxy::default(),
-            isolation: (contract.isolates_notebooks && contract.is_check_enabled(Check::Isolation))
-                .then(|| IsolationOracle::new(plan).into()),
-            access: AccessState::default(),
             backend_backups: BackendBackups::default(),
             faults: AmbientFaults {
                 conditions: Conditions::new(contract),
                 ..AmbientFaults::default()
             },
             contract: contract.clone(),
-            ledger: Ledger::default(),
-            activity: ActivityLog::new(table.clone()),
             counters: Counters::new(contract),
-            violation: None,
+            observations: Vec::new(),
             missing_api: None,
             tracer: Tracer::new(observer),
             table,
@@ -153,7 +136,7 @@ impl World {
     }
 
     /// Returns the current time as the plan's steps count it.
-    pub(crate) fn get_plan_time(&self) -> VirtualTime {
+    fn get_plan_time(&self) -> VirtualTime {
         self.scheduler.to_plan_time(self.now)
     }
 
@@ -177,7 +160,7 @@ impl World {
 
     /// Schedules a timer or a transport timeout. Neither fires while timers are stopped.
     #[inline(always)]
-    pub(crate) fn schedule_timeout(
+    fn schedule_timeout(
         &mut self,
         delay: VirtualDuration,
         process: ProcessIndex,
@@ -225,6 +208,7 @@ impl World {
             "only a running process handles an event"
         );
         state.handled_event_count += 1;
+        self.tracer.edit_count += u32::from(handler == Handler::Edit);
         self.tracer.hasher.update(
             Tag::Handler,
             state.get_number() << 8 | handler as u64,
@@ -243,6 +227,16 @@ impl World {
     #[inline(always)]
     pub(crate) fn exit_handler(&mut self) {
         self.tracer.exit_handler();
+        if self.unrecorded_read.get() | self.unrecorded_read_failure.get() {
+            self.record_reads();
+        }
+    }
+
+    #[inline(never)]
+    fn record_reads(&mut self) {
+        if self.unrecorded_read.take() {
+            self.observe(self.handler.process, Observation::StorageRead);
+        }
         self.record_read_failure();
     }
 
@@ -257,7 +251,7 @@ impl World {
             wall_clock_micros: self.get_device(process).clock.get_micros(self.now),
             random_key: self.handler.cause.key.0,
             trace_hash: self.tracer.hasher.get_hash(),
-            edit_count: self.ledger.get_records().len() as u32,
+            edit_count: self.tracer.edit_count,
         }
     }
 
@@ -268,18 +262,14 @@ impl World {
 
     /// Returns the cause of the running handler's next choice of this kind.
     #[inline]
-    pub(crate) fn derive_choice(&mut self, choice: Choice) -> Cause {
+    fn derive_choice(&mut self, choice: Choice) -> Cause {
         self.handler.derive_choice(choice)
     }
 
     /// Returns the cause of the running handler's next message to `peer`. Messages to other processes
     /// do not change it.
     #[inline]
-    pub(crate) fn derive_message_cause(
-        &mut self,
-        peer: ProcessIndex,
-        is_link_working: bool,
-    ) -> Cause {
+    fn derive_message_cause(&mut self, peer: ProcessIndex, is_link_working: bool) -> Cause {
         let peer = &mut self.processes[peer];
         let peer_number = peer.get_number();
         let (event_count, message_count) = &mut peer.latest_sender;
@@ -314,47 +304,43 @@ impl World {
         }
     }
 
-    #[inline(always)]
-    pub(crate) fn has_violation(&self) -> bool {
-        self.violation.is_some()
-    }
-
-    pub(crate) fn take_violation(&mut self) -> Option<Box<Violation>> {
-        self.violation.take()
+    /// Tells the checkers what has just happened to `process`.
+    #[inline]
+    pub(crate) fn observe(&mut self, process: ProcessIndex, observation: Observation) {
+        self.observations.push(ObservationRecord {
+            time: self.now,
+            process,
+            observation,
+        });
     }
 
     /// Reports an error that the running handler returned.
     #[cold]
-    pub(crate) fn report_returned_error(&mut self, error: &crate::engine::EngineError) {
+    pub(crate) fn report_returned_error(&mut self, error: &EngineError) {
         let process = self.handler.process;
         match error.get_invalid_read() {
-            Some(read) if self.violation.is_none() => {
-                self.violation =
-                    Some(read.create_violation(self.get_node_id(process), self.now, &self.ledger));
-            }
-            _ => self.report_engine_error(process, error.get_kind(), &error.to_string()),
+            Some(read) => self.observe(process, Observation::ReadInvalid(Box::new(read.clone()))),
+            None => self.report_engine_error(process, error.get_kind(), error.to_string()),
         }
     }
 
     #[cold]
-    pub(crate) fn report_engine_error(&mut self, process: ProcessIndex, kind: &str, message: &str) {
-        if self.violation.is_none() {
-            let node = self.get_node_id(process);
-            self.violation = Some(
-                crate::execution::checkers::oracle::engine_error::create_violation(
-                    node,
-                    &self.table.describe_process(process),
-                    self.now,
-                    kind,
-                    message,
-                ),
-            );
+    fn report_engine_error(&mut self, process: ProcessIndex, kind: &str, message: String) {
+        // Only the first failure is reported, and a handler may repeat one in a loop.
+        let latest = self.observations.last().map(|record| &record.observation);
+        if matches!(latest, Some(Observation::EngineFailed(_))) {
+            return;
         }
+        let failure = EngineFailure {
+            kind: kind.into(),
+            message,
+        };
+        self.observe(process, Observation::EngineFailed(Box::new(failure)));
     }
 }
 
 /// Takes the parts of the world that it needs, so that the record can go to the world's observer.
-pub(crate) fn create_record<'a>(
+fn create_record<'a>(
     table: &'a ProcessTable,
     event_count: u64,
     time: VirtualTime,

@@ -4,7 +4,6 @@
 //! Data flow is tracked in edit counts: a write or a message can hold only the edits that were made
 //! before it. The harness does not interpret the bytes, so each count is an upper bound.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -16,7 +15,6 @@ use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::plan::UnsyncedWrites;
 use crate::process_table::ProcessTable;
 use crate::time::{VirtualDuration, VirtualTime};
-use crate::world::storage::WRITEBACK_DELAY;
 
 /// Every timeout is extended by this many of the execution's longest sync.
 const TIMEOUT_SYNC_COUNT: u64 = 8;
@@ -28,6 +26,9 @@ struct MessageCounts {
     received: u32,
     /// Another process received a message of this one.
     delivered: u32,
+    // The next two are copies from the process table.
+    device: DeviceIndex,
+    is_client: bool,
 }
 
 /// For each kind of write to one disk, the number of edits made before the latest one.
@@ -60,7 +61,7 @@ pub(crate) struct ProcessStart {
     /// Whether writes were discarded before the next start on the device.
     pub has_lost_writes: bool,
     stored_edit_count: u32,
-    has_read_storage: Cell<bool>,
+    has_read_storage: bool,
 }
 
 impl ProcessStart {
@@ -137,7 +138,11 @@ impl ActivityLog {
     pub fn new(table: Rc<ProcessTable>) -> Self {
         Self {
             edit_count: 0,
-            message_counts: table.rows.map(|_| MessageCounts::default()),
+            message_counts: table.rows.map(|row| MessageCounts {
+                device: row.plan.device,
+                is_client: row.node != NodeId::Backend,
+                ..MessageCounts::default()
+            }),
             devices: table.device_processes.map(|_| DeviceLog::default()),
             table,
             longest_sync: VirtualDuration::ZERO,
@@ -165,7 +170,7 @@ impl ActivityLog {
             loaded_at: Some(now),
             has_lost_writes: false,
             stored_edit_count: device.writes.stored,
-            has_read_storage: Cell::new(false),
+            has_read_storage: false,
         });
     }
 
@@ -209,11 +214,11 @@ impl ActivityLog {
         process: ProcessIndex,
         mode: UnsyncedWrites,
         had_unsynced_writes: bool,
-        writeback_end: VirtualTime,
+        written_back_until: Option<VirtualTime>,
     ) {
         let counts = &mut self.devices[self.table.get_device(process)].writes;
-        let has_written_back = (counts.first_unsynced_time)
-            .is_some_and(|time| time + WRITEBACK_DELAY <= writeback_end);
+        let has_written_back =
+            (counts.first_unsynced_time).is_some_and(|time| Some(time) <= written_back_until);
         match mode {
             UnsyncedWrites::Keep => return,
             UnsyncedWrites::Lose if !has_written_back => counts.stored = counts.synced,
@@ -250,20 +255,24 @@ impl ActivityLog {
             .update_stalls(|stalls| stalls.toggle_suspension(now));
     }
 
-    #[inline]
-    pub fn record_delivery(&mut self, sender: ProcessIndex, receiver: ProcessIndex) {
+    #[inline(always)]
+    pub fn record_delivery(
+        &mut self,
+        sender: ProcessIndex,
+        receiver: ProcessIndex,
+        now: VirtualTime,
+    ) {
+        let [sender_counts, receiver_counts] =
+            [sender, receiver].map(|process| self.message_counts[process]);
+        self.has_peer_message |= sender_counts.is_client & receiver_counts.is_client;
         self.message_counts[sender].delivered = self.edit_count;
         self.message_counts[receiver].received = self.edit_count;
+        self.devices[receiver_counts.device].last_input_at = now;
     }
 
     /// Returns true if a client has received a message from another client.
     pub fn has_peer_message(&self) -> bool {
         self.has_peer_message
-    }
-
-    /// Records the delivery of a message from one client to another.
-    pub fn record_peer_message(&mut self) {
-        self.has_peer_message = true;
     }
 
     #[inline]
@@ -328,11 +337,10 @@ impl ActivityLog {
         self.longest_sync = self.longest_sync.max(end - now);
     }
 
-    #[inline]
-    pub fn record_storage_read(&self, process: ProcessIndex) {
-        let starts = &self.devices[self.table.get_device(process)].starts;
-        if let Some(start) = starts.iter().rfind(|start| start.process == process) {
-            start.has_read_storage.set(true);
+    pub fn record_storage_read(&mut self, process: ProcessIndex) {
+        let starts = &mut self.devices[self.table.get_device(process)].starts;
+        if let Some(start) = starts.iter_mut().rfind(|start| start.process == process) {
+            start.has_read_storage = true;
         }
     }
 
@@ -388,7 +396,7 @@ impl ActivityLog {
         let device = &self.devices[self.table.get_device(process)];
         let is_disk_shared = self.table.list_device_processes(process).len() > 1;
         let stored_count = match device.starts.iter().rfind(|start| start.process == process) {
-            Some(start) if !start.has_read_storage.get() => 0,
+            Some(start) if !start.has_read_storage => 0,
             Some(_) if is_disk_shared => device.writes.stored,
             Some(start) => start.stored_edit_count,
             None => 0,
@@ -405,7 +413,7 @@ impl ActivityLog {
         let mut restarts = starts.filter(|start| start.has_stored_data()).peekable();
         !self.has_peer_message
             && restarts.peek().is_some()
-            && restarts.all(|start| !start.has_read_storage.get())
+            && restarts.all(|start| !start.has_read_storage)
     }
 
     /// Returns the starts of all processes of `client`, in their order.

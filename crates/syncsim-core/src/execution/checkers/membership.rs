@@ -13,8 +13,7 @@ use crate::time::VirtualTime;
 /// The history of one membership that some step changes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Membership {
-    /// Steps overlap, so this is the number of reasons for which the client is no member.
-    exclusion_count: u32,
+    is_excluded: bool,
     /// The number of edits made before the latest revocation.
     pub revoked_edit_count: u32,
     /// The same for the latest time at which any process of the client learned of a revocation. It
@@ -24,7 +23,7 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub fn is_excluded(self) -> bool {
-        self.exclusion_count > 0
+        self.is_excluded
     }
 }
 
@@ -57,29 +56,21 @@ impl Memberships {
         !self.revocations.is_empty()
     }
 
-    /// Returns true if `client` was a member until now, when `edit_count` edits have been made.
-    pub fn begin_exclusion(
-        &mut self,
-        client: ClientId,
-        notebook: NotebookId,
-        edit_count: u32,
-    ) -> bool {
-        let membership = self.entries.entry((client, notebook)).or_default();
-        let was_member = !membership.is_excluded();
-        membership.exclusion_count += 1;
-        if was_member {
-            membership.revoked_edit_count = edit_count;
-            membership.discarded_edit_count = edit_count;
-        }
-        was_member
+    /// Records that `client` ceases to be a member, when `edit_count` edits have been made.
+    pub fn begin_exclusion(&mut self, client: ClientId, notebook: NotebookId, edit_count: u32) {
+        let membership = Membership {
+            is_excluded: true,
+            revoked_edit_count: edit_count,
+            discarded_edit_count: edit_count,
+        };
+        self.entries.insert((client, notebook), membership);
     }
 
-    /// Returns true if `client` is now a member.
-    pub fn end_exclusion(&mut self, client: ClientId, notebook: NotebookId) -> bool {
-        let membership = self.entries.entry((client, notebook)).or_default();
-        assert!(membership.is_excluded(), "an exclusion ends after it began");
-        membership.exclusion_count -= 1;
-        !membership.is_excluded()
+    pub fn end_exclusion(&mut self, client: ClientId, notebook: NotebookId) {
+        self.entries
+            .entry((client, notebook))
+            .or_default()
+            .is_excluded = false;
     }
 
     /// Records that the backend has revoked the access of `client` at `time`.

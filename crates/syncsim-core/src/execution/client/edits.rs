@@ -1,26 +1,24 @@
 //! Handing edits to clients.
 
+use crate::execution::checkers::{Checkers, EditSubmission};
+use crate::world::process::operation::state::Progress;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::continuation::Continuation;
 use super::reader::ClientReader;
 use crate::boundary::Context;
-use crate::contract::AcknowledgementLevel;
 use crate::contract::EditKind;
 use crate::engine::{Client, Engine, EngineResult};
-use crate::execution::checkers::oracle::classification::{self, FaultHistory};
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{EditId, ItemId, NotebookId};
 use crate::index::ProcessIndex;
-use crate::ledger::{EditRecord, Requirement};
-use crate::model::view::{Reader, ViewLog};
+use crate::model::view::Reader;
 use crate::model::{Model, NotebookState, StateReader};
 use crate::plan::{Action, EditIntent, Step};
 use crate::trace::{Handler, TraceEvent};
-use crate::world::World;
-use crate::world::process::operation::state::Continuation;
 use crate::world::scheduler::pending::Cause;
 
 /// Records what the author of an edit reads, for the `view` oracle.
@@ -28,12 +26,17 @@ struct RecordingReader<'a, M: Model, C> {
     reader: ClientReader<'a, C>,
     /// The result of a read that has waited. It answers in place of the client.
     snapshot: Option<&'a NotebookState<M>>,
-    view_log: &'a mut ViewLog,
+    checkers: &'a mut Checkers,
 }
 
 impl<M: Model, C> RecordingReader<'_, M, C> {
-    fn describe_read(&self) -> Reader {
-        (self.reader.world).create_reader(self.reader.process, self.reader.notebook)
+    fn describe_read(&mut self) -> Reader {
+        let world = &mut *self.reader.world;
+        if !world.observations.is_empty() {
+            self.checkers.observe_all(&mut world.observations);
+        }
+        (self.checkers)
+            .create_reader(world.describe_replica(self.reader.process, self.reader.notebook))
     }
 }
 
@@ -43,7 +46,8 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
             Some(state) => state.keys().copied().collect(),
             None => self.reader.list_items()?,
         };
-        self.view_log.record_list::<M>(self.describe_read(), &ids);
+        let reader = self.describe_read();
+        self.checkers.view_log.record_list::<M>(reader, &ids);
         Ok(ids)
     }
 
@@ -58,7 +62,8 @@ impl<M: Model, C: Client<M>> StateReader<M> for RecordingReader<'_, M, C> {
             None => self.reader.read_item(id)?,
         };
         if M::VIEW_SCHEMA.is_some() {
-            (self.view_log).record_item::<M>(self.describe_read(), id, item.as_ref());
+            let reader = self.describe_read();
+            (self.checkers.view_log).record_item::<M>(reader, id, item.as_ref());
         }
         Ok(item)
     }
@@ -73,7 +78,7 @@ fn get_intent(step: &Step) -> &EditIntent {
 
 impl<E: Engine> Simulation<'_, E> {
     /// Prepares the edit of a step against `snapshot`, or against reads of the client, and hands it over.
-    pub(crate) fn apply_edit(
+    pub(in crate::execution) fn apply_edit(
         &mut self,
         process: ProcessIndex,
         step_index: u32,
@@ -82,12 +87,12 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         let step = &self.plan.steps[step_index as usize];
         let planned_intent = get_intent(step);
-        let substitute = self.world.find_substitute_intent(process, planned_intent);
+        let substitute = self.find_substitute_intent(process, planned_intent);
         let intent = substitute.as_ref().unwrap_or(planned_intent);
         let id = EditId(step.id.0);
         let notebook = intent.notebook;
         // No user can edit a notebook that the app does not show.
-        if !self.world.access.is_accessible(process, notebook) {
+        if !self.access.is_accessible(process, notebook) {
             self.executed_edit_count += 1;
             return Ok(());
         }
@@ -100,11 +105,11 @@ impl<E: Engine> Simulation<'_, E> {
                 notebook,
             },
             snapshot,
-            view_log: &mut self.view_log,
+            checkers: &mut self.checkers,
         };
         let prepared = self.model.prepare_edit(id, intent, &mut reader);
         let Some(prepared) = self.finish_read(process, prepared)? else {
-            (self.world).set_continuation(process, Continuation::PrepareEdit { step_index, cause });
+            self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
             return Ok(());
         };
         self.executed_edit_count += 1;
@@ -116,14 +121,20 @@ impl<E: Engine> Simulation<'_, E> {
         let kind = (!is_substitute).then_some(&planned_intent.kind);
         self.edit_kinds.push(kind);
         let world = &mut self.world;
-        let index = world.insert_edit_record(id, process, notebook);
-        let record = &world.ledger.get_records()[index as usize];
-        (self.view_log).record_edit(&self.model, record, index, &edit);
         // The JSON is hashed as well as traced, so that tracing allocates nothing.
         let mut json = std::mem::take(&mut world.scratch_buffer);
         json.clear();
         serde_json::to_writer(&mut json, &edit).expect("a model's edits serialize as JSON");
-        world.payload_meter.record_edit(&json);
+        let device = world.get_device(process);
+        let submission = EditSubmission {
+            id,
+            edit: &edit,
+            json: &json,
+            author: world.describe_replica(process, notebook),
+            wall_clock_micros: device.clock.get_micros(world.now),
+            is_online: device.is_online(),
+        };
+        let index = self.checkers.record_edit(&self.model, submission);
         world.enter_handler(process, Handler::Edit, cause, xxh3_64(&json));
         world.record_trace(process, || {
             let (kind, target) = self.model.identify_last_edit(intent);
@@ -135,23 +146,14 @@ impl<E: Engine> Simulation<'_, E> {
                 edit: String::from_utf8_lossy(&json),
             }
         });
-        if let Some(isolation) = &mut world.isolation {
-            let client = world.ledger.get_records()[index as usize].client;
-            let membership = world.access.memberships.get_membership(client, notebook);
-            isolation
-                .oracle
-                .record_edit(id, &json, !membership.is_excluded());
-        }
         world.scratch_buffer = json;
 
         let instance = self.instances[process].get_client_mut();
         let result = instance.apply_edit(&mut Context::new(world), notebook, id, &edit);
-        if world.ledger.get_records()[index as usize].is_queued {
-            self.view_log.record_queued_edit(index as usize);
-        }
         self.finish_event_handler(result)?;
+        self.checkers.finish_edit_handler(index);
         if self.world.is_operation_deferred(process) {
-            (self.world).set_continuation(process, Continuation::FinishEdit { notebook, index });
+            self.set_continuation(process, Continuation::FinishEdit { notebook, index });
             return Ok(());
         }
         self.finish_edit(process, notebook)
@@ -159,7 +161,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Continues an edit whose author has deferred a read. One read of the whole notebook replaces
     /// the model's reads, which could otherwise see different states.
-    pub(crate) fn resume_edit(
+    pub(super) fn resume_edit(
         &mut self,
         process: ProcessIndex,
         step_index: u32,
@@ -167,7 +169,7 @@ impl<E: Engine> Simulation<'_, E> {
     ) -> Result<(), Abort> {
         let notebook = get_intent(&self.plan.steps[step_index as usize]).notebook;
         let Some(state) = self.try_read_current_state(process, notebook)? else {
-            (self.world).set_continuation(process, Continuation::PrepareEdit { step_index, cause });
+            self.set_continuation(process, Continuation::PrepareEdit { step_index, cause });
             return Ok(());
         };
         self.apply_edit(process, step_index, cause, Some(&state))
@@ -175,18 +177,36 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Call it before a handler of `process`, in which a deferred edit may get its timestamp.
     #[inline]
-    pub(crate) fn record_waiting_edit_clock(&mut self, process: ProcessIndex) {
-        let world = &mut self.world;
-        if let Some(index) = world.find_deferred_edit(process) {
+    pub(in crate::execution) fn record_waiting_edit_clock(&mut self, process: ProcessIndex) {
+        let world = &self.world;
+        let operation = world.processes[process].operation.as_deref();
+        if operation.is_some_and(|operation| operation.progress == Progress::Waiting)
+            && let Some(Continuation::FinishEdit { index, .. }) = self.continuations[process]
+        {
             let micros = world.get_device(process).clock.get_micros(world.now);
-            let record = &mut world.ledger.get_records_mut()[index as usize];
-            record.add_wall_clock(micros);
-            self.view_log.record_waiting_edit(record, index);
+            self.checkers.record_waiting_edit(index, micros);
         }
     }
 
+    /// Returns the edit that `process` makes in place of `intent`, if its version lacks that kind.
+    #[inline]
+    fn find_substitute_intent(
+        &self,
+        process: ProcessIndex,
+        intent: &EditIntent,
+    ) -> Option<EditIntent> {
+        let version = self.world.find_previous_version(process)?;
+        if version.may_make_edit(&intent.kind, &self.contract) {
+            return None;
+        }
+        Some(EditIntent {
+            kind: version.find_substitute_kind(&self.contract)?.clone(),
+            ..intent.clone()
+        })
+    }
+
     /// Reads the author of an edit, until some read has shown that edits take effect.
-    pub(crate) fn finish_edit(
+    pub(super) fn finish_edit(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,
@@ -198,9 +218,15 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Returns how many edits of each kind the engine received and did not reject.
-    pub(crate) fn count_edits(&self) -> BTreeMap<String, u64> {
+    pub(in crate::execution) fn count_edits(&self) -> BTreeMap<String, u64> {
         let mut counts = BTreeMap::<&EditKind, u64>::new();
-        for (record, kind) in self.world.ledger.get_records().iter().zip(&self.edit_kinds) {
+        for (record, kind) in self
+            .checkers
+            .get_ledger()
+            .get_records()
+            .iter()
+            .zip(&self.edit_kinds)
+        {
             if let (Some(kind), None) = (kind, record.rejected_at) {
                 *counts.entry(kind).or_default() += 1;
             }
@@ -209,93 +235,5 @@ impl<E: Engine> Simulation<'_, E> {
         counts
             .map(|(kind, count)| (kind.to_string(), count))
             .collect()
-    }
-}
-
-impl World {
-    /// Returns the edit's index in the ledger.
-    fn insert_edit_record(
-        &mut self,
-        id: EditId,
-        process: ProcessIndex,
-        notebook: NotebookId,
-    ) -> u32 {
-        let index = self.activity.get_edit_count();
-        let client = self.get_client_id(process);
-        let author = &self.processes[process];
-        let device = &self.devices[author.get_device()];
-        let membership = self.access.memberships.get_membership(client, notebook);
-        self.ledger.insert_record(EditRecord {
-            id,
-            client,
-            process,
-            notebook,
-            time: self.now,
-            wall_clock_micros: device.clock.get_micros(self.now),
-            start_count: author.logical_start_count,
-            disk_replacement_count: device.get_disk_replacement_count(),
-            acknowledged_local_at: None,
-            acknowledged_backend_at: None,
-            is_queued: false,
-            waiting_wall_clock_micros: None,
-            rejected_at: None,
-            requirement: Requirement::Optional,
-            excuse: None,
-            replica_generation: membership.discarded_edit_count,
-        });
-        self.activity.record_edit(!device.is_online());
-        self.processes[process].retry_meter.record_edit();
-        index
-    }
-
-    /// Records the circumstances of an acknowledgement by `process`, or for `None` of a rejection,
-    /// unless it repeats an earlier one.
-    pub(crate) fn record_answer_evidence(
-        &mut self,
-        process: ProcessIndex,
-        edit: EditId,
-        level: Option<AcknowledgementLevel>,
-    ) {
-        let Some(index) = self.ledger.find_index(edit) else {
-            return;
-        };
-        let record = &self.ledger.get_records()[index];
-        match level {
-            Some(level) if record.get_acknowledgement_time(level).is_none() => {
-                (self.activity).record_acknowledgement(edit, index as u32, record.process, level);
-            }
-            None if record.rejected_at.is_none()
-                && self.get_node_id(process) == record.client.into() =>
-            {
-                let start_count = self.processes[process].logical_start_count;
-                self.activity.author_rejections.insert(edit, start_count);
-            }
-            Some(_) | None => {}
-        }
-    }
-
-    fn get_fault_history(&self) -> FaultHistory<'_> {
-        FaultHistory {
-            contract: &self.contract,
-            activity: &self.activity,
-            memberships: &self.access.memberships,
-            restores: &self.backend_backups.restores,
-        }
-    }
-
-    /// Returns true if the engine may both reject `edit` and acknowledge it `backend`.
-    pub(crate) fn may_revise_answer(&self, edit: EditId) -> bool {
-        self.ledger.find_index(edit).is_some_and(|index| {
-            let record = &self.ledger.get_records()[index];
-            (self.get_fault_history()).may_revise_answer(index as u32, record)
-        })
-    }
-
-    /// Decides for each edit whether it must be in the final state.
-    pub(crate) fn classify_edits(&mut self) {
-        let mut ledger = std::mem::take(&mut self.ledger);
-        (self.get_fault_history()).classify_edits(ledger.get_records_mut());
-        classification::count_edits(ledger.get_records(), &mut self.counters.coverage);
-        self.ledger = ledger;
     }
 }

@@ -1,8 +1,9 @@
 //! The edits that clients get, and the reads of their state.
 
-pub(crate) mod edits;
-pub(crate) mod operation;
-pub(crate) mod read_consistency;
-pub(crate) mod reader;
-pub(crate) mod reads;
-pub(crate) mod revoked_reads;
+pub(super) mod continuation;
+pub(super) mod edits;
+mod operation;
+mod read_consistency;
+pub(super) mod reader;
+mod reads;
+mod revoked_reads;

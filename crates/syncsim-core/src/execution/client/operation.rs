@@ -1,5 +1,6 @@
 //! Continuing an operation when the engine has completed it.
 
+use super::continuation::Continuation;
 use crate::engine::Engine;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::index::ProcessIndex;
@@ -7,7 +8,7 @@ use crate::result::HarnessErrorReason;
 use crate::time::VirtualDuration;
 use crate::world::process::Process;
 use crate::world::process::operation::MAX_OPERATION_TIME;
-use crate::world::process::operation::state::{Continuation, Progress};
+use crate::world::process::operation::state::Progress;
 use crate::world::scheduler::pending::{Input, OperationEvent, Pending, PendingKind};
 
 /// How often an oracle looks whether an operation of the plan has ended.
@@ -17,7 +18,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Handles an `Input::Operation`, unless the operation `id` has ended. The input comes from the
     /// inbox, so the caller goes on to handle what this returns to the inbox.
     #[cold]
-    pub(crate) fn handle_operation_event(
+    pub(in crate::execution) fn handle_operation_event(
         &mut self,
         process: ProcessIndex,
         id: u32,
@@ -42,7 +43,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Runs until the plan's edits and reads have completed. A burst of them may queue for any time,
     /// which is not the engine's time to converge.
-    pub(crate) fn wait_for_operations(&mut self) -> Result<(), Abort> {
+    pub(in crate::execution) fn wait_for_operations(&mut self) -> Result<(), Abort> {
         let is_busy = |process: &Process| {
             let mut inputs = process.inbox.iter();
             let has_edit = inputs.any(|(input, _)| matches!(input, Input::Edit(_)));
@@ -59,7 +60,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Repeats `read` until the engine does not defer it, and runs the world in between. Only the
     /// oracles call it, from outside the event loop.
-    pub(crate) fn wait_for_read<T>(
+    pub(super) fn wait_for_read<T>(
         &mut self,
         process: ProcessIndex,
         read: impl Fn(&mut Self) -> Result<Option<T>, Abort>,
@@ -76,16 +77,28 @@ impl<E: Engine> Simulation<'_, E> {
                 }
                 return Ok(value);
             }
-            self.world.set_continuation(process, Continuation::Observe);
+            self.set_continuation(process, Continuation::Observe);
             self.resume_timers();
             self.run_events()?;
         }
     }
 
+    /// Call it after a deferred call.
+    pub(super) fn set_continuation(&mut self, process: ProcessIndex, continuation: Continuation) {
+        self.world.get_operation(process).unfinished_input = match continuation {
+            Continuation::PrepareEdit { step_index, cause } => {
+                Some((Input::Edit(step_index), cause))
+            }
+            _ => None,
+        };
+        self.continuations[process] = Some(continuation);
+    }
+
     fn resume_operation(&mut self, process: ProcessIndex) -> Result<(), Abort> {
         let operation = self.world.get_operation(process);
         operation.progress = Progress::Resumed;
-        match (operation.continuation.take()).expect("a deferred call has a continuation") {
+        operation.unfinished_input = None;
+        match (self.continuations[process].take()).expect("a deferred call has a continuation") {
             Continuation::PrepareEdit { step_index, cause } => {
                 self.resume_edit(process, step_index, cause)?;
             }
@@ -111,7 +124,8 @@ impl<E: Engine> Simulation<'_, E> {
         let operation = world.get_operation(process);
         let id = operation.id;
         let started_at = operation.started_at;
-        if !(world.activity).has_run_for(process, started_at, now, MAX_OPERATION_TIME) {
+        if !(self.checkers.get_activity()).has_run_for(process, started_at, now, MAX_OPERATION_TIME)
+        {
             world.schedule_operation_timeout(process, id);
             return Ok(());
         }

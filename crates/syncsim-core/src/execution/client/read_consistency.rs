@@ -3,7 +3,7 @@
 
 use super::reader::ClientReader;
 use crate::engine::{Engine, EngineResult, InvalidRead};
-use crate::execution::checkers::oracle::digest::Observation;
+use crate::execution::checkers::oracle::digest::ClientStates;
 use crate::execution::simulation::{Abort, Simulation};
 use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
@@ -13,9 +13,9 @@ use crate::model::{Model, NotebookState, StateReader};
 const SAMPLE_ITEM_COUNT: usize = 2;
 
 impl<E: Engine> Simulation<'_, E> {
-    pub(crate) fn check_read_consistency(
+    pub(in crate::execution) fn check_read_consistency(
         &mut self,
-        settled: &Observation<E::Model>,
+        settled: &ClientStates<E::Model>,
     ) -> Result<(), Abort> {
         for (notebook, variant) in settled.list_variants() {
             let visible_items: Vec<ItemId> = variant.state.keys().copied().collect();

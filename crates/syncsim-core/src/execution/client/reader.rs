@@ -15,15 +15,15 @@ use crate::world::scheduler::pending::Cause;
 /// One notebook of one running client. A deferred read returns an error that stands for no failure,
 /// so pass every result to [`Simulation::finish_read`].
 pub(crate) struct ClientReader<'a, C> {
-    pub(crate) world: &'a mut World,
-    pub(crate) instance: &'a mut C,
-    pub(crate) process: ProcessIndex,
-    pub(crate) notebook: NotebookId,
+    pub(in crate::execution) world: &'a mut World,
+    pub(in crate::execution) instance: &'a mut C,
+    pub(in crate::execution) process: ProcessIndex,
+    pub(in crate::execution) notebook: NotebookId,
 }
 
 impl World {
     /// Enters a read handler of `process`. `argument` is hashed into the trace.
-    pub(crate) fn enter_read(&mut self, process: ProcessIndex, argument: u64) {
+    pub(in crate::execution) fn enter_read(&mut self, process: ProcessIndex, argument: u64) {
         let state = &self.processes[process];
         let key = (self.seed_key.derive_named("read"))
             .derive(state.get_number())
@@ -106,7 +106,7 @@ impl<M: Model> LoadedItems<M> {
 }
 
 impl<E: Engine> Simulation<'_, E> {
-    pub(crate) fn create_client_reader(
+    pub(super) fn create_client_reader(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,
@@ -120,7 +120,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Like `finish_handler`, but returns `None` if the read was deferred.
-    pub(crate) fn finish_read<T>(
+    pub(in crate::execution) fn finish_read<T>(
         &mut self,
         process: ProcessIndex,
         result: EngineResult<T>,
@@ -132,7 +132,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Reads a notebook for an oracle, and waits if the client defers the read.
-    pub(crate) fn read_notebook(
+    pub(in crate::execution) fn read_notebook(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,
@@ -143,7 +143,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Returns the state that the client has now, or `None` if it has deferred a read.
-    pub(crate) fn try_read_current_state(
+    pub(super) fn try_read_current_state(
         &mut self,
         process: ProcessIndex,
         notebook: NotebookId,

@@ -1,52 +1,38 @@
 //! Reading the notebooks that clients have left, for a contract with `hides_revoked_notebooks`.
 
 use crate::engine::Engine;
-use crate::execution::checkers::oracle::isolation;
 use crate::execution::simulation::{Abort, Simulation};
-use crate::id::{ItemId, NodeId, NotebookId};
+use crate::id::{NodeId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::result::Violation;
 use crate::time::VirtualDuration;
-use crate::world::World;
 
 /// The time in which a process that has loaded its storage removes the notebooks that it has left.
 const REMOVAL_TIMEOUT: VirtualDuration = VirtualDuration::from_secs(10);
 
-impl World {
+impl<E: Engine> Simulation<'_, E> {
     /// Returns true if the running `process`, which has left `notebook`, has had the time to hide it:
     /// [`REMOVAL_TIMEOUT`] since it was loaded, and the `persistence_delay` since a later notification.
-    pub(crate) fn must_hide_notebook(&self, process: ProcessIndex, notebook: NotebookId) -> bool {
+    pub(super) fn must_hide_notebook(&self, process: ProcessIndex, notebook: NotebookId) -> bool {
         if !self.contract.hides_revoked_notebooks {
             return false;
         }
-        let client = self.get_client_id(process);
+        let client = self.world.get_client_id(process);
+        let activity = self.checkers.get_activity();
         let has_run_for =
-            |start, timeout| self.activity.has_run_for(process, start, self.now, timeout);
+            |start, timeout| activity.has_run_for(process, start, self.world.now, timeout);
         let notified_at = self.access.notification_times.get(&(client, notebook));
-        let start = (self.activity).get_start(client, self.processes[process].logical_start_count);
+        let start = activity.get_start(client, self.world.processes[process].logical_start_count);
         notified_at.is_none_or(|&time| {
             time < start.started_at || has_run_for(time, self.contract.persistence_delay)
         }) && (start.loaded_at).is_some_and(|time| has_run_for(time, REMOVAL_TIMEOUT))
     }
 
-    /// Records that `process` shows `item` of `notebook`, which it has left.
-    pub(crate) fn record_revoked_item(
-        &mut self,
-        process: ProcessIndex,
-        notebook: NotebookId,
-        item: ItemId,
-    ) {
-        let client = self.get_client_id(process);
-        (self.access.revoked_item_violation).get_or_insert_with(|| {
-            isolation::report_revoked_item(self.now, client, notebook, item)
-        });
-    }
-}
-
-impl<E: Engine> Simulation<'_, E> {
     /// Returns the violation of the first process that has shown an item of a notebook that it has left.
     /// Call it after settlement, and before a restart can remove the item.
-    pub(crate) fn find_revoked_item(&mut self) -> Result<Option<Box<Violation>>, Abort> {
+    pub(in crate::execution) fn find_revoked_item(
+        &mut self,
+    ) -> Result<Option<Box<Violation>>, Abort> {
         if !self.contract.hides_revoked_notebooks {
             return Ok(None);
         }
@@ -58,13 +44,13 @@ impl<E: Engine> Simulation<'_, E> {
                 continue;
             }
             for notebook in self.list_notebooks(client) {
-                if !self.world.access.is_accessible(process, notebook)
+                if !self.access.is_accessible(process, notebook)
                     && let Some(&item) = self.read_notebook(process, notebook)?.keys().next()
                 {
-                    self.world.record_revoked_item(process, notebook, item);
+                    (self.checkers).record_revoked_item(self.world.now, process, notebook, item);
                 }
             }
         }
-        Ok(self.world.access.revoked_item_violation.take())
+        Ok(self.checkers.take_revoked_item())
     }
 }

@@ -24,7 +24,9 @@ const WINDOW: VirtualDuration = VirtualDuration::from_secs(900);
 
 impl<E: Engine> Simulation<'_, E> {
     /// Returns, for each process, how many of its current connections it has opened itself.
-    pub(crate) fn count_outgoing_connections(&self) -> IndexedVec<ProcessIndex, usize> {
+    pub(in crate::execution) fn count_outgoing_connections(
+        &self,
+    ) -> IndexedVec<ProcessIndex, usize> {
         let world = &self.world;
         world
             .processes
@@ -41,7 +43,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Runs while a process has more connections than in `initial_counts` and keeps adding to them.
-    pub(crate) fn check_connection_growth(
+    pub(in crate::execution) fn check_connection_growth(
         &mut self,
         initial_counts: &IndexedVec<ProcessIndex, usize>,
     ) -> Result<(), Abort> {

@@ -17,13 +17,13 @@ use crate::world::scheduler::pending::Input;
 impl<E: Engine> Simulation<'_, E> {
     /// Judges the timers that stayed active after settlement. It restarts every process, so it
     /// follows the other oracles.
-    pub(crate) fn check_persistent_timers(&mut self) -> Result<(), Abort> {
+    pub(in crate::execution) fn check_persistent_timers(&mut self) -> Result<(), Abort> {
         let overloads = std::mem::take(&mut self.idle.persistent_overloads);
         self.run_controls(overloads)
     }
 
     /// Fails unless each timer of `overloads` is about as active in a control run.
-    pub(crate) fn run_controls(&mut self, mut overloads: Vec<Overload>) -> Result<(), Abort> {
+    pub(super) fn run_controls(&mut self, mut overloads: Vec<Overload>) -> Result<(), Abort> {
         let levels = &self.contract.acknowledgement_levels;
         let can_wipe_clients =
             self.survives_fault(FaultKind::Wipe) && levels.contains(&AcknowledgementLevel::Backend);
@@ -77,12 +77,14 @@ impl<E: Engine> Simulation<'_, E> {
         let mut loops = Vec::new();
         while !overloads.is_empty() && self.world.now <= timeout {
             if self.world.now >= download_end {
-                self.world.payload_meter.begin_search();
+                self.checkers.meters.payloads.begin_search();
             }
             self.run_window()?;
-            let resend_counts = self.world.payload_meter.end_search();
+            let resend_counts = self.checkers.meters.payloads.end_search();
             // A node that sends what it has only downloaded gossips, and may do so faster after an edit.
-            overloads.retain(|it| !(it.has_ended && resend_counts.contains_key(&it.process)));
+            overloads.retain(|overload| {
+                !(overload.has_ended && resend_counts.contains_key(&overload.process))
+            });
             let repeated = overloads.extract_if(.., |overload| self.has_similar_activity(overload));
             // A download also starts an echo again.
             loops.extend(repeated.filter(|overload| has_data && overload.is_loop));
@@ -103,7 +105,7 @@ impl<E: Engine> Simulation<'_, E> {
             NodeId::Client(client) => Some(client),
             NodeId::Backend => {
                 overload.activity.firing_count /= self.plan.clients.len() as u64;
-                (self.world.ledger.get_records().first()).map(|record| record.client)
+                (self.checkers.get_ledger().get_records().first()).map(|record| record.client)
             }
         };
         let other_devices = self.list_client_devices(client);

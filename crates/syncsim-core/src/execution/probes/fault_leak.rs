@@ -44,7 +44,7 @@ type Counts = IndexedVec<ProcessIndex, usize>;
 
 impl<E: Engine> Simulation<'_, E> {
     /// It adds faults, so it follows the other oracles.
-    pub(crate) fn check_fault_leaks(&mut self) -> Result<(), Abort> {
+    pub(in crate::execution) fn check_fault_leaks(&mut self) -> Result<(), Abort> {
         let key = self.world.seed_key.derive_named("fault leak check");
         if key.draw_below(CHECK_INTERVAL) != 0
             || self.plan.clients.len() > MAX_CLIENT_COUNT

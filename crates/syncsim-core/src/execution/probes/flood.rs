@@ -36,7 +36,7 @@ const FLOOD_LIMITS: [FloodLimit; 2] = [
 
 impl<E: Engine> Simulation<'_, E> {
     #[cold]
-    pub(crate) fn check_message_backlog(&mut self) -> Result<(), Abort> {
+    pub(in crate::execution) fn check_message_backlog(&mut self) -> Result<(), Abort> {
         self.next_backlog_check_bytes = self.world.payloads.get_backlog_bytes() / 4 * 5;
         for limit in FLOOD_LIMITS {
             let (count, bytes) = self.measure_deep_messages(limit.min_depth);

@@ -30,7 +30,7 @@ pub(crate) enum EmptyDisks {
 pub(crate) struct SavedDisks(Vec<(ProcessIndex, Disk)>);
 
 impl<E: Engine> Simulation<'_, E> {
-    pub(crate) fn survives_all_crashes(&self) -> bool {
+    pub(super) fn survives_all_crashes(&self) -> bool {
         [FaultKind::ClientCrash, FaultKind::BackendCrash]
             .iter()
             .all(|fault| self.contract.survived_faults.contains(fault))
@@ -38,7 +38,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Checks that no edit outlives the loss of every process and disk. One that does is kept where
     /// no crash reaches it, so the execution has not tested the engine's storage.
-    pub(crate) fn check_leaked_state(&mut self) -> Result<(), Abort> {
+    pub(in crate::execution) fn check_leaked_state(&mut self) -> Result<(), Abort> {
         let key = self.world.seed_key.derive_named("leak check");
         // A custom model may have items that no edit created.
         if E::Model::VIEW_SCHEMA.is_none()
@@ -57,7 +57,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Crashes every process that has started. No fault may be in effect.
-    pub(crate) fn restart_with_empty_disks(
+    pub(super) fn restart_with_empty_disks(
         &mut self,
         empty_disks: EmptyDisks,
     ) -> Result<SavedDisks, Abort> {
@@ -95,7 +95,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Stops every process of the devices of `disks`, which then start from those.
-    pub(crate) fn restore_disks(&mut self, disks: SavedDisks) -> Result<(), Abort> {
+    pub(super) fn restore_disks(&mut self, disks: SavedDisks) -> Result<(), Abort> {
         let processes: Vec<_> = disks.0.iter().map(|entry| entry.0).collect();
         for (process, disk) in disks.0 {
             let cause = self.derive_fresh_start_cause(process, "disk");
@@ -105,7 +105,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Reads every notebook of every running client. Returns the first that shows an edit.
-    pub(crate) fn read_running_clients(&mut self) -> Result<Option<(ClientId, NotebookId)>, Abort> {
+    pub(super) fn read_running_clients(&mut self) -> Result<Option<(ClientId, NotebookId)>, Abort> {
         let mut first = None;
         for process in self.world.processes.list_indexes() {
             let state = &self.world.processes[process];

@@ -13,7 +13,7 @@ use crate::plan::{Action, Plan};
 use crate::world::scheduler::pending::{Internal, PendingKind};
 
 impl<E: Engine> Simulation<'_, E> {
-    pub(crate) fn probe_idleness(&mut self) -> Result<(), Abort> {
+    pub(super) fn probe_idleness(&mut self) -> Result<(), Abort> {
         self.begin_phase("idle_probe");
         self.idle.probe_count += 1;
         let world = &mut self.world;
@@ -34,12 +34,12 @@ impl<E: Engine> Simulation<'_, E> {
         let overloads = take(&mut self.idle.overloads);
         let timeout = self.end_faults()?;
         self.idle.overloads = overloads;
-        let polling_timers = self.world.timer_meter.polling_timers.clone();
+        let polling_timers = self.checkers.meters.timers.polling_timers.clone();
         let overloads = self.wait_until_idle(timeout, |overload| {
             overload.excess != Excess::Unexplained && !polling_timers.contains(&overload.class)
         })?;
         let classes = overloads.iter().map(|overload| overload.class);
-        self.world.timer_meter.polling_timers.extend(classes);
+        self.checkers.meters.timers.polling_timers.extend(classes);
         // The plan can continue after a control run only if the engine survives its restarts.
         if self.survives_all_crashes() {
             self.run_controls(overloads)?;
@@ -53,8 +53,9 @@ impl<E: Engine> Simulation<'_, E> {
             process.armed_crashes = crashes;
         }
         for (_, end) in &absence_ends {
-            world.repeat_fault(self.plan, end);
+            self.get_step_runner().repeat_fault(end);
         }
+        let world = &mut self.world;
         // Each has scheduled an end after its whole duration.
         (world.scheduler).take_matching(world.now, |kind| is_absence_end(self.plan, kind));
         let events = [postponed_events, absence_ends].concat();

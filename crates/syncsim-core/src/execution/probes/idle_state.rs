@@ -7,14 +7,14 @@ use crate::time::VirtualTime;
 #[derive(Default)]
 pub(crate) struct IdleState {
     /// Those of the latest complete window, or of the current one, the worst first.
-    pub(crate) overloads: Vec<Overload>,
+    pub(in crate::execution) overloads: Vec<Overload>,
     /// Those that outlasted settlement, and that a control run has yet to judge.
-    pub(crate) persistent_overloads: Vec<Overload>,
+    pub(super) persistent_overloads: Vec<Overload>,
     /// The events since there is an urgent overload, or since `fault_end` if that is later.
-    pub(crate) overload_event_count: u64,
+    pub(super) overload_event_count: u64,
     /// The time and the event count of the latest evaluation.
-    pub(crate) last_check: (VirtualTime, u64),
-    pub(crate) probe_count: u32,
+    pub(super) last_check: (VirtualTime, u64),
+    pub(super) probe_count: u32,
     /// When the last delayed message or sync arrives. `None` while the plan runs.
-    pub(crate) fault_end: Option<VirtualTime>,
+    pub(super) fault_end: Option<VirtualTime>,
 }

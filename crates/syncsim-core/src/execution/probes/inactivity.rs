@@ -16,7 +16,7 @@ const INACTIVITY_SUSPENSION: VirtualDuration = VirtualDuration::from_secs(25 * 3
 
 impl<E: Engine> Simulation<'_, E> {
     /// Returns the `overloads` that outlast a day without edits, and the resends that have ended.
-    pub(crate) fn wait_for_inactivity(
+    pub(super) fn wait_for_inactivity(
         &mut self,
         overloads: Vec<Overload>,
     ) -> Result<Vec<Overload>, Abort> {
@@ -53,16 +53,16 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Returns the current overloads whose process sends the value of an edit with about every firing.
     /// It runs one window if there is an overload.
-    pub(crate) fn find_resends(&mut self) -> Result<Vec<Overload>, Abort> {
+    pub(super) fn find_resends(&mut self) -> Result<Vec<Overload>, Abort> {
         self.evaluate_meter();
-        let polling_timers = &self.world.timer_meter.polling_timers;
+        let polling_timers = &self.checkers.meters.timers.polling_timers;
         if (self.idle.overloads.iter()).all(|overload| polling_timers.contains(&overload.class)) {
             return Ok(Vec::new());
         }
-        self.world.payload_meter.begin_search();
+        self.checkers.meters.payloads.begin_search();
         self.run_window()?;
-        let counts = self.world.payload_meter.end_search();
-        let mut overloads = self.world.list_overloads();
+        let counts = self.checkers.meters.payloads.end_search();
+        let mut overloads = self.list_overloads();
         overloads.retain(|overload| {
             (counts.get(&overload.process))
                 .is_some_and(|&count| count >= 2 && 2 * count >= overload.activity.firing_count)
@@ -74,7 +74,7 @@ impl<E: Engine> Simulation<'_, E> {
 }
 
 /// Adds those of `resends` that are not among the `lasting` overloads.
-pub(crate) fn add_ended_resends(lasting: &mut Vec<Overload>, resends: Vec<Overload>) {
+pub(super) fn add_ended_resends(lasting: &mut Vec<Overload>, resends: Vec<Overload>) {
     for resend in resends {
         if lasting.iter().all(|other| other.class != resend.class) {
             lasting.push(Overload {

@@ -1,6 +1,6 @@
 //! Finding livelocks that pass through timers.
 //!
-//! `meter` compares each timer's activity with the contract's idle budget. Being above it is no
+//! The timer meter compares each timer's activity with the contract's idle budget. Being above it is no
 //! failure by itself, because edits and faults cause work. It is one if it lasts although no edit or
 //! fault follows. Before the barrier that is tested by a probe, which interrupts the plan. Activity
 //! that lasts may still be a poll, which `control` decides. The modules of leaks find what
@@ -9,25 +9,22 @@
 mod connection_leak;
 mod control;
 mod fault_leak;
-pub(crate) mod flood;
-pub(crate) mod fresh_start;
-pub(crate) mod idle_probe;
-pub(crate) mod idle_state;
+mod flood;
+mod fresh_start;
+mod idle_probe;
+pub(super) mod idle_state;
 mod inactivity;
 mod storage_leak;
-mod traffic_checks;
+mod suspension;
 
 use self::idle_state::IdleState;
-use super::checkers::meters::timer::{
-    Excess, MIN_SLOW_MAGNITUDE, MIN_WINDOW, Overload, Reading, TimerMeter,
-};
+use super::checkers::meters::timer::{Excess, MIN_WINDOW, Overload, Reading};
 use super::checkers::oracle::settlement::{self, ActivityEnd};
 use super::simulation::{Abort, Simulation};
 use crate::contract::Check;
 use crate::engine::Engine;
 use crate::id::NodeId;
 use crate::time::{VirtualDuration, VirtualTime};
-use crate::world::World;
 use crate::world::process::timers::Timer;
 use crate::world::scheduler::pending::{Pending, PendingKind};
 
@@ -47,64 +44,52 @@ const DELAY_EVENT_FACTOR: u64 = 8;
 /// Fewer may be a compaction that proceeds in steps.
 const CONFIRMING_WINDOW_COUNT: u32 = 4;
 
-impl World {
+impl<E: Engine> Simulation<'_, E> {
     /// Call it after the handler of `timer`.
     #[inline(always)]
-    pub(crate) fn meter_timer(&mut self, timer: &Timer) {
-        let process = &mut self.processes[timer.process];
-        process.reconnect_meter.record_timer(timer);
-        process.retry_meter.record_timer(timer);
-        let is_exempt =
-            timer.delay_magnitude >= MIN_SLOW_MAGNITUDE && !self.handler.cause.is_from_edit();
-        if !is_exempt && self.handler.output.is_active() {
-            self.record_active_timer(timer);
+    pub(super) fn meter_timer(&mut self, timer: &Timer) {
+        let firing = self.world.handler.describe_firing(timer);
+        if self.checkers.meters.record_timer(firing)
+            && self.world.event_count >= self.next_idle_check_event_count
+        {
+            self.schedule_idle_check();
         }
     }
 
-    fn get_meter_reading(&mut self) -> (&mut TimerMeter, Reading<'_>) {
-        let reading = Reading {
-            now: self.now,
-            edit_count: self.ledger.get_records().len(),
-            table: &self.table,
-            devices: &self.devices,
-        };
-        (&mut self.timer_meter, reading)
+    #[cold]
+    fn schedule_idle_check(&mut self) {
+        let world = &mut self.world;
+        let interval = CHECK_EVENT_COUNT + CHECK_EVENTS_PER_PROCESS * world.processes.len() as u64;
+        self.next_idle_check_event_count = world.event_count + interval;
+        (world.scheduler).push(world.now, Pending::from_kind(PendingKind::IdleCheck));
+    }
+
+    fn create_meter_reading(&self) -> Reading {
+        Reading {
+            now: self.world.now,
+            edit_count: self.checkers.get_ledger().get_records().len(),
+            table: self.world.table.clone(),
+            disk_change_counts: (self.world.devices).map(|device| device.disk.change_count),
+        }
     }
 
     fn restart_meter_window(&mut self) {
-        let (meter, reading) = self.get_meter_reading();
-        meter.restart_window(reading);
+        let reading = self.create_meter_reading();
+        self.checkers.meters.timers.restart_window(&reading);
     }
 
-    fn list_overloads(&mut self) -> Vec<Overload> {
-        let (meter, reading) = self.get_meter_reading();
-        meter.list_overloads(reading)
+    fn list_overloads(&self) -> Vec<Overload> {
+        (self.checkers.meters.timers).list_overloads(&self.create_meter_reading())
     }
 
-    #[inline(never)]
-    fn record_active_timer(&mut self, timer: &Timer) {
-        let has_edit = !self.ledger.get_records().is_empty();
-        self.timer_meter
-            .record_timer(timer, &self.handler, has_edit);
-        if self.event_count >= self.timer_meter.next_check_event_count {
-            let interval =
-                CHECK_EVENT_COUNT + CHECK_EVENTS_PER_PROCESS * self.processes.len() as u64;
-            self.timer_meter.next_check_event_count = self.event_count + interval;
-            let check = Pending::from_kind(PendingKind::IdleCheck);
-            self.scheduler.push(self.now, check);
-        }
-    }
-}
-
-impl<E: Engine> Simulation<'_, E> {
     /// Starts to measure anew. No edit follows, and no fault has an effect after `fault_end`.
-    pub(crate) fn begin_idle_period(&mut self, fault_end: VirtualTime) {
+    pub(super) fn begin_idle_period(&mut self, fault_end: VirtualTime) {
         self.restart_idle_measurement(Some(fault_end));
     }
 
     /// Handles a [`PendingKind::IdleCheck`].
     #[cold]
-    pub(crate) fn check_timer_activity(&mut self) -> Result<(), Abort> {
+    pub(super) fn check_timer_activity(&mut self) -> Result<(), Abort> {
         self.evaluate_meter();
         let Some(overload) = self.find_urgent_overload() else {
             return Ok(());
@@ -130,7 +115,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Ends the quiescence period. Call `check_persistent_timers` after the other oracles.
-    pub(crate) fn wait_for_settled_timers(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
+    pub(super) fn wait_for_settled_timers(&mut self, timeout: VirtualTime) -> Result<(), Abort> {
         let mut overloads = self.wait_until_idle(timeout, |_| true)?;
         inactivity::add_ended_resends(
             &mut overloads,
@@ -142,7 +127,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Runs a part of the quiescence period, until `deadline`. A resend may give up before the
     /// period ends, so it is looked for once it has outlasted `timeout`.
-    pub(crate) fn run_quiescence(
+    pub(super) fn run_quiescence(
         &mut self,
         timeout: VirtualTime,
         deadline: VirtualTime,
@@ -164,9 +149,9 @@ impl<E: Engine> Simulation<'_, E> {
         is_selected: impl Fn(&Overload) -> bool,
     ) -> Result<Vec<Overload>, Abort> {
         let mut overloads = self.wait_for_windows(timeout, CONFIRMING_WINDOW_COUNT, is_selected)?;
-        let polling_timers = &self.world.timer_meter.polling_timers;
+        let polling_timers = &self.checkers.meters.timers.polling_timers;
         let polls: Vec<_> = overloads
-            .extract_if(.., |it| polling_timers.contains(&it.class))
+            .extract_if(.., |overload| polling_timers.contains(&overload.class))
             .collect();
         Ok([self.wait_for_inactivity(overloads)?, polls].concat())
     }
@@ -213,13 +198,17 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Runs a window of the meter that `has_similar_activity` can then be asked about.
     fn run_window(&mut self) -> Result<(), Abort> {
-        self.world.restart_meter_window();
+        self.restart_meter_window();
         // An `IdleCheck` would restart a complete window.
         self.run_until(self.world.now + VirtualDuration(MIN_WINDOW.0 - 1))
     }
 
     fn has_similar_activity(&self, overload: &Overload) -> bool {
-        (self.world.timer_meter).has_similar_activity(overload, overload.process, self.world.now)
+        (self.checkers.meters.timers).has_similar_activity(
+            overload,
+            overload.process,
+            self.world.now,
+        )
     }
 
     fn has_quiet_peer(&self, overload: &Overload) -> bool {
@@ -232,10 +221,13 @@ impl<E: Engine> Simulation<'_, E> {
         let is_comparable = |&peer: &_| {
             let peer_notebooks = self.list_accessible_notebooks(peer);
             is_old(peer) == is_old(overload.process)
-                && notebooks.iter().all(|it| peer_notebooks.contains(it))
+                && notebooks
+                    .iter()
+                    .all(|notebook| peer_notebooks.contains(notebook))
         };
-        let is_active =
-            |&process| (world.timer_meter).has_similar_activity(overload, process, world.now);
+        let is_active = |&process| {
+            (self.checkers.meters.timers).has_similar_activity(overload, process, world.now)
+        };
         (self.list_client_devices(None).into_iter())
             .filter(is_comparable)
             .any(|peer| {
@@ -262,7 +254,7 @@ impl<E: Engine> Simulation<'_, E> {
     /// Returns the worst overload that may be too costly to wait for: during the plan one that needs
     /// a probe, and afterwards one that no poll could explain.
     fn find_urgent_overload(&self) -> Option<&Overload> {
-        let polling_timers = &self.world.timer_meter.polling_timers;
+        let polling_timers = &self.checkers.meters.timers.polling_timers;
         (self.idle.overloads.iter()).find(|overload| match overload.excess {
             Excess::AbovePollingBudget => true,
             Excess::AboveBudget => {
@@ -273,7 +265,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     fn restart_idle_measurement(&mut self, fault_end: Option<VirtualTime>) {
-        self.world.restart_meter_window();
+        self.restart_meter_window();
         self.idle = IdleState {
             last_check: (self.world.now, self.world.event_count),
             probe_count: self.idle.probe_count,
@@ -287,13 +279,17 @@ impl<E: Engine> Simulation<'_, E> {
         let now = self.world.now;
         let is_enabled = self.contract.is_check_enabled(Check::EndlessActivity);
         let mut overloads = match is_enabled {
-            true => self.world.list_overloads(),
+            true => self.list_overloads(),
             false => Vec::new(),
         };
         for overload in &mut overloads {
             overload.has_quiet_peer = self.has_quiet_peer(overload);
         }
-        let is_complete = self.world.timer_meter.is_window_complete(self.world.now);
+        let is_complete = self
+            .checkers
+            .meters
+            .timers
+            .is_window_complete(self.world.now);
         let get_worst_excess = |overloads: &[Overload]| Some(overloads.first()?.excess);
         if is_complete || get_worst_excess(&overloads) >= get_worst_excess(&self.idle.overloads) {
             self.idle.overloads = overloads;
@@ -310,19 +306,19 @@ impl<E: Engine> Simulation<'_, E> {
             idle.overload_event_count += self.world.event_count - last_event_count;
         }
         if is_complete {
-            self.world.restart_meter_window();
+            self.restart_meter_window();
         }
     }
 
     /// Returns the number of pairs of an edit so far and a member of its notebook.
-    pub(crate) fn count_edit_deliveries(&self) -> u64 {
-        let records = self.world.ledger.get_records().iter();
+    fn count_edit_deliveries(&self) -> u64 {
+        let records = self.checkers.get_ledger().get_records().iter();
         records
             .map(|record| self.groups[&record.notebook].len() as u64)
             .sum()
     }
 
-    pub(crate) fn compute_convergence_event_limit(&self) -> u64 {
+    fn compute_convergence_event_limit(&self) -> u64 {
         CONVERGENCE_EVENT_COUNT
             + CONVERGENCE_EVENTS_PER_CLIENT * self.plan.clients.len() as u64
             + CONVERGENCE_EVENTS_PER_DELIVERY * self.count_edit_deliveries()

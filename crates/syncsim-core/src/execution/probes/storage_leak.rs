@@ -44,7 +44,7 @@ impl Suspect {
 
 impl<E: Engine> Simulation<'_, E> {
     /// Returns the number of changes of each disk, or `None` if this seed does not look for a leak.
-    pub(crate) fn count_disk_changes(&self) -> Option<IndexedVec<DeviceIndex, u64>> {
+    pub(in crate::execution) fn count_disk_changes(&self) -> Option<IndexedVec<DeviceIndex, u64>> {
         let key = self.world.seed_key.derive_named("storage leak check");
         let is_due = key.draw_below(CHECK_INTERVAL) == 0
             && self.contract.is_check_enabled(Check::EndlessActivity);
@@ -52,7 +52,7 @@ impl<E: Engine> Simulation<'_, E> {
     }
 
     /// Notes the devices that have written since `count_disk_changes` returned `initial_counts`.
-    pub(crate) fn record_idle_writers(
+    pub(in crate::execution) fn record_idle_writers(
         &mut self,
         initial_counts: Option<IndexedVec<DeviceIndex, u64>>,
     ) {
@@ -65,7 +65,7 @@ impl<E: Engine> Simulation<'_, E> {
 
     /// Follows the devices that wrote during quiescence. It restarts every process of a suspect
     /// execution, so it follows the other oracles.
-    pub(crate) fn check_storage_growth(&mut self) -> Result<(), Abort> {
+    pub(in crate::execution) fn check_storage_growth(&mut self) -> Result<(), Abort> {
         if self.idle_writers.is_empty() {
             return Ok(());
         }
@@ -112,7 +112,8 @@ impl<E: Engine> Simulation<'_, E> {
                     && window_event_count * suspect.count_needed_windows(window_count)
                         <= max_event_count
             });
-            let is_leak = |it: &&Suspect| it.count_needed_windows(window_count) <= window_count;
+            let is_leak =
+                |suspect: &&Suspect| suspect.count_needed_windows(window_count) <= window_count;
             if let Some(&suspect) = suspects.iter().find(is_leak) {
                 return Ok(Some(suspect));
             }

@@ -1,10 +1,12 @@
 //! The operations on the world from which actions build their effects.
 
+use super::access_state::AccessState;
 use crate::contract::FaultKind;
 use crate::distribution::{Distribution, Sampler};
 use crate::engine::{AccessChange, ErrorStatus};
 use crate::id::{ClientId, NodeId, NotebookId};
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::action::Environment;
 use crate::plan::{
     CrashTrigger, MessageFault, MessageSelector, NetworkCondition, Step, StorageCondition,
@@ -19,12 +21,13 @@ use crate::world::process::{Crash, Process};
 use crate::world::scheduler::pending::{Cause, Input, Internal};
 
 pub(crate) struct StepEnvironment<'a> {
-    pub(crate) world: &'a mut World,
-    pub(crate) step: &'a Step,
-    pub(crate) step_index: u32,
+    pub(in crate::execution) world: &'a mut World,
+    pub(in crate::execution) access: &'a mut AccessState,
+    pub(in crate::execution) step: &'a Step,
+    pub(in crate::execution) step_index: u32,
     /// `None` for an action without a node.
-    pub(crate) process: Option<ProcessIndex>,
-    pub(crate) cause: Cause,
+    pub(in crate::execution) process: Option<ProcessIndex>,
+    pub(in crate::execution) cause: Cause,
 }
 
 impl StepEnvironment<'_> {
@@ -46,7 +49,8 @@ impl StepEnvironment<'_> {
             notebook,
             is_member,
         };
-        self.world.change_access(change, is_late, self.cause)
+        self.access
+            .change_access(self.world, change, is_late, self.cause)
     }
 
     fn notify_connectivity(&mut self, is_online: bool) {
@@ -102,7 +106,7 @@ impl Environment for StepEnvironment<'_> {
 
     fn end_outage(&mut self) {
         if self.world.get_device_mut(self.get_process()).end_outage() {
-            (self.world).deliver_access_changes(self.get_process(), self.cause);
+            (self.access).deliver_changes(self.world, self.get_process(), self.cause);
             self.notify_connectivity(true);
         }
     }
@@ -181,7 +185,9 @@ impl Environment for StepEnvironment<'_> {
 
     fn withhold_access(&mut self, notebook: NotebookId) {
         let client = self.world.get_client_id(self.get_process());
-        self.world.access.withhold_access(client, notebook);
+        self.access.withhold_access(client, notebook);
+        self.world
+            .observe(self.get_process(), Observation::AccessWithheld { notebook });
     }
 
     fn revoke_access(&mut self, notebook: NotebookId, is_notification_late: bool) -> bool {

@@ -1,10 +1,13 @@
 //! Scheduling the steps of a plan, and ending their faults.
 
-pub(crate) mod access;
-pub(crate) mod access_state;
-pub(crate) mod environment;
+mod access;
+pub(super) mod access_state;
+mod environment;
 
+use self::access_state::AccessState;
 use self::environment::StepEnvironment;
+use super::simulation::Simulation;
+use crate::engine::Engine;
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
 use crate::plan::{Plan, Step};
@@ -14,42 +17,70 @@ use crate::trace::hasher::Tag;
 use crate::world::scheduler::pending::{Cause, Internal, Pending, PendingKind};
 use crate::world::{AmbientFaults, World};
 
-impl World {
+/// The parts of an execution that the steps of its plan change.
+pub(crate) struct StepRunner<'a> {
+    plan: &'a Plan,
+    world: &'a mut World,
+    access: &'a mut AccessState,
+}
+
+impl<E: Engine> Simulation<'_, E> {
+    #[inline]
+    pub(super) fn get_step_runner(&mut self) -> StepRunner<'_> {
+        StepRunner {
+            plan: self.plan,
+            world: &mut self.world,
+            access: &mut self.access,
+        }
+    }
+}
+
+impl StepRunner<'_> {
     /// Queues the first step and the first start of every process.
-    pub(crate) fn schedule_plan(&mut self, plan: &Plan) {
-        for index in 0..plan.steps.len() as u32 {
-            let step = &plan.steps[index as usize];
+    pub(super) fn schedule_plan(&mut self) {
+        for index in 0..self.plan.steps.len() as u32 {
+            let step = &self.plan.steps[index as usize];
             let mut environment = self.create_environment(step, index, Cause::default());
             step.action.as_kind().prepare(&mut environment);
         }
-        self.assign_initial_versions(plan);
-        let clients = plan.clients.iter().map(|client| client.id.into());
-        let table = self.table.clone();
+        self.world.assign_initial_versions(self.plan);
+        let clients = self.plan.clients.iter().map(|client| client.id.into());
+        let table = self.world.table.clone();
         for node in std::iter::once(NodeId::Backend).chain(clients) {
             for &process in table.list_node_processes(node) {
                 let delay = VirtualDuration::ZERO;
-                self.schedule_internal(delay, process, Cause::default(), Internal::EndDowntime);
+                self.world.schedule_internal(
+                    delay,
+                    process,
+                    Cause::default(),
+                    Internal::EndDowntime,
+                );
             }
         }
-        self.schedule_step(plan, 0);
+        self.schedule_step(0);
     }
 
     /// Returns the process whose state or device `step` changes.
     fn find_step_process(&self, step: &Step) -> Option<ProcessIndex> {
         if let Some(name) = step.action.as_kind().find_service() {
-            return self.table.find_service(name);
+            return self.world.table.find_service(name);
         }
-        let main_process = || Some(self.table.get_main_process(step.action.find_node()?));
+        let main_process = || Some(self.world.table.get_main_process(step.action.find_node()?));
         step.process.or_else(main_process)
     }
 
-    fn schedule_step(&mut self, plan: &Plan, index: u32) {
-        let Some(step) = plan.steps.get(index as usize) else {
+    fn schedule_step(&mut self, index: u32) {
+        let Some(step) = self.plan.steps.get(index as usize) else {
             return;
         };
-        let cause = Cause::from_key(self.seed_key.derive_named("step").derive(step.id.0.into()));
+        let cause = Cause::from_key(
+            self.world
+                .seed_key
+                .derive_named("step")
+                .derive(step.id.0.into()),
+        );
         let process = self.find_step_process(step).unwrap_or_default();
-        self.scheduler.push_step(
+        self.world.scheduler.push_step(
             step.at,
             Pending {
                 process,
@@ -59,49 +90,51 @@ impl World {
         );
     }
 
-    pub(crate) fn handle_internal_event(
+    pub(super) fn handle_internal_event(
         &mut self,
-        plan: &Plan,
         process: ProcessIndex,
         event: Internal,
         cause: Cause,
     ) {
         match event {
             Internal::Step(index) => {
-                let step = &plan.steps[index as usize];
-                self.tracer
+                let step = &self.plan.steps[index as usize];
+                self.world
+                    .tracer
                     .hasher
-                    .update(Tag::Step, step.id.0.into(), self.now.0);
-                self.record_trace(self.find_step_process(step), || TraceEvent::Step {
-                    step: step.id,
-                });
+                    .update(Tag::Step, step.id.0.into(), self.world.now.0);
+                let step_process = self.find_step_process(step);
+                self.world
+                    .record_trace(step_process, || TraceEvent::Step { step: step.id });
                 let mut environment = self.create_environment(step, index, cause);
                 step.action.as_kind().begin(&mut environment);
-                self.schedule_step(plan, index + 1);
+                self.schedule_step(index + 1);
             }
             Internal::EndFault(index) => {
-                let step = &plan.steps[index as usize];
+                let step = &self.plan.steps[index as usize];
                 let mut environment = self.create_environment(step, index, cause);
                 step.action.as_kind().end(&mut environment);
             }
-            Internal::EndDowntime => self.processes[process].end_downtime(),
-            Internal::ResumeBackend => self.resume_backend(process),
-            Internal::Accept(connection) => self.accept_connection(process, connection, cause),
+            Internal::EndDowntime => self.world.processes[process].end_downtime(),
+            Internal::ResumeBackend => self.world.resume_backend(process),
+            Internal::Accept(connection) => {
+                self.world.accept_connection(process, connection, cause)
+            }
             Internal::CompleteSync { start_count } => {
-                if self.processes[process].is_running_since(start_count) {
-                    self.complete_sync(process, cause);
+                if self.world.processes[process].is_running_since(start_count) {
+                    self.world.complete_sync(process, cause);
                 }
             }
         }
     }
 
     /// Begins again the fault that the event `end`, an `Internal::EndFault`, has ended.
-    pub(crate) fn repeat_fault(&mut self, plan: &Plan, end: &Pending) {
+    pub(super) fn repeat_fault(&mut self, end: &Pending) {
         let PendingKind::Internal(Internal::EndFault(index)) = end.kind else {
             unreachable!("the event is the end of a fault");
         };
-        let step = &plan.steps[index as usize];
-        let cause = Cause::from_key(end.cause.key.derive(self.now.0));
+        let step = &self.plan.steps[index as usize];
+        let cause = Cause::from_key(end.cause.key.derive(self.world.now.0));
         (step.action.as_kind()).begin(&mut self.create_environment(step, index, cause));
     }
 
@@ -113,7 +146,8 @@ impl World {
     ) -> StepEnvironment<'a> {
         StepEnvironment {
             process: self.find_step_process(step),
-            world: self,
+            world: self.world,
+            access: self.access,
             step,
             step_index,
             cause,
@@ -121,29 +155,30 @@ impl World {
     }
 
     /// Ends every fault now. Returns the time at which the last delayed message or sync arrives.
-    pub(crate) fn stop_faults(&mut self, plan: &Plan) -> VirtualTime {
-        self.faults = AmbientFaults::default();
-        self.deliver_all_late_revocations();
-        self.processes
+    pub(super) fn stop_faults(&mut self) -> VirtualTime {
+        self.world.faults = AmbientFaults::default();
+        self.access.deliver_all_late_revocations(self.world);
+        self.world
+            .processes
             .iter_mut()
             .for_each(|process| process.armed_crashes.clear());
         // Ending a `Restore` step queues a downtime, which the second pass ends.
-        for (time, pending) in self.scheduler.take_all(self.now) {
+        for (time, pending) in self.world.scheduler.take_all(self.world.now) {
             match pending.kind {
                 PendingKind::Internal(event @ Internal::EndFault(_)) => {
-                    self.handle_internal_event(plan, pending.process, event, pending.cause)
+                    self.handle_internal_event(pending.process, event, pending.cause)
                 }
-                _ => self.scheduler.push(time, pending),
+                _ => self.world.scheduler.push(time, pending),
             }
         }
-        let mut last_arrival = self.now;
-        for (mut time, pending) in self.scheduler.take_all(self.now) {
+        let mut last_arrival = self.world.now;
+        for (mut time, pending) in self.world.scheduler.take_all(self.world.now) {
             match pending.kind {
-                PendingKind::Internal(Internal::EndDowntime) => time = self.now,
+                PendingKind::Internal(Internal::EndDowntime) => time = self.world.now,
                 kind if kind.is_timeout() => {}
                 _ => last_arrival = last_arrival.max(time),
             }
-            self.scheduler.push(time, pending);
+            self.world.scheduler.push(time, pending);
         }
         last_arrival
     }

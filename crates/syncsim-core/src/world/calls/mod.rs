@@ -1,6 +1,6 @@
 //! The calls on the device, on connections and for the oracles.
 
-pub(crate) mod fallible;
+mod fallible;
 pub(crate) mod file_system;
 pub(crate) mod storage;
 pub(crate) mod stream;
@@ -19,6 +19,7 @@ use crate::contract::AcknowledgementLevel;
 use crate::engine::{CloseReason, ConnectionId, TimerId};
 use crate::id::{EditId, NodeId};
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::ProcessPlan;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
@@ -84,7 +85,11 @@ impl WorldContext<'_> {
         });
         let mut cause = world.derive_choice(Choice::Timer);
         if delay != VirtualDuration::ZERO {
-            cause.record_delay(world.timer_meter.count_fast_cycles(&world.handler, delay));
+            cause.record_delay(
+                world
+                    .handler
+                    .count_fast_cycles(delay, world.contract.idle_budget),
+            );
         }
         world.tracer.hasher.update(Tag::Timer, 0, delay.0);
         world.record_trace(process, || TraceEvent::TimerSet {
@@ -106,9 +111,9 @@ impl WorldContext<'_> {
     }
 
     #[cold]
-    pub(crate) fn report_misuse(&mut self, kind: &str, message: fmt::Arguments<'_>) {
+    pub(super) fn report_misuse(&mut self, kind: &str, message: fmt::Arguments<'_>) {
         self.world
-            .report_engine_error(self.world.handler.process, kind, &message.to_string());
+            .report_engine_error(self.world.handler.process, kind, message.to_string());
     }
 }
 
@@ -168,7 +173,13 @@ impl WorldContext<'_> {
                 if end.process == process && end.state == EndState::Closed =>
             {
                 let peer = peer_end.process;
-                self.world.record_stale_send(connection, peer);
+                let start_count = self.world.processes[process].get_start_count();
+                let observation = Observation::SentAfterClose {
+                    connection,
+                    peer,
+                    start_count,
+                };
+                self.world.observe(process, observation);
             }
             _ => self.report_misuse(
                 "send_before_open",
@@ -181,7 +192,7 @@ impl WorldContext<'_> {
         self.close_connection(connection, CloseReason::ClosedByPeer);
     }
 
-    pub(crate) fn close_connection(&mut self, connection: ConnectionId, reason: CloseReason) {
+    fn close_connection(&mut self, connection: ConnectionId, reason: CloseReason) {
         if let Some(peer) = self.world.close_end(self.world.handler.process, connection) {
             let cause = self.world.derive_message_cause(peer, false);
             self.world
@@ -199,14 +210,13 @@ impl WorldContext<'_> {
 
     pub fn report_loading(&mut self, is_loading: bool) {
         let process = self.world.handler.process;
-        let now = self.world.now;
-        (self.world.activity).record_loading(process, is_loading, now);
+        self.world
+            .observe(process, Observation::LoadingChanged { is_loading });
     }
 
     pub fn report_queued_edit(&mut self, edit: EditId) {
-        if let Some(record) = self.world.ledger.get_record_mut(edit) {
-            record.is_queued = true;
-        }
+        self.world
+            .observe(self.world.handler.process, Observation::EditQueued(edit));
     }
 
     pub fn report_missing_api(&mut self, message: &str) {

@@ -14,7 +14,7 @@ use crate::world::storage::{
 };
 
 /// The largest simulated file.
-pub(crate) const MAX_FILE_BYTES: u64 = 1 << 30;
+pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// Files, the key-value store and syncs. Under the fault `storage_error` these reads never fail, and a
 /// change or a blocking sync that fails calls [`Context::exit_process`].
@@ -108,7 +108,7 @@ impl WorldContext<'_> {
         self.apply_batch(batch);
     }
 
-    pub(crate) fn classify_batch(batch: &[(&[u8], Option<&[u8]>)]) -> StorageCall {
+    pub(super) fn classify_batch(batch: &[(&[u8], Option<&[u8]>)]) -> StorageCall {
         match batch.iter().any(|(_, value)| value.is_some()) {
             true => StorageCall::Allocation,
             false => StorageCall::Change,
@@ -117,14 +117,14 @@ impl WorldContext<'_> {
 
     /// Returns the kind of a write to `file` that ends at the offset `end`.
     #[inline]
-    pub(crate) fn classify_write(&self, file: FileId, end: u64) -> StorageCall {
+    pub(super) fn classify_write(&self, file: FileId, end: u64) -> StorageCall {
         match end > self.get_disk().read_file(file).len() as u64 {
             true => StorageCall::Allocation,
             false => StorageCall::Change,
         }
     }
 
-    pub(crate) fn apply_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
+    pub(super) fn apply_batch(&mut self, batch: &[(&[u8], Option<&[u8]>)]) {
         let world = &mut *self.world;
         let device = world.processes[world.handler.process].get_device();
         world.devices[device]
@@ -162,7 +162,7 @@ impl WorldContext<'_> {
         }
     }
 
-    pub(crate) fn find_named_file<'n>(&self, name: &'n str) -> Option<(EntryName<'n>, FileId)> {
+    pub(super) fn find_named_file<'n>(&self, name: &'n str) -> Option<(EntryName<'n>, FileId)> {
         let disk = self.get_disk();
         let entry = disk.resolve_name(name);
         let file = disk.find_entry(entry)?;
@@ -170,14 +170,14 @@ impl WorldContext<'_> {
     }
 
     #[inline]
-    pub(crate) fn check_scope(&mut self, scope: SyncScope) -> bool {
+    pub(super) fn check_scope(&mut self, scope: SyncScope) -> bool {
         !matches!(scope, SyncScope::File(file) if !self.check_file(file, 0))
     }
 }
 
 /// The changes of the disk, with their effects. The caller has validated the arguments.
 impl WorldContext<'_> {
-    pub(crate) fn create_entry(
+    pub(super) fn create_entry(
         &mut self,
         entry: EntryName<'_>,
         path: &str,
@@ -188,7 +188,7 @@ impl WorldContext<'_> {
         file
     }
 
-    pub(crate) fn remove_entry(
+    pub(in crate::world) fn remove_entry(
         &mut self,
         entry: EntryName<'_>,
         file: FileId,
@@ -199,7 +199,7 @@ impl WorldContext<'_> {
         self.emit_directory_change(StorageOperation::Delete, file, path);
     }
 
-    pub(crate) fn rename_entry(
+    pub(in crate::world) fn rename_entry(
         &mut self,
         rename: Rename<'_>,
         new_path: &str,
@@ -211,7 +211,7 @@ impl WorldContext<'_> {
     }
 
     #[inline]
-    pub(crate) fn write_inode(
+    pub(super) fn write_inode(
         &mut self,
         file: FileId,
         offset: u64,
@@ -229,29 +229,29 @@ impl WorldContext<'_> {
         );
     }
 
-    pub(crate) fn store_page(&mut self, file: FileId, offset: usize, page: &[u8]) {
+    pub(super) fn store_page(&mut self, file: FileId, offset: usize, page: &[u8]) {
         (self.get_disk_mut()).write_file(file, offset, page, WriteAtomicity::Sector);
         let operation = StorageOperation::Store;
         self.emit_storage_change(operation, file, offset as u32, page.len(), xxh3_64(page));
     }
 
-    pub(crate) fn set_inode_length(&mut self, file: FileId, length: u64) {
+    pub(super) fn set_inode_length(&mut self, file: FileId, length: u64) {
         self.get_disk_mut().set_file_length(file, length as usize);
         self.emit_storage_change(StorageOperation::Truncate, file, length as u32, 0, 0);
     }
 
     #[inline]
-    pub(crate) fn allocate_sync_number(&mut self) -> u32 {
+    pub(super) fn allocate_sync_number(&mut self) -> u32 {
         let process = &mut self.world.processes[self.world.handler.process];
         process.sync_count += 1;
         process.sync_count
     }
 
-    pub(crate) fn emit_sync(&mut self, scope: SyncScope, completion: SyncCompletion) {
+    pub(super) fn emit_sync(&mut self, scope: SyncScope, completion: SyncCompletion) {
         self.emit_page_sync(scope, PageRange::ALL, completion);
     }
 
-    pub(crate) fn emit_page_sync(
+    pub(super) fn emit_page_sync(
         &mut self,
         scope: SyncScope,
         pages: PageRange,
@@ -270,27 +270,25 @@ impl WorldContext<'_> {
     }
 
     #[inline]
-    pub(crate) fn get_disk(&self) -> &Disk {
+    pub(super) fn get_disk(&self) -> &Disk {
         &self.get_device().disk
     }
 
     /// Returns the disk for a call that hands stored data to the engine.
     #[inline]
-    pub(crate) fn read_disk(&self) -> &Disk {
-        self.world
-            .activity
-            .record_storage_read(self.world.handler.process);
+    pub(super) fn read_disk(&self) -> &Disk {
+        self.world.unrecorded_read.set(true);
         &self.get_device().disk
     }
 
     #[inline]
-    pub(crate) fn get_disk_mut(&mut self) -> &mut Disk {
+    pub(super) fn get_disk_mut(&mut self) -> &mut Disk {
         &mut self.world.get_device_mut(self.world.handler.process).disk
     }
 
     /// Returns whether `file` exists and may be `length` bytes long.
     #[inline]
-    pub(crate) fn check_file(&mut self, file: FileId, length: u64) -> bool {
+    pub(super) fn check_file(&mut self, file: FileId, length: u64) -> bool {
         if !self.get_device().disk.is_linked_file(file) {
             self.report_misuse(
                 "missing_file",
@@ -307,7 +305,7 @@ impl WorldContext<'_> {
         false
     }
 
-    pub(crate) fn emit_directory_change(
+    pub(super) fn emit_directory_change(
         &mut self,
         operation: StorageOperation,
         file: FileId,

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use crate::execution::checkers::oracle::classification::BackendRestore;
 use crate::id::StepId;
 use crate::time::VirtualTime;
 use crate::world::storage::Disk;
@@ -16,7 +15,6 @@ pub(crate) struct Backup {
 #[derive(Default)]
 pub(crate) struct BackendBackups {
     /// By the step that will restore them.
-    pub(crate) backups: BTreeMap<StepId, Backup>,
-    /// In their order.
-    pub(crate) restores: Vec<BackendRestore>,
+    pub(super) backups: BTreeMap<StepId, Backup>,
+    pub(super) restore_count: u32,
 }

@@ -38,7 +38,7 @@ impl BackendPause {
         is_skipped
     }
 
-    pub(crate) fn record_client_suspension(&mut self, now: VirtualTime) {
+    pub(super) fn record_client_suspension(&mut self, now: VirtualTime) {
         assert!(
             self.unsuspended_client_count > 0,
             "only a client that is not suspended begins a suspension"
@@ -49,7 +49,7 @@ impl BackendPause {
     }
 
     /// Returns true if the backend is paused and must resume.
-    pub(crate) fn record_client_resumption(&mut self, now: VirtualTime) -> bool {
+    pub(in crate::world) fn record_client_resumption(&mut self, now: VirtualTime) -> bool {
         self.unsuspended_client_count += 1;
         let Some(pause_start) = self.pause_start.take() else {
             return false;

@@ -2,9 +2,9 @@
 
 use super::backend_backups::Backup;
 use crate::contract::FaultKind;
-use crate::execution::checkers::oracle::classification::BackendRestore;
 use crate::id::{NodeId, StepId};
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::UnsyncedWrites;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
@@ -59,11 +59,9 @@ impl World {
                 None => TraceEvent::Wiped,
             });
         }
-        self.backend_backups.restores.push(BackendRestore {
-            time: self.now,
-            backup_time,
-            edit_count: self.activity.get_edit_count(),
-        });
+        self.backend_backups.restore_count += 1;
+        let backend = self.table.get_main_process(NodeId::Backend);
+        self.observe(backend, Observation::BackendRestored { backup_time });
     }
 }
 
@@ -71,7 +69,7 @@ impl World {
 impl WorldContext<'_> {
     pub fn get_restore_count(&self) -> u32 {
         match self.get_node_id() {
-            NodeId::Backend => self.world.backend_backups.restores.len() as u32,
+            NodeId::Backend => self.world.backend_backups.restore_count,
             NodeId::Client(_) => 0,
         }
     }

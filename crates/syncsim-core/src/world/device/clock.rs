@@ -53,15 +53,15 @@ pub(crate) struct SuspensionClock {
 }
 
 impl SuspensionClock {
-    pub(crate) fn begin_suspension(&mut self, now: VirtualTime) {
+    pub(in crate::world) fn begin_suspension(&mut self, now: VirtualTime) {
         self.latest_start = now;
     }
 
-    pub(crate) fn end_suspension(&mut self, now: VirtualTime) {
+    pub(in crate::world) fn end_suspension(&mut self, now: VirtualTime) {
         self.total_micros += (now - self.latest_start).0;
     }
 
-    pub(crate) fn get_total_micros(&self) -> u64 {
+    pub(in crate::world) fn get_total_micros(&self) -> u64 {
         self.total_micros
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::contract::FaultKind;
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 use crate::world::World;
@@ -28,7 +29,7 @@ impl World {
         self.record_trace(process, || TraceEvent::Evicted);
         self.get_device_mut(process).evict_disk();
         self.get_device_mut(process).eviction_count += 1;
-        self.activity.record_disk_replacement(process, true);
+        self.observe(process, Observation::DiskReplaced { is_empty: true });
         self.visit_device_processes(process, |world, process| {
             if world.processes[process].is_running() {
                 world.begin_logical_start(process);
@@ -42,11 +43,11 @@ impl World {
 
     /// Lets the oracles judge a running `process` as if it had restarted, because it may rely on
     /// stored data that is gone.
-    pub(crate) fn begin_logical_start(&mut self, process: ProcessIndex) {
+    pub(in crate::world) fn begin_logical_start(&mut self, process: ProcessIndex) {
         if self.processes[process].is_running() {
             self.processes[process].logical_start_count =
                 self.get_device_mut(process).count_start();
-            self.activity.record_logical_start(process, self.now);
+            self.observe(process, Observation::LogicallyStarted);
         }
     }
 }

@@ -1,13 +1,13 @@
 //! What the processes of one device share: its disk, its wall clock and its network link.
 
-pub(crate) mod backend_backups;
-pub(crate) mod backend_pause;
-pub(crate) mod backend_restore;
+pub(super) mod backend_backups;
+pub(super) mod backend_pause;
+mod backend_restore;
 pub(crate) mod clock;
 pub(crate) mod events;
-pub(crate) mod eviction;
-pub(crate) mod suspension;
-pub(crate) mod versions;
+mod eviction;
+mod suspension;
+mod versions;
 
 use std::collections::BTreeMap;
 
@@ -24,7 +24,7 @@ use crate::time::VirtualTime;
 /// The version of one device.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DeviceVersion {
-    pub(crate) age: u32,
+    age: u32,
     /// The device's `Upgrade` steps that have not been applied. `age` is at most this.
     pub(crate) pending_upgrade_count: u32,
 }
@@ -46,7 +46,7 @@ pub(crate) struct Device {
     pub(crate) writeback_end: Option<VirtualTime>,
     pub(crate) version: DeviceVersion,
     /// The number of reasons for which this device of the backend does not reach the others.
-    pub(crate) partition_count: u32,
+    pub(super) partition_count: u32,
     /// By the step that will restore them.
     backups: BTreeMap<StepId, Disk>,
     pub(crate) storage_errors: StorageErrors,
@@ -54,8 +54,8 @@ pub(crate) struct Device {
     pub(crate) pending_eviction: Option<Cause>,
     pub(crate) eviction_count: u32,
     /// See `DeviceSession::number`.
-    pub(crate) session_number: u32,
-    pub(crate) suspension_clock: SuspensionClock,
+    pub(super) session_number: u32,
+    pub(super) suspension_clock: SuspensionClock,
 }
 
 impl Device {
@@ -108,7 +108,7 @@ impl Device {
         self.start_count
     }
 
-    pub(crate) fn allocate_serial_number(&mut self) -> u64 {
+    pub(super) fn allocate_serial_number(&mut self) -> u64 {
         self.serial_number_count += 1;
         self.serial_number_count - 1
     }
@@ -127,7 +127,7 @@ impl Device {
     }
 
     /// Clears the disk under the running processes.
-    pub(crate) fn evict_disk(&mut self) {
+    fn evict_disk(&mut self) {
         self.disk.remove_all();
         self.disk_replacement_count += 1;
     }
@@ -146,13 +146,13 @@ impl Device {
             .expect("the step has made its backup")
     }
 
-    pub(crate) fn get_blocking_process(&self) -> Option<ProcessIndex> {
+    pub(super) fn get_blocking_process(&self) -> Option<ProcessIndex> {
         self.blocking_process
     }
 
     /// Records the start of a blocking sync, or for `None` its end.
     #[inline]
-    pub(crate) fn set_blocking_process(&mut self, process: Option<ProcessIndex>) {
+    pub(super) fn set_blocking_process(&mut self, process: Option<ProcessIndex>) {
         assert!(
             self.blocking_process.is_some() != process.is_some(),
             "the blocking syncs of a device do not overlap"

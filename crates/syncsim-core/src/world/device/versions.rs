@@ -6,7 +6,7 @@
 use crate::contract::{FaultKind, PreviousVersion, UpgradeOrder};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
-use crate::plan::{EditIntent, Plan, UnsyncedWrites};
+use crate::plan::{Plan, UnsyncedWrites};
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::world::World;
@@ -40,23 +40,6 @@ impl World {
     /// Returns whether `process` runs a previous version that is a build of its own.
     pub(crate) fn runs_separate_build(&self, process: ProcessIndex) -> bool {
         (self.find_previous_version(process)).is_some_and(|version| version.is_separate_build)
-    }
-
-    /// Returns the edit that `process` makes in place of `intent`, if its version lacks that kind.
-    #[inline]
-    pub(crate) fn find_substitute_intent(
-        &self,
-        process: ProcessIndex,
-        intent: &EditIntent,
-    ) -> Option<EditIntent> {
-        let version = self.find_previous_version(process)?;
-        if version.may_make_edit(&intent.kind, &self.contract) {
-            return None;
-        }
-        Some(EditIntent {
-            kind: version.find_substitute_kind(&self.contract)?.clone(),
-            ..intent.clone()
-        })
     }
 
     /// Call it once all steps are prepared.
@@ -99,7 +82,10 @@ impl World {
     /// Upgrades each device whose version cannot show every state, to the oldest one that can.
     pub(crate) fn upgrade_incomplete_versions(&mut self) {
         let versions = &self.contract.previous_versions;
-        let max_age = versions.iter().take_while(|it| it.is_complete()).count();
+        let max_age = versions
+            .iter()
+            .take_while(|version| version.is_complete())
+            .count();
         if max_age == versions.len() {
             return;
         }

@@ -7,6 +7,7 @@ use super::ends::{End, EndState};
 use crate::engine::{CloseReason, ConnectionId};
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
@@ -27,7 +28,7 @@ impl World {
         self.connections[connection].get_ends(process)
     }
 
-    pub(crate) fn create_connection(
+    pub(in crate::world) fn create_connection(
         &mut self,
         process: ProcessIndex,
         peer: ProcessIndex,
@@ -37,7 +38,7 @@ impl World {
         connection
     }
 
-    pub(crate) fn request_connection(
+    pub(in crate::world) fn request_connection(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -55,8 +56,7 @@ impl World {
             peer: peer_node,
         });
         if self.proxy.is_enabled {
-            let min_pause = self.timer_meter.get_min_polling_interval();
-            (self.processes[process].retry_meter).record_attempt(self.now, min_pause);
+            self.observe(process, Observation::ConnectionAttempted);
         }
         if self.is_reachable(process) {
             self.schedule_internal(PROMPT_LATENCY, peer, cause, Internal::Accept(connection));
@@ -120,7 +120,7 @@ impl World {
     }
 
     /// Tells the peer that `process` has closed its end, unless the connection is broken.
-    pub(crate) fn send_close(
+    pub(in crate::world) fn send_close(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -134,7 +134,7 @@ impl World {
     }
 
     /// Tells the peer that `process` has stopped, unless the connection is broken.
-    pub(crate) fn send_stop(
+    pub(in crate::world) fn send_stop(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,
@@ -152,7 +152,7 @@ impl World {
     }
 
     /// Closes the connections of a process that has stopped.
-    pub(crate) fn close_connections(
+    pub(in crate::world) fn close_connections(
         &mut self,
         process: ProcessIndex,
         scope: StopScope,
@@ -308,7 +308,7 @@ impl World {
         );
     }
 
-    pub(crate) fn is_reachable(&self, process: ProcessIndex) -> bool {
+    pub(in crate::world) fn is_reachable(&self, process: ProcessIndex) -> bool {
         let state = &self.processes[process];
         state.is_running() && !state.is_suspended() && self.get_device(process).is_online()
     }

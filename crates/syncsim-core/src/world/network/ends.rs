@@ -51,7 +51,7 @@ pub(crate) struct Connection {
     /// The connecting end, then the accepting end.
     pub(crate) ends: [End; 2],
     /// Messages sent from now on are lost. Those in flight still reach an open end.
-    pub(crate) is_broken: bool,
+    pub(in crate::world) is_broken: bool,
 }
 
 impl Connection {

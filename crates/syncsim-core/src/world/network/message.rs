@@ -18,7 +18,7 @@ use crate::world::{World, create_record};
 impl World {
     /// The key of `cause` is the message's key.
     #[inline(always)]
-    pub(crate) fn send_message(
+    pub(in crate::world) fn send_message(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,

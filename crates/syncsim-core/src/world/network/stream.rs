@@ -19,7 +19,7 @@ impl End {
 
 impl World {
     /// Makes the new `connection` a stream to `port`.
-    pub(crate) fn attach_stream(&mut self, connection: ConnectionId, port: u16) {
+    pub(in crate::world) fn attach_stream(&mut self, connection: ConnectionId, port: u16) {
         for end in &mut self.connections[connection].ends {
             end.is_ordered = true;
             end.stream = Some(Box::new(StreamEnd::new(port)));
@@ -94,7 +94,7 @@ impl World {
     }
 
     /// Lets the peer of `process` write `byte_count` more bytes, unless the stream is broken.
-    pub(crate) fn send_window_update(
+    pub(in crate::world) fn send_window_update(
         &mut self,
         process: ProcessIndex,
         connection: ConnectionId,

@@ -17,13 +17,13 @@ pub(crate) struct StreamEnd {
     pub(crate) send_capacity: u32,
     /// The bytes that were read and not yet reported to the peer.
     unreported_byte_count: u32,
-    pub(crate) keepalive: Option<VirtualDuration>,
+    pub(in crate::world) keepalive: Option<VirtualDuration>,
     /// Replaces `SEND_TIMEOUT`.
-    pub(crate) send_timeout: Option<VirtualDuration>,
+    pub(in crate::world) send_timeout: Option<VirtualDuration>,
     /// When `send_timeout` expires for the first segment that was lost.
     pub(super) retransmission_end: Option<VirtualTime>,
     /// Whether the end of the process resets the stream even if nothing is unread.
-    pub(crate) resets_on_exit: bool,
+    pub(in crate::world) resets_on_exit: bool,
     pub(crate) has_shut_down: bool,
     pub(crate) has_peer_shut_down: bool,
     /// Whether an `Input::Readable` is queued.
@@ -62,7 +62,7 @@ impl StreamEnd {
 
     /// Moves received bytes into `buffer`. Returns their number, and the number of bytes that must
     /// now be reported to the peer as read.
-    pub(crate) fn take_bytes(&mut self, buffer: &mut [u8]) -> (usize, u32) {
+    pub(in crate::world) fn take_bytes(&mut self, buffer: &mut [u8]) -> (usize, u32) {
         let length = buffer.len().min(self.received.len());
         buffer[..length].copy_from_slice(&self.received.make_contiguous()[..length]);
         self.received.drain(..length);

@@ -74,7 +74,7 @@ impl Connections {
 
     /// For an ID from the engine, which may be invalid.
     #[inline(always)]
-    pub(crate) fn find_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+    pub(in crate::world) fn find_mut(&mut self, id: ConnectionId) -> Option<&mut Connection> {
         match (id.0 as usize).checked_sub(self.archive.get_count()) {
             Some(offset) => self.recent.get_mut(offset),
             None => Some(self.archive.get_connection_mut(id.0 as usize)),

@@ -97,7 +97,7 @@ impl World {
 
     /// Applies an `Effect::Exit`.
     #[cold]
-    pub(crate) fn trigger_exit(&mut self, process: ProcessIndex, cause: Cause) {
+    pub(in crate::world) fn trigger_exit(&mut self, process: ProcessIndex, cause: Cause) {
         let downtime = self.compute_retry_delay(process);
         self.processes[process].triggered_crash = Some(Crash {
             unsynced_writes: UnsyncedWrites::Keep,
@@ -109,7 +109,7 @@ impl World {
 
     /// Stops a process whose `Effect::Exit` has been applied.
     #[cold]
-    pub(crate) fn finish_exit(&mut self, process: ProcessIndex, crash: Crash) {
+    pub(super) fn finish_exit(&mut self, process: ProcessIndex, crash: Crash) {
         let dropped_scope = self.processes[process].storage_history.exit_scope;
         self.record_trace(process, || TraceEvent::Exited);
         self.stop_process(process, crash.downtime, crash.cause);

@@ -1,6 +1,9 @@
 //! The state of the handler that is running.
 
+use super::timers::Timer;
 use crate::index::ProcessIndex;
+use crate::observation::TimerFiring;
+use crate::time::VirtualDuration;
 use crate::trace::Handler;
 use crate::world::scheduler::pending::Cause;
 
@@ -8,9 +11,9 @@ use crate::world::scheduler::pending::Cause;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct HandlerOutput {
     /// The peers that it has sent to, or connected to, over a working link.
-    pub(crate) peer_count: u32,
+    pub(in crate::world) peer_count: u32,
     /// Whether it has written, or synced unsynced writes.
-    pub(crate) has_used_disk: bool,
+    pub(in crate::world) has_used_disk: bool,
 }
 
 impl HandlerOutput {
@@ -38,9 +41,9 @@ pub(crate) struct RunningHandler {
     pub(crate) process: ProcessIndex,
     pub(crate) cause: Cause,
     /// No crash is triggered during a read, because its edit has already been recorded.
-    pub(crate) is_read: bool,
-    pub(crate) is_edit: bool,
-    pub(crate) output: HandlerOutput,
+    pub(in crate::world) is_read: bool,
+    pub(super) is_edit: bool,
+    pub(in crate::world) output: HandlerOutput,
     choice_counts: [u32; 7],
 }
 
@@ -56,9 +59,38 @@ impl RunningHandler {
         }
     }
 
+    /// Returns the count of fast cycles of a timer that the handler sets with a `delay` above 0.
+    #[inline]
+    pub(in crate::world) fn count_fast_cycles(
+        &self,
+        delay: VirtualDuration,
+        firings_per_minute: u32,
+    ) -> u8 {
+        if delay.0.saturating_mul(firings_per_minute.into()) >= VirtualDuration::from_secs(60).0 {
+            return 0;
+        }
+        // A timer that sets itself again may be a scheduler of many slow tasks.
+        let is_cycle = self.cause.get_depth() > 0;
+        (self.cause.get_fast_cycle_count()).saturating_add(is_cycle.into())
+    }
+
+    /// Describes `timer`, whose handler this is.
+    #[inline(always)]
+    pub(crate) fn describe_firing(&self, timer: &Timer) -> TimerFiring {
+        TimerFiring {
+            process: timer.process,
+            name: timer.name,
+            delay_magnitude: timer.delay_magnitude,
+            peer_count: self.output.peer_count,
+            is_active: self.output.is_active(),
+            is_from_edit: self.cause.is_from_edit(),
+            is_in_loop: self.cause.get_fast_cycle_count() == u8::MAX,
+        }
+    }
+
     /// Returns the cause of the handler's next choice of this kind.
     #[inline]
-    pub(crate) fn derive_choice(&mut self, choice: Choice) -> Cause {
+    pub(in crate::world) fn derive_choice(&mut self, choice: Choice) -> Cause {
         let count = &mut self.choice_counts[choice as usize];
         *count = count.wrapping_add(1);
         self.cause

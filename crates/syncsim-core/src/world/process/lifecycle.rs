@@ -6,13 +6,16 @@ use super::Crash;
 use crate::contract::FaultKind;
 use crate::id::NodeId;
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::UnsyncedWrites;
 use crate::time::VirtualDuration;
+use crate::time::VirtualTime;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
 use crate::world::World;
 use crate::world::scheduler::pending::{Cause, Internal};
 use crate::world::storage::Disk;
+use crate::world::storage::WRITEBACK_DELAY;
 
 /// What stops together with a process.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +53,7 @@ impl World {
 
     /// Begins or ends the blocking sync of `process`, during which no process of its device runs.
     #[inline]
-    pub(crate) fn set_device_blocked(&mut self, process: ProcessIndex, is_blocked: bool) {
+    pub(in crate::world) fn set_device_blocked(&mut self, process: ProcessIndex, is_blocked: bool) {
         let device = self.get_device_mut(process);
         device.set_blocking_process(is_blocked.then_some(process));
         self.visit_device_processes(process, |world, process| {
@@ -123,12 +126,15 @@ impl World {
             device
                 .disk
                 .crash(crash.unsynced_writes, crash.cause.key, writeback_end);
-        self.activity.record_crash(
-            process,
-            crash.unsynced_writes,
+        let crashed = Observation::DiskCrashed {
+            mode: crash.unsynced_writes,
             had_unsynced_writes,
-            writeback_end,
-        );
+            written_back_until: writeback_end
+                .0
+                .checked_sub(WRITEBACK_DELAY.0)
+                .map(VirtualTime),
+        };
+        self.observe(process, crashed);
         self.apply_pending_eviction(process);
         had_unsynced_writes
     }
@@ -155,14 +161,14 @@ impl World {
             let cause = world.derive_process_cause(process, cause);
             world.stop_in_scope(process, StopScope::Device, downtime, cause)
         });
-        self.activity
-            .record_disk_replacement(process, disk.change_count == 0);
+        let is_empty = disk.change_count == 0;
+        self.observe(process, Observation::DiskReplaced { is_empty });
         self.get_device_mut(process).pending_eviction = None;
         self.get_device_mut(process).session_number += 1;
         self.get_device_mut(process).replace_disk(disk);
     }
 
-    pub(crate) fn record_client_resumption(&mut self) {
+    pub(in crate::world) fn record_client_resumption(&mut self) {
         if self.backend_pause.record_client_resumption(self.now) {
             for &service in self.table.clone().list_node_processes(NodeId::Backend) {
                 let delay = VirtualDuration::ZERO;
@@ -187,7 +193,7 @@ impl World {
     }
 
     /// Stops `process`, if it runs, for `downtime`. Its crash has not yet reached the disk.
-    pub(crate) fn stop_process(
+    pub(super) fn stop_process(
         &mut self,
         process: ProcessIndex,
         downtime: VirtualDuration,
@@ -205,7 +211,7 @@ impl World {
     ) {
         let number = self.processes[process].get_number();
         self.tracer.hasher.update(Tag::Crash, number, self.now.0);
-        self.activity.record_stop(process, self.now);
+        self.observe(process, Observation::Stopped);
         self.end_operation(process);
         self.discard_deferred_effects(process, scope);
         self.close_connections(process, scope, cause);

@@ -1,10 +1,10 @@
 //! What the simulator knows about one process, apart from its engine's memory.
 
-pub(crate) mod exit;
-pub(crate) mod handler;
-pub(crate) mod lifecycle;
+mod exit;
+pub(super) mod handler;
+pub(super) mod lifecycle;
 pub(crate) mod operation;
-pub(crate) mod tabs;
+mod tabs;
 pub(crate) mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,8 +13,6 @@ use self::operation::state::Operation;
 use super::scheduler::pending::{Cause, DeviceInput, Effect, Input, SyncCompletion};
 use super::storage::{PageRange, SyncScope};
 use crate::engine::ConnectionId;
-use crate::execution::checkers::meters::reconnect_loop::ReconnectMeter;
-use crate::execution::checkers::meters::retry_loop::RetryMeter;
 use crate::id::NodeId;
 use crate::index::DeviceIndex;
 use crate::plan::{CrashTrigger, UnsyncedWrites};
@@ -32,28 +30,28 @@ pub(crate) struct Crash {
 
 pub(crate) struct RunningSync {
     pub(crate) scope: SyncScope,
-    pub(crate) pages: PageRange,
+    pub(super) pages: PageRange,
     /// The sync covers the disk's changes before this sequence number.
-    pub(crate) end_sequence: u64,
-    pub(crate) completion: SyncCompletion,
-    pub(crate) completion_time: VirtualTime,
+    pub(super) end_sequence: u64,
+    pub(super) completion: SyncCompletion,
+    pub(super) completion_time: VirtualTime,
     /// Whether an earlier failure has dropped writes that the sync may cover.
-    pub(crate) has_lost_writes: bool,
+    pub(super) has_lost_writes: bool,
 }
 
 /// What the current start of a process has met of storage errors and evictions.
 #[derive(Default)]
 pub(crate) struct StorageHistory {
-    pub(crate) has_met_fault: bool,
+    pub(super) has_met_fault: bool,
     /// The `event_count` of the latest handler that has met one.
-    pub(crate) fault_event_count: u64,
+    pub(super) fault_event_count: u64,
     /// Whether no failed read of the client has been attributed to the latest error.
-    pub(crate) has_unreported_error: bool,
+    pub(super) has_unreported_error: bool,
     /// The scope of each failed sync whose writes are dropped when the process learns of the failure,
     /// by its number.
-    pub(crate) dropped_scopes: BTreeMap<u32, SyncScope>,
+    pub(super) dropped_scopes: BTreeMap<u32, SyncScope>,
     /// The scope whose writes are dropped when the process has exited.
-    pub(crate) exit_scope: Option<SyncScope>,
+    pub(super) exit_scope: Option<SyncScope>,
     /// Whether an `Effect::Exit` has been emitted.
     pub(crate) is_exiting: bool,
 }
@@ -77,23 +75,21 @@ pub(crate) struct Process {
     pub(crate) operation: Option<Box<Operation>>,
     pub(crate) handled_event_count: u64,
     /// The latest handler that sent to this process, and how many messages it sent.
-    pub(crate) latest_sender: (u64, u32),
-    pub(crate) reconnect_meter: ReconnectMeter,
-    pub(crate) retry_meter: RetryMeter,
+    pub(super) latest_sender: (u64, u32),
     /// The process has crashed inside its current handler, whose further effects are discarded.
     pub(crate) triggered_crash: Option<Crash>,
     /// Each trigger's count is the number of effects that remain.
     pub(crate) armed_crashes: Vec<(CrashTrigger, Crash)>,
     downtime_count: u32,
-    pub(crate) sync_count: u32,
+    pub(super) sync_count: u32,
     /// The connections that are opening or open.
     pub(crate) connections: BTreeSet<ConnectionId>,
-    pub(crate) listening_ports: BTreeSet<u16>,
+    pub(super) listening_ports: BTreeSet<u16>,
     /// Empty whenever the process is ready.
     pub(crate) inbox: VecDeque<(Input, Cause)>,
     /// The effects that follow a blocking sync.
     pub(crate) deferred_effects: VecDeque<(Effect, Cause)>,
-    pub(crate) running_syncs: VecDeque<RunningSync>,
+    pub(super) running_syncs: VecDeque<RunningSync>,
     /// The part of `suspension_count` that concerns this process alone.
     freeze_count: u32,
     /// A closed process does not start, and is no replica.
@@ -101,10 +97,10 @@ pub(crate) struct Process {
     /// The start by which the oracles know the process. A loss of stored data under a running
     /// process counts as a new one.
     pub(crate) logical_start_count: u32,
-    pub(crate) is_watching_locks: bool,
+    pub(super) is_watching_locks: bool,
     /// The cause of the handler that has called `Context::watch_wall_clock`.
-    pub(crate) wall_clock_watch: Option<Cause>,
-    pub(crate) storage_history: StorageHistory,
+    pub(super) wall_clock_watch: Option<Cause>,
+    pub(super) storage_history: StorageHistory,
 }
 
 impl Process {
@@ -122,8 +118,6 @@ impl Process {
             operation: None,
             handled_event_count: 0,
             latest_sender: (0, 0),
-            reconnect_meter: ReconnectMeter::default(),
-            retry_meter: RetryMeter::default(),
             triggered_crash: None,
             armed_crashes: Vec::new(),
             downtime_count: 1,
@@ -170,12 +164,12 @@ impl Process {
     }
 
     #[inline(always)]
-    pub(crate) fn is_blocked(&self) -> bool {
+    pub(super) fn is_blocked(&self) -> bool {
         self.is_blocked
     }
 
     /// Whether its device is suspended.
-    pub(crate) fn is_suspended(&self) -> bool {
+    pub(super) fn is_suspended(&self) -> bool {
         self.suspension_count > self.freeze_count
     }
 
@@ -229,7 +223,7 @@ impl Process {
     }
 
     #[inline]
-    pub(crate) fn set_blocked(&mut self, is_blocked: bool) {
+    fn set_blocked(&mut self, is_blocked: bool) {
         self.is_blocked = is_blocked;
     }
 
@@ -244,29 +238,29 @@ impl Process {
     }
 
     /// Returns an input that only the current start handles.
-    pub(crate) fn create_device_input(&self, input: DeviceInput) -> Input {
+    pub(super) fn create_device_input(&self, input: DeviceInput) -> Input {
         let start_count = self.start_count;
         Input::Device { start_count, input }
     }
 
-    pub(crate) fn begin_freeze(&mut self) {
+    fn begin_freeze(&mut self) {
         self.freeze_count += 1;
         self.suspension_count += 1;
     }
 
     /// Returns true if no other freeze remains.
-    pub(crate) fn end_freeze(&mut self) -> bool {
+    fn end_freeze(&mut self) -> bool {
         assert!(self.freeze_count > 0, "a freeze ends after it began");
         self.freeze_count -= 1;
         self.suspension_count -= 1;
         self.freeze_count == 0
     }
 
-    pub(crate) fn begin_suspension(&mut self) {
+    pub(super) fn begin_suspension(&mut self) {
         self.suspension_count += 1;
     }
 
-    pub(crate) fn end_suspension(&mut self) {
+    pub(super) fn end_suspension(&mut self) {
         assert!(self.is_suspended(), "a suspension ends after it began");
         self.suspension_count -= 1;
     }

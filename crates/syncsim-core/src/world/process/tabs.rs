@@ -2,6 +2,7 @@
 
 use super::Crash;
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::UnsyncedWrites;
 use crate::time::VirtualDuration;
 use crate::trace::TraceEvent;
@@ -68,7 +69,11 @@ impl World {
             true => duration,
             false => duration.min(self.contract.persistence_delay),
         };
-        (self.activity).record_freeze(process, self.now, self.now + delay, self.now + duration);
+        let frozen = Observation::Frozen {
+            stall_end: self.now + delay,
+            resume_time: self.now + duration,
+        };
+        self.observe(process, frozen);
         self.record_trace(process, || TraceEvent::Frozen);
         true
     }

@@ -1,7 +1,7 @@
 //! The events that are not due yet.
 
 pub(crate) mod pending;
-pub(crate) mod queue;
+mod queue;
 
 use self::pending::{Internal, Pending, PendingKind};
 use self::queue::EventQueue;
@@ -34,7 +34,7 @@ impl Scheduler {
 
     /// Adds a timer or a transport timeout. Neither fires while timeouts are stopped.
     #[inline(always)]
-    pub(crate) fn push_timeout(&mut self, time: VirtualTime, event: Pending) {
+    pub(super) fn push_timeout(&mut self, time: VirtualTime, event: Pending) {
         match &mut self.stopped_timeouts {
             Some(stopped_timeouts) => stopped_timeouts.push((time, event)),
             None => self.queue.push(time, event),
@@ -103,7 +103,7 @@ impl Scheduler {
     }
 
     /// Returns `now` as the plan's steps count it.
-    pub(crate) fn to_plan_time(&self, now: VirtualTime) -> VirtualTime {
+    pub(super) fn to_plan_time(&self, now: VirtualTime) -> VirtualTime {
         VirtualTime(now.0 - self.plan_delay.0)
     }
 }

@@ -54,7 +54,7 @@ impl Cause {
 
     /// Returns whether the causal path starts at an edit.
     #[inline]
-    pub(crate) fn is_from_edit(self) -> bool {
+    pub(in crate::world) fn is_from_edit(self) -> bool {
         self.path & FROM_EDIT_BIT != 0
     }
 
@@ -67,7 +67,7 @@ impl Cause {
     /// Returns how often the causal path has led from another event to a timer whose delay is too
     /// short for the idle budget, since its last longer delay. It saturates.
     #[inline]
-    pub(crate) fn get_fast_cycle_count(self) -> u8 {
+    pub(in crate::world) fn get_fast_cycle_count(self) -> u8 {
         (self.path >> FAST_CYCLE_COUNT_SHIFT) as u8
     }
 
@@ -239,7 +239,7 @@ pub(crate) struct StorageEffect {
     pub(crate) file: FileId,
     pub(crate) offset: u32,
     pub(crate) length: u32,
-    pub(crate) content_hash: u64,
+    pub(in crate::world) content_hash: u64,
 }
 
 #[derive(Clone, Copy)]

@@ -97,7 +97,7 @@ impl<T: Copy> EventQueue<T> {
     }
 
     /// Adds an item that precedes all others of the same time. At most one may be queued.
-    pub(crate) fn push_with_priority(&mut self, time: VirtualTime, item: T) {
+    pub(super) fn push_with_priority(&mut self, time: VirtualTime, item: T) {
         self.insert(time, 0, item);
     }
 

@@ -10,7 +10,7 @@ use super::file::File;
 use super::{Disk, FileId, SyncScope};
 
 /// The root directory, which has no element in `Disk::inodes`.
-pub(crate) const ROOT: FileId = FileId(u32::MAX);
+pub(super) const ROOT: FileId = FileId(u32::MAX);
 
 pub(super) type Entries = BTreeMap<String, FileId>;
 
@@ -77,7 +77,7 @@ impl DirectoryChange {
 
 impl Disk {
     /// Returns `None` unless `directory` is one.
-    pub(crate) fn get_entries(&self, directory: FileId) -> Option<&Entries> {
+    pub(in crate::world) fn get_entries(&self, directory: FileId) -> Option<&Entries> {
         match directory {
             ROOT => Some(&self.root),
             _ => self.inodes.get(directory.0 as usize)?.entries.as_deref(),
@@ -93,12 +93,12 @@ impl Disk {
         self.inodes.get(file.0 as usize)?.parent
     }
 
-    pub(crate) fn find_entry(&self, entry: EntryName<'_>) -> Option<FileId> {
+    pub(in crate::world) fn find_entry(&self, entry: EntryName<'_>) -> Option<FileId> {
         self.get_entries(entry.directory)?.get(entry.name).copied()
     }
 
     /// Returns the paths of all files that are not directories, ascending.
-    pub(crate) fn list_files(&self) -> Vec<String> {
+    pub(in crate::world) fn list_files(&self) -> Vec<String> {
         let mut paths = Vec::with_capacity(self.root.len());
         let mut directories = vec![(String::new(), &self.root)];
         while let Some((prefix, entries)) = directories.pop() {
@@ -113,7 +113,7 @@ impl Disk {
         paths
     }
 
-    pub(crate) fn create_file(
+    pub(in crate::world) fn create_file(
         &mut self,
         entry: EntryName<'_>,
         durability: EntryDurability,
@@ -123,17 +123,21 @@ impl Disk {
         file
     }
 
-    pub(crate) fn create_directory(&mut self, entry: EntryName<'_>) -> FileId {
+    pub(in crate::world) fn create_directory(&mut self, entry: EntryName<'_>) -> FileId {
         let directory = self.add_inode(Some(Box::default()));
         self.bind_name(entry, Some(directory), None, EntryDurability::DirectorySync);
         directory
     }
 
-    pub(crate) fn remove_entry(&mut self, entry: EntryName<'_>, durability: EntryDurability) {
+    pub(in crate::world) fn remove_entry(
+        &mut self,
+        entry: EntryName<'_>,
+        durability: EntryDurability,
+    ) {
         self.bind_name(entry, None, None, durability);
     }
 
-    pub(crate) fn rename_entry(
+    pub(in crate::world) fn rename_entry(
         &mut self,
         from: EntryName<'_>,
         to: EntryName<'_>,
@@ -201,7 +205,7 @@ impl Disk {
     }
 
     /// Durably removes every file, directory and key. Open handles keep their files.
-    pub(crate) fn remove_all(&mut self) {
+    pub(in crate::world) fn remove_all(&mut self) {
         self.commit(SyncScope::All, self.change_count);
         self.root.clear();
         self.key_value_index = Default::default();

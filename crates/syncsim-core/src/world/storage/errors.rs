@@ -23,7 +23,7 @@ pub(crate) enum StorageCall {
 pub(crate) struct FailedCall(pub(crate) StorageFailure);
 
 impl FailedCall {
-    pub(crate) fn get_error(self) -> StorageError {
+    pub(super) fn get_error(self) -> StorageError {
         match self.0 {
             StorageFailure::DiskFull => StorageError::NoSpace,
             StorageFailure::Read
@@ -33,7 +33,7 @@ impl FailedCall {
         }
     }
 
-    pub(crate) fn get_operation_name(self) -> &'static str {
+    pub(super) fn get_operation_name(self) -> &'static str {
         match self.0 {
             StorageFailure::Read => "read",
             StorageFailure::DiskFull | StorageFailure::Write => "write",
@@ -41,7 +41,7 @@ impl FailedCall {
         }
     }
 
-    pub(crate) fn drops_writes(self) -> bool {
+    pub(in crate::world) fn drops_writes(self) -> bool {
         self.0 == StorageFailure::SyncWithDataLoss
     }
 }
@@ -101,7 +101,7 @@ impl StorageErrors {
 
     /// Counts `call` for every condition, and returns the failure of the oldest that rejects it.
     #[inline]
-    pub(crate) fn count_call(&self, call: StorageCall) -> Option<FailedCall> {
+    pub(super) fn count_call(&self, call: StorageCall) -> Option<FailedCall> {
         let mut failed_call = None;
         for active in &self.0 {
             if active.count_call(call) {
@@ -112,7 +112,7 @@ impl StorageErrors {
     }
 
     /// Returns when the oldest condition began that can make any number of calls fail.
-    pub(crate) fn find_persistent_start(&self) -> Option<VirtualTime> {
+    pub(in crate::world) fn find_persistent_start(&self) -> Option<VirtualTime> {
         let active = self
             .0
             .iter()

@@ -7,6 +7,7 @@ use super::errors::{FailedCall, StorageCall};
 use crate::contract::FaultKind;
 use crate::engine::file_system::{StorageError, StorageResult};
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::plan::StorageFailure;
 use crate::trace::TraceEvent;
 use crate::trace::hasher::Tag;
@@ -30,13 +31,13 @@ impl WorldContext<'_> {
     }
 
     #[inline]
-    pub(crate) fn check_storage_call(&mut self, call: StorageCall) -> StorageResult<()> {
+    pub(in crate::world) fn check_storage_call(&mut self, call: StorageCall) -> StorageResult<()> {
         self.count_storage_call(call)
             .map_or(Ok(()), |call| Err(call.get_error()))
     }
 
     /// Drops the writes in `scope` if the failure says so.
-    pub(crate) fn check_blocking_sync(&mut self, scope: SyncScope) -> StorageResult<()> {
+    pub(in crate::world) fn check_blocking_sync(&mut self, scope: SyncScope) -> StorageResult<()> {
         let Some(call) = self.count_storage_call(StorageCall::Sync) else {
             return Ok(());
         };
@@ -50,7 +51,10 @@ impl WorldContext<'_> {
     /// Precedes a call that returns no `Result`. If that fails, the process exits before its effect.
     /// Returns the failure.
     #[inline]
-    pub(crate) fn require_storage_call(&mut self, call: StorageCall) -> Option<FailedCall> {
+    pub(in crate::world) fn require_storage_call(
+        &mut self,
+        call: StorageCall,
+    ) -> Option<FailedCall> {
         let failed_call = self.count_storage_call(call)?;
         self.handle_unreportable_failure(failed_call);
         Some(failed_call)
@@ -89,7 +93,7 @@ impl WorldContext<'_> {
 impl World {
     /// Records the reads of the running handler that have failed, as one failure.
     #[inline(always)]
-    pub(crate) fn record_read_failure(&mut self) {
+    pub(in crate::world) fn record_read_failure(&mut self) {
         if self.unrecorded_read_failure.get() {
             self.unrecorded_read_failure.set(false);
             self.record_failed_call(self.handler.process, FailedCall(StorageFailure::Read));
@@ -98,7 +102,7 @@ impl World {
 
     /// Returns true if the asynchronous `sync`, which is due, fails. Its event is then queued.
     #[inline]
-    pub(crate) fn fail_sync(
+    pub(in crate::world) fn fail_sync(
         &mut self,
         process: ProcessIndex,
         sync: &RunningSync,
@@ -148,7 +152,11 @@ impl World {
 
     /// Undoes the unsynced writes in `scope`, unless they are in use by another running process, which
     /// would not learn of it, or by effects that wait for a blocking sync.
-    pub(crate) fn drop_unsynced_writes(&mut self, process: ProcessIndex, scope: SyncScope) {
+    pub(in crate::world) fn drop_unsynced_writes(
+        &mut self,
+        process: ProcessIndex,
+        scope: SyncScope,
+    ) {
         let now = self.now;
         let mut processes = self.table.list_device_processes(process).iter();
         if processes.any(|&other| other != process && self.processes[other].is_running())
@@ -163,7 +171,7 @@ impl World {
             sync.has_lost_writes = true;
         }
         self.record_trace(process, || TraceEvent::UnsyncedWritesDropped);
-        self.activity.record_lost_writes(process);
+        self.observe(process, Observation::UnsyncedWritesDropped);
         self.begin_logical_start(process);
     }
 
@@ -190,10 +198,6 @@ impl World {
         });
         self.record_storage_fault(process);
         self.processes[process].storage_history.has_unreported_error = true;
-        // The engine has `persistence_delay` to repeat the call, and need not repeat a write to a cache.
-        let retry_time = self.now + self.contract.persistence_delay;
-        self.activity
-            .record_timer_delay(process, self.now, retry_time);
-        self.activity.record_storage_failure(process, self.now);
+        self.observe(process, Observation::StorageFailed);
     }
 }

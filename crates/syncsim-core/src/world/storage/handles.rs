@@ -22,7 +22,7 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
-    pub(crate) fn has_lock(&self) -> bool {
+    pub(in crate::world) fn has_lock(&self) -> bool {
         !self.locks.is_empty()
     }
 }
@@ -34,7 +34,7 @@ pub(super) struct Handles {
 }
 
 impl Disk {
-    pub(crate) fn open_handle(
+    pub(in crate::world) fn open_handle(
         &mut self,
         owner: ProcessIndex,
         file: FileId,
@@ -55,7 +55,7 @@ impl Disk {
         handle
     }
 
-    pub(crate) fn get_open_file(
+    pub(in crate::world) fn get_open_file(
         &self,
         owner: ProcessIndex,
         handle: FileHandle,
@@ -65,7 +65,7 @@ impl Disk {
             .ok_or(StorageError::BadHandle)
     }
 
-    pub(crate) fn close_handle(&mut self, handle: FileHandle) {
+    pub(in crate::world) fn close_handle(&mut self, handle: FileHandle) {
         if let Some(open_file) = self.handles.open_files.remove(&handle)
             && open_file.file != ROOT
         {
@@ -75,13 +75,13 @@ impl Disk {
         }
     }
 
-    pub(crate) fn has_process_lock(&self, owner: ProcessIndex) -> bool {
+    pub(in crate::world) fn has_process_lock(&self, owner: ProcessIndex) -> bool {
         let mut open_files = self.handles.open_files.values();
         open_files.any(|open_file| open_file.owner == owner && open_file.has_lock())
     }
 
     /// Closes the handles of a process that has ended, which releases its locks.
-    pub(crate) fn close_process_handles(&mut self, owner: ProcessIndex) {
+    pub(in crate::world) fn close_process_handles(&mut self, owner: ProcessIndex) {
         self.close_matching_handles(|open_file| open_file.owner == owner);
     }
 
@@ -94,7 +94,7 @@ impl Disk {
         }
     }
 
-    pub(crate) fn get_metadata(&self, file: FileId) -> Metadata {
+    pub(in crate::world) fn get_metadata(&self, file: FileId) -> Metadata {
         Metadata {
             file,
             is_directory: self.is_directory(file),
@@ -103,7 +103,7 @@ impl Disk {
         }
     }
 
-    pub(crate) fn get_attributes(&self, file: FileId) -> Option<FileAttributes> {
+    pub(in crate::world) fn get_attributes(&self, file: FileId) -> Option<FileAttributes> {
         self.inodes
             .get(file.0 as usize)?
             .attributes
@@ -111,14 +111,14 @@ impl Disk {
             .cloned()
     }
 
-    pub(crate) fn set_attributes(&mut self, file: FileId, attributes: FileAttributes) {
+    pub(in crate::world) fn set_attributes(&mut self, file: FileId, attributes: FileAttributes) {
         if let Some(inode) = self.inodes.get_mut(file.0 as usize) {
             inode.attributes = Some(Box::new(attributes));
         }
     }
 
     /// Replaces the locks of `handle` on `range` by one of `mode`, or by none.
-    pub(crate) fn set_lock(
+    pub(in crate::world) fn set_lock(
         &mut self,
         owner: ProcessIndex,
         handle: FileHandle,
@@ -157,7 +157,7 @@ impl Disk {
         Ok(())
     }
 
-    pub(crate) fn find_conflicting_lock(
+    pub(in crate::world) fn find_conflicting_lock(
         &self,
         handle: FileHandle,
         file: FileId,

@@ -124,7 +124,7 @@ fn list_entries(log: &[u8], offset: usize) -> impl Iterator<Item = (&[u8], Optio
 
 /// Names the keys of an encoded `batch` in `buffer`, because tracing must not allocate. A
 /// description that does not fit ends with an ellipsis.
-pub(crate) fn describe_batch<'a>(batch: &[u8], buffer: &'a mut [u8]) -> &'a str {
+pub(in crate::world) fn describe_batch<'a>(batch: &[u8], buffer: &'a mut [u8]) -> &'a str {
     const TRUNCATED_SUFFIX: &[u8] = b"...)";
     let capacity = buffer.len();
     let mut unused = &mut *buffer;

@@ -4,8 +4,8 @@
 //! undoes unsynced changes, and a process crash leaves them as they are.
 
 mod directory;
-pub(crate) mod errors;
-pub(crate) mod failure;
+pub(super) mod errors;
+mod failure;
 mod file;
 mod handles;
 mod key_value;
@@ -25,7 +25,7 @@ use self::file::File;
 use self::handles::Handles;
 pub(crate) use self::handles::OpenFile;
 use self::key_value::KeyValueIndex;
-pub(crate) use self::key_value::describe_batch;
+pub(super) use self::key_value::describe_batch;
 pub(crate) use self::path::{OpenTarget, Rename};
 pub(crate) use self::tearing::WriteAtomicity;
 pub(crate) use self::writeback::WRITEBACK_DELAY;
@@ -53,7 +53,7 @@ pub enum SyncScope {
 }
 
 /// The unit in which the page cache tracks changes.
-pub(crate) const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 
 /// The pages of a file that a sync covers.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,7 +79,7 @@ impl PageRange {
 }
 
 /// The log of the key-value store, which has no name in the directory.
-pub(crate) const KEY_VALUE_FILE: FileId = FileId(0);
+pub(super) const KEY_VALUE_FILE: FileId = FileId(0);
 
 #[derive(Clone)]
 struct Inode {
@@ -125,7 +125,7 @@ pub(crate) struct Disk {
     pub(crate) change_count: u64,
     /// The number of changes whose effects have happened. The others follow a blocking sync or a
     /// crash inside the handler, and no crash keeps them.
-    pub(crate) issued_count: u64,
+    pub(super) issued_count: u64,
 }
 
 impl Disk {
@@ -148,7 +148,7 @@ impl Disk {
     }
 
     #[inline]
-    pub(crate) fn is_linked_file(&self, file: FileId) -> bool {
+    pub(super) fn is_linked_file(&self, file: FileId) -> bool {
         self.inodes
             .get(file.0 as usize)
             .is_some_and(|inode| inode.parent.is_some() && inode.entries.is_none())
@@ -174,7 +174,7 @@ impl Disk {
     }
 
     #[inline]
-    pub(crate) fn write_file(
+    pub(super) fn write_file(
         &mut self,
         file: FileId,
         offset: usize,
@@ -185,7 +185,7 @@ impl Disk {
         file.write(sequence, offset, data, atomicity);
     }
 
-    pub(crate) fn set_file_length(&mut self, file: FileId, length: usize) {
+    pub(super) fn set_file_length(&mut self, file: FileId, length: usize) {
         let (sequence, file) = self.begin_change(file);
         file.set_length(sequence, length);
     }
@@ -213,12 +213,12 @@ impl Disk {
     }
 
     /// Returns whether the disk has changed since the previous call.
-    pub(crate) fn take_has_new_changes(&mut self) -> bool {
+    pub(super) fn take_has_new_changes(&mut self) -> bool {
         std::mem::replace(&mut self.reported_change_count, self.change_count) != self.change_count
     }
 
     /// Makes the changes in `scope` before `end_sequence` durable.
-    pub(crate) fn commit(&mut self, scope: SyncScope, end_sequence: u64) {
+    fn commit(&mut self, scope: SyncScope, end_sequence: u64) {
         match scope {
             SyncScope::File(ROOT) | SyncScope::Directory => {}
             SyncScope::File(file) => self.inodes[file.0 as usize].file.commit(end_sequence),
@@ -241,7 +241,7 @@ impl Disk {
 
     /// Like [`Disk::commit`], but a scope of one file covers only the writes to its `pages`.
     #[inline]
-    pub(crate) fn commit_pages(&mut self, scope: SyncScope, pages: PageRange, end_sequence: u64) {
+    pub(super) fn commit_pages(&mut self, scope: SyncScope, pages: PageRange, end_sequence: u64) {
         match scope {
             SyncScope::File(file) if pages != PageRange::ALL && file != ROOT => {
                 let range = pages.start as usize * PAGE_BYTES..pages.end as usize * PAGE_BYTES;
@@ -254,7 +254,7 @@ impl Disk {
 
     /// Undoes the unsynced changes of the content in `scope`. Returns false if there are none, or if
     /// some change is not issued.
-    pub(crate) fn drop_unsynced_writes(&mut self, scope: SyncScope, now: VirtualTime) -> bool {
+    pub(super) fn drop_unsynced_writes(&mut self, scope: SyncScope, now: VirtualTime) -> bool {
         if self.issued_count != self.change_count {
             return false;
         }

@@ -39,7 +39,7 @@ impl Disk {
     /// Resolves the name of a call that cannot fail. Any text is such a name: unless the part before
     /// its last slash is a subdirectory, all of it is one name in the root.
     #[inline]
-    pub(crate) fn resolve_name<'a>(&self, name: &'a str) -> EntryName<'a> {
+    pub(in crate::world) fn resolve_name<'a>(&self, name: &'a str) -> EntryName<'a> {
         if self.has_subdirectories
             && !self.root.contains_key(name)
             && let Ok(path) = self.resolve_path(name)
@@ -53,7 +53,7 @@ impl Disk {
     }
 
     /// Returns the file or directory at `path`.
-    pub(crate) fn find_path(&self, path: &str) -> StorageResult<FileId> {
+    pub(in crate::world) fn find_path(&self, path: &str) -> StorageResult<FileId> {
         let path = self.resolve_path(path)?;
         let file = self.look_up(path.entry)?.ok_or(StorageError::NotFound)?;
         if path.has_trailing_slash && !self.is_directory(file) {
@@ -62,7 +62,7 @@ impl Disk {
         Ok(file)
     }
 
-    pub(crate) fn check_open<'a>(
+    pub(in crate::world) fn check_open<'a>(
         &self,
         path: &'a str,
         access: Access,
@@ -87,7 +87,7 @@ impl Disk {
         }
     }
 
-    pub(crate) fn check_directory_creation<'a>(
+    pub(in crate::world) fn check_directory_creation<'a>(
         &self,
         path: &'a str,
     ) -> StorageResult<EntryName<'a>> {
@@ -98,7 +98,7 @@ impl Disk {
         }
     }
 
-    pub(crate) fn check_file_removal<'a>(
+    pub(in crate::world) fn check_file_removal<'a>(
         &self,
         path: &'a str,
     ) -> StorageResult<(EntryName<'a>, FileId)> {
@@ -109,7 +109,7 @@ impl Disk {
         Ok((self.resolve_path(path)?.entry, file))
     }
 
-    pub(crate) fn check_directory_removal<'a>(
+    pub(in crate::world) fn check_directory_removal<'a>(
         &self,
         path: &'a str,
     ) -> StorageResult<(EntryName<'a>, FileId)> {
@@ -125,7 +125,7 @@ impl Disk {
     }
 
     /// Returns `None` if both paths name the same file.
-    pub(crate) fn check_rename<'a>(
+    pub(in crate::world) fn check_rename<'a>(
         &self,
         from: &'a str,
         to: &'a str,

@@ -17,7 +17,7 @@ pub(super) struct Writebacks(Vec<(VirtualTime, u64)>);
 impl Disk {
     /// Records that the effect of the next change has happened, and schedules its writeback.
     #[inline]
-    pub(crate) fn issue_change(&mut self, now: VirtualTime) {
+    pub(in crate::world) fn issue_change(&mut self, now: VirtualTime) {
         self.issued_count += 1;
         let due_time = now + WRITEBACK_DELAY;
         match self.writebacks.0.last_mut() {

@@ -30,10 +30,10 @@ struct ValueSearch {
 
 pub(crate) struct PayloadMeter {
     /// A shorter payload needs no call of `examine_payload`.
-    pub(crate) min_examined_length: usize,
+    pub(in crate::execution) min_examined_length: usize,
     /// One line for each edit: the start of its JSON.
     edit_lines: Vec<u8>,
-    pub(crate) max_admitted_length: u64,
+    pub(super) max_admitted_length: u64,
     /// The length at which the next growth is counted.
     next_growth_length: usize,
     growth_count: u32,
@@ -63,7 +63,7 @@ fn is_distinctive(text: &[u8]) -> bool {
 
 impl PayloadMeter {
     #[inline]
-    pub(crate) fn record_edit(&mut self, json: &[u8]) {
+    pub(in crate::execution) fn record_edit(&mut self, json: &[u8]) {
         self.max_admitted_length +=
             PAYLOAD_BYTES_PER_EDIT + PAYLOAD_BYTES_PER_EDIT_BYTE * json.len() as u64;
         self.edit_lines
@@ -72,7 +72,7 @@ impl PayloadMeter {
     }
 
     /// Starts to count the payloads that contain a value of an edit as it was written.
-    pub(crate) fn begin_search(&mut self) {
+    pub(in crate::execution) fn begin_search(&mut self) {
         let lines = self.edit_lines.split(|&byte| byte == b'\n');
         let strings = lines.flat_map(|line| line.split(|&byte| byte == b'"').skip(1).step_by(2));
         let prefixes = strings.map(|text| &text[..text.len().min(MAX_VALUE_BYTES)]);
@@ -86,13 +86,13 @@ impl PayloadMeter {
         self.min_examined_length = 0;
     }
 
-    pub(crate) fn end_search(&mut self) -> ResendCounts {
+    pub(in crate::execution) fn end_search(&mut self) -> ResendCounts {
         self.min_examined_length = self.next_growth_length;
         (self.search.take()).map_or_else(ResendCounts::new, |search| search.counts)
     }
 
     /// Returns true if `payload` has grown beyond what the edits can explain.
-    pub(crate) fn record_payload(&mut self, sender: ProcessIndex, payload: &[u8]) -> bool {
+    pub(super) fn record_payload(&mut self, sender: ProcessIndex, payload: &[u8]) -> bool {
         if let Some(search) = &mut self.search {
             let searched = &payload[..payload.len().min(MAX_SEARCHED_PAYLOAD_BYTES)];
             let mut parts =

@@ -3,38 +3,32 @@
 //! Such a loop ends with the outage, so an idle probe cannot see it. It needs its own meter.
 
 use crate::time::{VirtualDuration, VirtualTime};
-use crate::world::process::timers::Timer;
 
 /// A timer with a delay of about 66 ms or more counts as a backoff.
-const MIN_BACKOFF_MAGNITUDE: u8 = 17;
+pub(super) const MIN_BACKOFF_MAGNITUDE: u8 = 17;
 /// The failed attempts that one backoff excuses, for each notebook. A poll may make several requests.
 const ATTEMPTS_PER_BACKOFF: u64 = 4;
 /// Attempts without a pause are a failure once they have lasted this long.
-pub(crate) const MAX_LOOP_DURATION: VirtualDuration = VirtualDuration::from_secs(120);
-
-#[inline(always)]
-pub(crate) fn is_backoff(timer: &Timer) -> bool {
-    timer.delay_magnitude >= MIN_BACKOFF_MAGNITUDE
-}
+pub(super) const MAX_LOOP_DURATION: VirtualDuration = VirtualDuration::from_secs(120);
 
 /// The latest sequence of one process's failed connection attempts without a pause between them.
 #[derive(Default)]
 pub(crate) struct ReconnectMeter {
-    pub(crate) start: VirtualTime,
+    pub(in crate::execution) start: VirtualTime,
     last_failure: VirtualTime,
     /// Attempts that fail at the same time count once.
-    pub(crate) failure_count: u64,
+    pub(super) failure_count: u64,
     backoff_count: u64,
 }
 
 impl ReconnectMeter {
     #[inline(always)]
-    pub(crate) fn record_timer(&mut self, timer: &Timer) {
-        self.backoff_count += u64::from(is_backoff(timer));
+    pub(super) fn record_backoff(&mut self) {
+        self.backoff_count += 1;
     }
 
     /// Returns true once the sequence has lasted for [`MAX_LOOP_DURATION`].
-    pub(crate) fn record_failure(&mut self, now: VirtualTime, min_pause: VirtualDuration) -> bool {
+    pub(super) fn record_failure(&mut self, now: VirtualTime, min_pause: VirtualDuration) -> bool {
         if now - self.last_failure >= min_pause {
             *self = Self {
                 start: now,
@@ -46,7 +40,7 @@ impl ReconnectMeter {
         now - self.start >= MAX_LOOP_DURATION
     }
 
-    pub(crate) fn has_enough_backoffs(&self, notebook_count: u64) -> bool {
+    pub(super) fn has_enough_backoffs(&self, notebook_count: u64) -> bool {
         self.failure_count <= self.backoff_count * ATTEMPTS_PER_BACKOFF * notebook_count
     }
 }

@@ -33,7 +33,7 @@ pub(crate) struct StaleSends {
 
 impl StaleSends {
     /// Records that `process`, in its start `start_count`, sends on the closed `connection` to `peer`.
-    pub(crate) fn record_send(
+    pub(in crate::execution::checkers) fn record_send(
         &mut self,
         process: ProcessIndex,
         start_count: u32,
@@ -56,7 +56,7 @@ impl StaleSends {
     }
 
     /// Returns a sender, its peer and the number of leaked connections between them.
-    pub(crate) fn find_leak(&self) -> Option<(ProcessIndex, ProcessIndex, usize)> {
+    pub(super) fn find_leak(&self) -> Option<(ProcessIndex, ProcessIndex, usize)> {
         (self.leak_counts.iter())
             .find(|(_, count)| **count >= MIN_LEAKED_CONNECTION_COUNT)
             .map(|(&(process, _, peer), &count)| (process, peer, count))

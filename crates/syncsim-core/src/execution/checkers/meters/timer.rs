@@ -3,7 +3,9 @@
 //! All endless activity passes through a timer, so timers are counted instead of messages. A poll is
 //! then one firing, however many round trips, notebooks and peers it involves.
 
+use crate::observation::TimerFiring;
 use std::cmp::Reverse;
+use std::rc::Rc;
 
 use crate::contract::Contract;
 use crate::execution::checkers::oracle::settlement::TimerActivity;
@@ -12,12 +14,9 @@ use crate::index::{DeviceIndex, IndexedVec, ProcessIndex};
 use crate::plan::Plan;
 use crate::process_table::ProcessTable;
 use crate::time::{VirtualDuration, VirtualTime};
-use crate::world::device::Device;
-use crate::world::process::handler::RunningHandler;
-use crate::world::process::timers::Timer;
 
 /// Only a window of this length can show that the activity is within the budget.
-pub(crate) const MIN_WINDOW: VirtualDuration = VirtualDuration::from_secs(30);
+pub(in crate::execution) const MIN_WINDOW: VirtualDuration = VirtualDuration::from_secs(30);
 const MINUTE: VirtualDuration = VirtualDuration::from_secs(60);
 /// Polling gets this multiple of the budget.
 const POLLING_FACTOR: u64 = 10;
@@ -30,7 +29,7 @@ const MAX_LOOP_MAGNITUDE: u8 = 16;
 const MIN_ITEM_POLL_MAGNITUDE: u8 = 20;
 /// A timer with a delay of about 17 s or more is slow. An engine may refresh or expire each item
 /// that way, and most events of a large plan are such heartbeats.
-pub(crate) const MIN_SLOW_MAGNITUDE: u8 = 25;
+pub(super) const MIN_SLOW_MAGNITUDE: u8 = 25;
 /// With this budget, an edit may start endless writes only on a slow timer. Each doubling of it
 /// halves that delay.
 const SLOW_WRITE_BUDGET: u64 = 90;
@@ -63,18 +62,18 @@ pub(crate) enum Excess {
 /// A timer whose activity in one window is suspect.
 #[derive(Clone, Copy)]
 pub(crate) struct Overload {
-    pub(crate) class: TimerClass,
-    pub(crate) excess: Excess,
+    pub(in crate::execution) class: TimerClass,
+    pub(in crate::execution) excess: Excess,
     /// Whether messages and short timers cause each other.
-    pub(crate) is_loop: bool,
-    pub(crate) activity: TimerActivity,
-    pub(crate) window_end: VirtualTime,
-    pub(crate) process: ProcessIndex,
+    pub(in crate::execution) is_loop: bool,
+    pub(in crate::execution) activity: TimerActivity,
+    pub(in crate::execution) window_end: VirtualTime,
+    pub(in crate::execution) process: ProcessIndex,
     /// Whether another client of this version, with all notebooks of this one, has less than half of
     /// its activity.
-    pub(crate) has_quiet_peer: bool,
+    pub(in crate::execution) has_quiet_peer: bool,
     /// Whether this is a resend that gave up, long after the timeout.
-    pub(crate) has_ended: bool,
+    pub(in crate::execution) has_ended: bool,
 }
 
 /// The timers of one process with one name and similar delays.
@@ -104,9 +103,8 @@ struct ProcessLoad {
 
 /// The activity in the current window.
 pub(crate) struct TimerMeter {
-    pub(crate) next_check_event_count: u64,
     /// They start no probe. Settlement still judges them.
-    pub(crate) polling_timers: Vec<TimerClass>,
+    pub(in crate::execution) polling_timers: Vec<TimerClass>,
     firings_per_minute: u64,
     window_start: VirtualTime,
     initial_edit_count: usize,
@@ -114,7 +112,11 @@ pub(crate) struct TimerMeter {
 }
 
 impl TimerMeter {
-    pub(crate) fn new(plan: &Plan, contract: &Contract, table: &ProcessTable) -> Self {
+    pub(in crate::execution) fn new(
+        plan: &Plan,
+        contract: &Contract,
+        table: &ProcessTable,
+    ) -> Self {
         let mut member_counts = std::collections::BTreeMap::<_, u64>::new();
         for &notebook in plan.clients.iter().flat_map(|client| &client.notebooks) {
             *member_counts.entry(notebook).or_default() += 1;
@@ -142,7 +144,6 @@ impl TimerMeter {
             load
         });
         Self {
-            next_check_event_count: 0,
             polling_timers: Vec::new(),
             firings_per_minute: contract.idle_budget.into(),
             window_start: VirtualTime::default(),
@@ -152,20 +153,20 @@ impl TimerMeter {
     }
 
     /// Returns the shortest period of a poll that the budget admits for one notebook.
-    pub(crate) fn get_min_polling_interval(&self) -> VirtualDuration {
+    pub(super) fn get_min_polling_interval(&self) -> VirtualDuration {
         VirtualDuration(MINUTE.0 / (POLLING_FACTOR * self.firings_per_minute).max(1))
     }
 
-    pub(crate) fn get_notebook_count(&self, process: ProcessIndex) -> u64 {
+    pub(super) fn get_notebook_count(&self, process: ProcessIndex) -> u64 {
         self.processes[process].notebook_count.max(1)
     }
 
     /// The backend's budget is for each membership, so its firing counts once for each peer.
-    #[inline]
-    pub(crate) fn record_timer(&mut self, timer: &Timer, handler: &RunningHandler, has_edit: bool) {
+    #[inline(never)]
+    pub(in crate::execution) fn record_timer(&mut self, timer: TimerFiring, has_edit: bool) {
         let process = &mut self.processes[timer.process];
         let count = match process.is_backend {
-            true => handler.output.peer_count.max(1).into(),
+            true => timer.peer_count.max(1).into(),
             false => 1,
         };
         let loads = &mut process.timers;
@@ -185,8 +186,11 @@ impl TimerMeter {
             loads.len() - 1
         });
         let load = &mut loads[index];
-        let is_from_edit = handler.cause.is_from_edit();
-        let is_in_loop = handler.cause.get_fast_cycle_count() == u8::MAX;
+        let TimerFiring {
+            is_from_edit,
+            is_in_loop,
+            ..
+        } = timer;
         load.firing_count += count;
         load.edit_firing_count += count * u64::from(is_from_edit);
         load.loop_firing_count += u64::from(is_in_loop);
@@ -197,17 +201,6 @@ impl TimerMeter {
                 self.polling_timers.push(class);
             }
         }
-    }
-
-    /// Returns the count of fast cycles of a timer that `handler` sets with a `delay` above 0.
-    #[inline]
-    pub(crate) fn count_fast_cycles(&self, handler: &RunningHandler, delay: VirtualDuration) -> u8 {
-        if delay.0.saturating_mul(self.firings_per_minute) >= MINUTE.0 {
-            return 0;
-        }
-        // A timer that sets itself again may be a scheduler of many slow tasks.
-        let is_cycle = handler.cause.get_depth() > 0;
-        (handler.cause.get_fast_cycle_count()).saturating_add(is_cycle.into())
     }
 }
 
@@ -281,28 +274,25 @@ impl TimerLoad {
 }
 
 /// What the meter reads of the world at the ends of a window.
-#[derive(Clone, Copy)]
-pub(crate) struct Reading<'a> {
-    pub(crate) now: VirtualTime,
-    pub(crate) edit_count: usize,
-    pub(crate) table: &'a ProcessTable,
-    pub(crate) devices: &'a IndexedVec<DeviceIndex, Device>,
+pub(crate) struct Reading {
+    pub(in crate::execution) now: VirtualTime,
+    pub(in crate::execution) edit_count: usize,
+    pub(in crate::execution) table: Rc<ProcessTable>,
+    pub(in crate::execution) disk_change_counts: IndexedVec<DeviceIndex, u64>,
 }
 
-impl Reading<'_> {
+impl Reading {
     fn count_disk_changes(&self, process: ProcessIndex) -> u64 {
-        self.devices[self.table.get_device(process)]
-            .disk
-            .change_count
+        self.disk_change_counts[self.table.get_device(process)]
     }
 }
 
 impl TimerMeter {
-    pub(crate) fn is_window_complete(&self, now: VirtualTime) -> bool {
+    pub(in crate::execution) fn is_window_complete(&self, now: VirtualTime) -> bool {
         now - self.window_start >= MIN_WINDOW
     }
 
-    pub(crate) fn restart_window(&mut self, reading: Reading<'_>) {
+    pub(in crate::execution) fn restart_window(&mut self, reading: &Reading) {
         self.window_start = reading.now;
         self.initial_edit_count = reading.edit_count;
         for (load, process) in self
@@ -317,7 +307,7 @@ impl TimerMeter {
 
     /// Returns true if the timer of `overload` has at least half of that rate on `process` in the
     /// current window.
-    pub(crate) fn has_similar_activity(
+    pub(in crate::execution) fn has_similar_activity(
         &self,
         overload: &Overload,
         process: ProcessIndex,
@@ -334,7 +324,7 @@ impl TimerMeter {
     }
 
     /// Returns the worst overload of each class of timers in the current window, the worst first.
-    pub(crate) fn list_overloads(&self, reading: Reading<'_>) -> Vec<Overload> {
+    pub(in crate::execution) fn list_overloads(&self, reading: &Reading) -> Vec<Overload> {
         let window = reading.now - self.window_start;
         let budget = u128::from(self.firings_per_minute) * u128::from(window.0);
         let budget = u64::try_from(budget / u128::from(MINUTE.0)).unwrap_or(u64::MAX);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::difference::{attach_difference, describe_clients};
-use super::digest::{Observation, Variant};
+use super::digest::{ClientStates, Variant};
 use crate::ledger::Ledger;
 use crate::model::Model;
 use crate::process_table::ProcessTable;
@@ -13,7 +13,7 @@ pub(crate) fn check_groups<M: Model>(
     model: &M,
     ledger: &Ledger,
     table: &ProcessTable,
-    observation: &Observation<M>,
+    observation: &ClientStates<M>,
 ) -> Result<(), Box<Violation>> {
     let Some((&notebook, variants)) = observation
         .variants

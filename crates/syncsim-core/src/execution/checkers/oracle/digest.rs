@@ -19,11 +19,11 @@ pub(crate) struct Variant<M: Model> {
 }
 
 /// Equal states are stored and digested once.
-pub(crate) struct Observation<M: Model> {
+pub(crate) struct ClientStates<M: Model> {
     pub(crate) variants: BTreeMap<NotebookId, Vec<Variant<M>>>,
 }
 
-impl<M: Model> Observation<M> {
+impl<M: Model> ClientStates<M> {
     pub(crate) fn new() -> Self {
         Self {
             variants: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! The `recovery` oracle: restarted and new clients reach the state that all had agreed on.
 
 use super::difference::attach_difference;
-use super::digest::Observation;
+use super::digest::ClientStates;
 use crate::ledger::Ledger;
 use crate::model::Model;
 use crate::result::{Oracle, Violation};
@@ -19,8 +19,8 @@ pub(crate) enum StartKind {
 pub(crate) fn check_clients<M: Model>(
     model: &M,
     ledger: &Ledger,
-    settled: &Observation<M>,
-    recovered: &Observation<M>,
+    settled: &ClientStates<M>,
+    recovered: &ClientStates<M>,
     start_kind: StartKind,
 ) -> Result<(), Box<Violation>> {
     let differing = recovered

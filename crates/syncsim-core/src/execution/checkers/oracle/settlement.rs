@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::difference::attach_difference;
-use super::digest::Observation;
+use super::digest::ClientStates;
 use crate::contract::Check;
 use crate::id::{ClientId, NodeId};
 use crate::index::ProcessIndex;
@@ -24,8 +24,8 @@ const DISABLING_ADVICE: &str = "add `endless_activity` to the contract's `disabl
 pub(crate) fn check_unchanged<M: Model>(
     model: &M,
     ledger: &Ledger,
-    earlier: &Observation<M>,
-    later: &Observation<M>,
+    earlier: &ClientStates<M>,
+    later: &ClientStates<M>,
     timeout_time: VirtualTime,
     get_client: impl Fn(ProcessIndex) -> ClientId,
     describe_activity: impl Fn() -> String,

@@ -2,7 +2,7 @@
 //!
 //! A client defers such an operation and completes it in a later handler. Meanwhile it gets only its
 //! timers and syncs; its messages, edits and reads are held. So no two operations overlap, and to the
-//! oracles each is still one point in time. `state` has what it keeps, and `driver` calls the engine.
+//! oracles each is still one point in time. `state` has what it keeps.
 //!
 //! A timer or sync that a read did not cause may change the state after the read has looked at it.
 //! Such a read is *disturbed*, and is repeated, because an edit's offsets must fit the current state.
@@ -13,8 +13,9 @@ use std::collections::VecDeque;
 
 use serde::Serialize;
 
-use self::state::{Attempt, Continuation, Operation, Progress};
+use self::state::{Attempt, Operation, Progress};
 use crate::index::ProcessIndex;
+use crate::observation::Observation;
 use crate::time::VirtualDuration;
 use crate::world::World;
 use crate::world::calls::WorldContext;
@@ -70,16 +71,6 @@ impl World {
             .is_some_and(|operation| operation.progress != Progress::Resumed)
     }
 
-    /// Returns the ledger index of the edit that `process` has deferred and not completed.
-    #[inline]
-    pub(crate) fn find_deferred_edit(&self, process: ProcessIndex) -> Option<u32> {
-        let operation = self.processes[process].operation.as_deref()?;
-        match (&operation.continuation, operation.progress) {
-            (Some(Continuation::FinishEdit { index, .. }), Progress::Waiting) => Some(*index),
-            _ => None,
-        }
-    }
-
     /// Returns the tag for the cause of the next read of `process`.
     #[inline]
     pub(crate) fn get_read_tag(&self, process: ProcessIndex) -> u16 {
@@ -90,7 +81,7 @@ impl World {
     }
 
     /// Continues the operation of `process`, which is waiting, after `delay`.
-    pub(crate) fn schedule_operation_completion(
+    pub(super) fn schedule_operation_completion(
         &mut self,
         process: ProcessIndex,
         delay: VirtualDuration,
@@ -102,7 +93,7 @@ impl World {
     }
 
     /// Records that `writer` has changed a disk that other processes may be reading.
-    pub(crate) fn disturb_other_reads(&mut self, writer: ProcessIndex) {
+    pub(in crate::world) fn disturb_other_reads(&mut self, writer: ProcessIndex) {
         self.visit_device_processes(writer, |world, process| {
             if process != writer
                 && let Some(operation) = &mut world.processes[process].operation
@@ -110,11 +101,6 @@ impl World {
                 operation.attempt.has_foreign_write = true;
             }
         });
-    }
-
-    /// Call it after a deferred call.
-    pub(crate) fn set_continuation(&mut self, process: ProcessIndex, continuation: Continuation) {
-        self.get_operation(process).continuation = Some(continuation);
     }
 
     /// Returns true if `input` waits for the end of the operation of `process`.
@@ -193,8 +179,8 @@ impl World {
         let Some(mut operation) = self.processes[process].operation.take() else {
             return;
         };
-        if let Some(Continuation::PrepareEdit { step_index, cause }) = operation.continuation {
-            (operation.held_inputs).push_front((Input::Edit(step_index), cause));
+        if let Some(input) = operation.unfinished_input {
+            operation.held_inputs.push_front(input);
         }
         self.return_inputs(process, operation.held_inputs);
     }
@@ -215,7 +201,7 @@ impl World {
         self.processes[process].operation = Some(Box::new(Operation {
             id,
             progress: Progress::Waiting,
-            continuation: None,
+            unfinished_input: None,
             description: String::new(),
             started_at: self.now,
             attempt: Attempt::new(self.handler.cause.get_read_tag(), self.now),
@@ -234,8 +220,7 @@ impl World {
     fn isolate_attempt(&mut self, process: ProcessIndex, previous_duration: VirtualDuration) {
         let duration = VirtualDuration(2 * previous_duration.0 + 1).min(MAX_ISOLATION_TIME);
         let end_time = self.now + duration;
-        self.activity
-            .record_timer_delay(process, self.now, end_time);
+        self.observe(process, Observation::Stalled { end: end_time });
         let operation = self.get_operation(process);
         operation.attempt.is_isolated = true;
         let event = OperationEvent::IsolationEnd(operation.attempt.tag);

@@ -3,24 +3,8 @@
 use std::any::Any;
 use std::collections::VecDeque;
 
-use crate::id::NotebookId;
 use crate::time::VirtualTime;
 use crate::world::scheduler::pending::{Cause, Input};
-
-/// What the simulator continues with when an operation has completed.
-pub(crate) enum Continuation {
-    /// Reads the notebook, and hands over the edit of this step.
-    PrepareEdit { step_index: u32, cause: Cause },
-    /// The engine has applied an edit of this notebook, which has this index in the ledger.
-    FinishEdit { notebook: NotebookId, index: u32 },
-    /// Reads these notebooks for the `view` oracle.
-    RecordReads {
-        notebooks: VecDeque<NotebookId>,
-        is_step: bool,
-    },
-    /// Returns from the event loop to an oracle.
-    Observe,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Progress {
@@ -38,20 +22,21 @@ pub(crate) struct Attempt {
     /// See `Cause::get_read_tag`.
     pub(crate) tag: u16,
     pub(crate) started_at: VirtualTime,
-    pub(crate) is_disturbed: bool,
+    pub(super) is_disturbed: bool,
     /// Whether something other than the process has changed its disk. No isolation prevents that.
-    pub(crate) has_foreign_write: bool,
+    pub(super) has_foreign_write: bool,
     /// Whether timers and syncs that would disturb it are held too.
     pub(crate) is_isolated: bool,
     /// The encoded result of the previous attempt.
-    pub(crate) previous_result: Vec<u8>,
+    pub(super) previous_result: Vec<u8>,
 }
 
 /// It lasts from the first deferred call until nothing continues it.
 pub(crate) struct Operation {
     pub(crate) id: u32,
     pub(crate) progress: Progress,
-    pub(crate) continuation: Option<Continuation>,
+    /// The input that the next start handles again if the process stops before the operation resumes.
+    pub(crate) unfinished_input: Option<(Input, Cause)>,
     /// The engine's description of the latest deferred call.
     pub(crate) description: String,
     pub(crate) started_at: VirtualTime,

@@ -1,0 +1,109 @@
+//! Feeds the `isolation` oracle with what clients receive and show.
+
+use std::collections::BTreeMap;
+
+use super::Checkers;
+use super::oracle::digest::{ClientStates, Variant};
+use super::oracle::isolation::{self, Delivery, IsolationOracle, MAX_ENCODED_VALUE_BYTES};
+use crate::contract::{Check, Contract};
+use crate::engine::ConnectionId;
+use crate::id::{ClientId, ItemId, NotebookId};
+use crate::index::ProcessIndex;
+use crate::model::Model;
+use crate::plan::Plan;
+use crate::result::{UNDECODED_VALUES_COUNTER, Violation};
+use crate::time::VirtualTime;
+
+pub(super) struct DeliverySearch {
+    pub(super) oracle: IsolationOracle,
+    /// The last bytes that each end of a stream has received, because a segment may end within a value.
+    stream_tails: BTreeMap<(ConnectionId, ProcessIndex), Vec<u8>>,
+}
+
+impl DeliverySearch {
+    /// Returns `None` unless `contract` asks for the oracle.
+    pub(super) fn new(plan: &Plan, contract: &Contract) -> Option<Self> {
+        (contract.isolates_notebooks && contract.is_check_enabled(Check::Isolation)).then(|| Self {
+            oracle: IsolationOracle::new(plan),
+            stream_tails: BTreeMap::new(),
+        })
+    }
+}
+
+impl Checkers {
+    #[inline(always)]
+    pub(in crate::execution) fn searches_deliveries(&self) -> bool {
+        self.delivery_search.is_some()
+    }
+
+    /// Searches the `bytes` that `receiver` is about to get: a message, or a segment of the stream
+    /// that ends at `stream_end`.
+    pub(in crate::execution) fn search_delivery(
+        &mut self,
+        time: VirtualTime,
+        receiver: ClientId,
+        stream_end: Option<(ConnectionId, ProcessIndex)>,
+        bytes: &[u8],
+    ) {
+        let Some(search) = &mut self.delivery_search else {
+            return;
+        };
+        let delivery = Delivery {
+            receiver,
+            time,
+            ledger: &self.ledger,
+            memberships: &self.memberships,
+        };
+        let Some(stream_end) = stream_end else {
+            return search.oracle.check_delivery(delivery, bytes);
+        };
+        let tail = search.stream_tails.entry(stream_end).or_default();
+        let received = [tail, bytes].concat();
+        search.oracle.check_delivery(delivery, &received);
+        *tail = received[received.len().saturating_sub(MAX_ENCODED_VALUE_BYTES)..].to_vec();
+    }
+
+    /// Records that `process` shows `item` of `notebook`, which it has left.
+    pub(in crate::execution) fn record_revoked_item(
+        &mut self,
+        time: VirtualTime,
+        process: ProcessIndex,
+        notebook: NotebookId,
+        item: ItemId,
+    ) {
+        let client = self.get_client_id(process);
+        (self.revoked_item)
+            .get_or_insert_with(|| isolation::report_revoked_item(time, client, notebook, item));
+    }
+
+    /// Returns the violation of the first process that has shown an item of a notebook that it has left.
+    pub(in crate::execution) fn take_revoked_item(&mut self) -> Option<Box<Violation>> {
+        self.revoked_item.take()
+    }
+
+    /// Returns the result of the `isolation` oracle for all deliveries so far, and counts the values of
+    /// `settled` that it did not find in them.
+    pub(super) fn finish_isolation<M: Model>(
+        &mut self,
+        settled: &ClientStates<M>,
+    ) -> Result<(), Box<Violation>> {
+        let Some(DeliverySearch { oracle, .. }) = self.delivery_search.take() else {
+            return Ok(());
+        };
+        let coverage = &mut self.coverage;
+        coverage.count_check(&self.contract, Check::Isolation, oracle.found_value_count);
+        if let Some(violation) = oracle.violation {
+            return Err(violation);
+        }
+        for (_, Variant { state, clients, .. }) in settled.list_variants() {
+            if clients.iter().any(|&client| oracle.is_searched(client))
+                && let Ok(json) = serde_json::to_vec(state)
+                && let count @ 1.. = oracle.count_undelivered_values(clients, &json, &self.ledger)
+            {
+                *(coverage.check_counts.entry(UNDECODED_VALUES_COUNTER.into())).or_default() +=
+                    count;
+            }
+        }
+        Ok(())
+    }
+}

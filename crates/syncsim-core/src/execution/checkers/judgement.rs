@@ -1,0 +1,141 @@
+//! Evaluates the oracles in their fixed order, so that the oracle that fails does not depend on the
+//! number of clients.
+
+use super::Checkers;
+use super::oracle::classification::{self, FaultHistory};
+use super::oracle::digest::ClientStates;
+use super::oracle::view::{self, Evidence};
+use super::oracle::{acknowledgement, convergence};
+use crate::contract::FaultKind;
+use crate::ledger::Requirement;
+use crate::model::Model;
+use crate::result::{Coverage, Violation};
+use crate::time::VirtualTime;
+
+/// With fewer edits, a correct engine may reject all of them, or lose all in crashes.
+const MIN_CONCLUSIVE_EDIT_COUNT: usize = 20;
+
+impl Checkers {
+    /// Decides which edits are required, and evaluates `convergence`, `durability` and `model`.
+    pub(in crate::execution) fn check_final_state<M: Model>(
+        &mut self,
+        model: &mut M,
+        settled: &ClientStates<M>,
+    ) -> Result<(), Box<Violation>> {
+        let mut ledger = std::mem::take(&mut self.ledger);
+        (self.get_fault_history()).classify_edits(ledger.get_records_mut());
+        classification::count_edits(ledger.get_records(), &mut self.coverage);
+        self.ledger = ledger;
+        let due_edit_counts = self.get_evidence().count_due_edits();
+        self.ledger.set_due_edit_counts(due_edit_counts);
+
+        convergence::check_groups(model, &self.ledger, &self.table, settled)?;
+        for (notebook, state) in settled.list_agreed_states() {
+            model.check_durability(notebook, state, &self.ledger, &mut self.coverage)?;
+        }
+        (settled.list_agreed_states())
+            .try_for_each(|(notebook, state)| model.check_state(notebook, state, &self.ledger))
+    }
+
+    /// Checks that each edit has reached the levels that the contract declares.
+    pub(in crate::execution) fn check_acknowledged_edits(&self) -> Result<(), Box<Violation>> {
+        acknowledgement::check_edits(self.get_evidence())
+    }
+
+    /// Judges the acknowledgements, reads and deliveries up to `now`.
+    pub(in crate::execution) fn check_history<M: Model>(
+        &mut self,
+        model: &M,
+        settled: &ClientStates<M>,
+        has_visible_edit: bool,
+        now: VirtualTime,
+    ) -> Result<(), Box<Violation>> {
+        let mut coverage = std::mem::take(&mut self.coverage);
+        let evidence = self.get_evidence();
+        let check_claims_and_reads = |coverage: &mut Coverage| {
+            acknowledgement::check_claims(evidence, has_visible_edit, coverage)?;
+            acknowledgement::check_local_delays(evidence, now, coverage)?;
+            acknowledgement::check_resumed_edits(evidence, coverage)?;
+            let mut states = settled.list_agreed_states();
+            if self.contract.survived_faults.contains(&FaultKind::Wipe)
+                && states.any(|(notebook, state)| model.shows_any_edit(notebook, state))
+            {
+                acknowledgement::check_backend_storage(evidence)?;
+            }
+            match M::VIEW_SCHEMA {
+                Some(_) => view::check_reads(evidence, coverage),
+                None => Ok(()),
+            }
+        };
+        let result = check_claims_and_reads(&mut coverage);
+        self.coverage = coverage;
+        result?;
+        self.finish_isolation(settled)
+    }
+
+    /// Returns why the execution has checked nothing, if that is so.
+    pub(in crate::execution) fn find_vacuity(
+        &self,
+        planned_count: u32,
+        executed_count: u32,
+        has_visible_edit: bool,
+    ) -> Option<String> {
+        let records = self.ledger.get_records();
+        // A correct engine may reject any number of edits that a fault has affected.
+        let list_permitted_edits = || {
+            (records.iter()).filter(|record| {
+                record.requirement != Requirement::Rejected || record.excuse.is_none()
+            })
+        };
+        let count_edits = |requirement| {
+            list_permitted_edits()
+                .filter(|record| record.requirement == requirement)
+                .count()
+        };
+        let has_required_edit = count_edits(Requirement::Required) > 0;
+        let rejected_count = count_edits(Requirement::Rejected);
+        // An engine may reject whatever is done offline.
+        let min_count = MIN_CONCLUSIVE_EDIT_COUNT + self.activity.offline_edit_count as usize;
+        // Without optimistic reads, or during a start, a crash can take any number of edits before one
+        // is visible.
+        let applied_count = list_permitted_edits()
+            .filter(|record| !record.is_queued)
+            .count();
+        let must_show_optional_edits =
+            applied_count >= min_count && self.get_evidence().promises_optimistic_reads();
+        let message = if executed_count != planned_count {
+            format!("only {executed_count} of the plan's {planned_count} edits were executed")
+        } else if !has_required_edit && rejected_count >= min_count {
+            format!(
+                "the engine rejected {rejected_count} of the plan's {planned_count} edits and kept none, so nothing was checked"
+            )
+        } else if !has_visible_edit
+            && (has_required_edit || records.is_empty() || must_show_optional_edits)
+        {
+            format!("none of the plan's {planned_count} edits was ever visible on a client")
+        } else {
+            return None;
+        };
+        Some(message)
+    }
+
+    pub(super) fn get_fault_history(&self) -> FaultHistory<'_> {
+        FaultHistory {
+            contract: &self.contract,
+            activity: &self.activity,
+            memberships: &self.memberships,
+            restores: &self.restores,
+        }
+    }
+
+    fn get_evidence(&self) -> Evidence<'_> {
+        Evidence {
+            contract: &self.contract,
+            ledger: &self.ledger,
+            activity: &self.activity,
+            view_log: &self.view_log,
+            memberships: &self.memberships,
+            restores: &self.restores,
+        }
+    }
+}

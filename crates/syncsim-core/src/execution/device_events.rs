@@ -1,0 +1,92 @@
+//! Delivers each `DeviceEvent` to the engine.
+
+use std::borrow::Cow;
+
+use super::simulation::{Abort, Simulation};
+use crate::boundary::Context;
+use crate::engine::{DeviceEvent, Engine, SyncId};
+use crate::index::ProcessIndex;
+use crate::observation::Observation;
+use crate::trace::{Handler, TraceEvent};
+use crate::world::network::payloads::PayloadId;
+use crate::world::scheduler::pending::{Cause, DeviceInput};
+
+impl<E: Engine> Simulation<'_, E> {
+    /// Handles `input`, unless it was meant for an earlier start than the current one of `process`.
+    #[inline(never)]
+    pub(super) fn handle_device_input(
+        &mut self,
+        process: ProcessIndex,
+        start_count: u32,
+        input: DeviceInput,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let world = &mut self.world;
+        if !world.processes[process].is_running_since(start_count) {
+            if let DeviceInput::Notification(payload) = input {
+                world.payloads.discard(payload);
+            }
+            return Ok(());
+        }
+        let mut enter_handler =
+            |label: u64| world.enter_handler(process, Handler::DeviceEvent, cause, label);
+        let event = match input {
+            DeviceInput::Notification(payload) => {
+                return self.handle_notification(process, payload, cause);
+            }
+            DeviceInput::SyncFailed { sync_number } => {
+                enter_handler(u64::from(sync_number) << 2);
+                let error = world.deliver_sync_failure(process, sync_number);
+                DeviceEvent::SyncFailed {
+                    sync: SyncId(sync_number.into()),
+                    error,
+                }
+            }
+            DeviceInput::StorageEvicted => {
+                enter_handler(1);
+                world.record_storage_fault(process);
+                DeviceEvent::StorageEvicted
+            }
+            DeviceInput::LockReleased => {
+                enter_handler(2);
+                DeviceEvent::LockReleased
+            }
+            DeviceInput::WallClockChanged => {
+                enter_handler(3);
+                DeviceEvent::WallClockChanged
+            }
+        };
+        self.call_device_handler(process, event)
+    }
+
+    fn handle_notification(
+        &mut self,
+        process: ProcessIndex,
+        payload: PayloadId,
+        cause: Cause,
+    ) -> Result<(), Abort> {
+        let world = &mut self.world;
+        world.observe(process, Observation::NotificationDelivered);
+        let hash = world.payloads.compute_hash(payload);
+        let buffer = world.payloads.take(payload);
+        let bytes = (buffer.as_deref().or(payload.get_inline_bytes())).unwrap_or_default();
+        world.enter_handler(process, Handler::DeviceEvent, cause, hash);
+        world.record_trace(process, || TraceEvent::NotificationDelivered {
+            payload: Cow::Borrowed(bytes),
+        });
+        let result =
+            self.call_device_handler(process, DeviceEvent::Notification { payload: bytes });
+        self.world.payloads.release(payload, buffer);
+        result
+    }
+
+    fn call_device_handler(
+        &mut self,
+        process: ProcessIndex,
+        event: DeviceEvent<'_>,
+    ) -> Result<(), Abort> {
+        let world = &mut self.world;
+        let result = self.instances[process].handle_device_event(&mut Context::new(world), event);
+        self.finish_event_handler(result)
+    }
+}
