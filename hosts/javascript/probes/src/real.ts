@@ -3,23 +3,17 @@
  * browser. The server is on a loopback port of this process, and files go to the working directory.
  */
 
-import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import type { Server } from "node:http";
 import type { AddressInfo } from "node:net";
-import { dirname, join, resolve } from "node:path";
+import { dirname, join } from "node:path";
 import { text } from "node:stream/consumers";
 
+import { runChromium } from "./chromium.js";
 import { NODE_PROBES } from "./node-probes.js";
 import { runProbes } from "./probe.js";
 import { createProbeServer, ROUTES } from "./server.js";
-
-const CHROMIUM_FLAGS = [
-  ...["--headless", "--no-sandbox", "--no-first-run", "--no-proxy-server", "--disable-gpu"],
-  ...["--disable-background-networking", "--disable-component-update", "--disable-dev-shm-usage"],
-  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-];
 
 async function listenOnLoopback(server: Server): Promise<string> {
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -37,16 +31,10 @@ async function runInChromium(host: string, program: string, script: string): Pro
     response
       .setHeader("content-type", "text/javascript")
       .end(readFileSync(join(dirname(script), "worker-script.js")));
-  const flags = [...CHROMIUM_FLAGS, `--user-data-dir=${resolve("profile")}`];
-  const browser = spawn(program, [...flags, `http://${host}/page`], { stdio: "ignore" });
-  const exit = once(browser, "exit");
-  const results = await new Promise<string>((resolve, reject) => {
+  const results = new Promise<string>((resolve) => {
     ROUTES.results = (request) => resolve(text(request));
-    exit.then(() => reject(new Error(`${program} has exited`)), reject);
   });
-  browser.kill();
-  await exit;
-  return results;
+  return runChromium(program, `http://${host}/page`, results);
 }
 
 async function printResults(program?: string, script = ""): Promise<void> {
