@@ -9,7 +9,7 @@ import { SDK_DIRECTORY } from "./plugin.js";
 /** The module that src/host/browser/indexed-db/library.d.ts declares. */
 const INTERNALS_MODULE = [
   'export * from "./index.js";',
-  ...["Database", "FakeEvent", "FakeEventTarget", "Index", "ObjectStore"].map(
+  ...["Database", "FakeDOMStringList", "FakeEvent", "FakeEventTarget", "Index", "ObjectStore"].map(
     (name) => `export { default as ${name} } from "./lib/${name}.js";`,
   ),
 ].join("\n");
@@ -40,7 +40,9 @@ export async function bundleIndexedDb(outputDirectory, target) {
     banner: { js: '(function (syncsimHost, Promise) { "use strict";' },
     footer: { js: "return entry.globals; })" },
     define: { "globalThis.setImmediate": "syncsimHost.queueTask" },
-    tsconfigRaw: { compilerOptions: { strict: true } },
+    // The library's fields, such as `onsuccess`, are then assigned, and do not hide our accessors.
+    loader: { ".js": "ts" },
+    tsconfigRaw: { compilerOptions: { strict: true, useDefineForClassFields: false } },
     logLevel: "error",
     plugins: [INTERNALS_PLUGIN],
   });

@@ -4,6 +4,7 @@ import { EVENT_SOURCE_PROBES } from "./event-source.js";
 import { FETCH_PROBES } from "./fetch.js";
 import { GLOBAL_PROBES } from "./globals.js";
 import { INDEXED_DB_PROBES } from "./indexed-db.js";
+import { LISTENER_PROBES } from "./listeners.js";
 import { LOCK_PROBES } from "./locks.js";
 import { MESSAGING_PROBES } from "./messaging.js";
 import { OPFS_PROBES } from "./opfs.js";
@@ -19,6 +20,7 @@ export const BROWSER_PROBES = {
   ...EVENT_SOURCE_PROBES,
   ...XML_HTTP_REQUEST_PROBES,
   ...INDEXED_DB_PROBES,
+  ...LISTENER_PROBES,
   ...LOCK_PROBES,
   ...MESSAGING_PROBES,
   ...OPFS_PROBES,

@@ -43,6 +43,16 @@ function reopenDatabase(database: IDBDatabase): Promise<IDBDatabase> {
 }
 
 export const INDEXED_DB_PROBES: Probes = {
+  async indexed_db_converts_names_and_key_paths_to_strings() {
+    const keyPath = [{ toString: () => "id" }] as never;
+    const database = await reopenDatabase(
+      await openDatabase(7 as never, 1, (created) =>
+        created.createObjectStore(8 as never, { keyPath }).createIndex(9 as never, keyPath),
+      ),
+    );
+    const index = database.transaction("8").objectStore("8").index("9");
+    return [database.name, index.objectStore.keyPath, index.name, index.keyPath];
+  },
   async indexed_db_values_survive_reopening() {
     let database = await openDatabase("values");
     const cycle: Record<string, unknown> = { text: "\ud800é" };

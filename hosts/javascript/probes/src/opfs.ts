@@ -12,6 +12,30 @@ async function listEntries(directory: FileSystemDirectoryHandle): Promise<string
 }
 
 export const OPFS_PROBES: Probes = {
+  async opfs_file_is_a_snapshot() {
+    const handle = await (await navigator.storage.getDirectory()).getFileHandle("snapshot", CREATE);
+    const first = await handle.getFile();
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    const isStable = (await handle.getFile()).lastModified === first.lastModified;
+    const stream = await handle.createWritable();
+    await stream.write("changed");
+    await stream.close();
+    return [
+      isStable,
+      (await handle.getFile()).lastModified > first.lastModified,
+      await captureOutcome(() => first.text()),
+      await captureOutcome(() => stream.write("after the close")),
+    ];
+  },
+  async opfs_open_stream_locks_its_directory() {
+    const root = await navigator.storage.getDirectory();
+    const directory = await root.getDirectoryHandle("locked", CREATE);
+    const stream = await (await directory.getFileHandle("file", CREATE)).createWritable();
+    return [
+      await captureOutcome(() => root.removeEntry("locked")),
+      await captureOutcome(() => stream.write({ type: "seek" })),
+    ];
+  },
   async opfs_directories_report_errors_by_name() {
     const root = await navigator.storage.getDirectory();
     const directory = await root.getDirectoryHandle("directory", CREATE);

@@ -23,9 +23,14 @@ const MISSING_GLOBALS: [names: RegExp, advice: string][] = [
     /^(history|screen|matchMedia|DOMParser|MutationObserver|Notification)$/,
     "bundle the engine without its user interface",
   ],
+  [
+    /^(DOM(Matrix|Point|Rect)(ReadOnly)?|DOMQuad|ImageData|OffscreenCanvas|createImageBitmap)$/,
+    "bundle the engine without its user interface",
+  ],
   [/^(Temporal|Float16Array|ErrorEvent|reportError)$/, DEFAULT_ADVICE],
 ];
-const MISSING_NAVIGATOR_MEMBERS = /^(serviceWorker|connection|permissions|languages|platform)$/;
+const MISSING_NAVIGATOR_MEMBERS =
+  /^(serviceWorker|storageBuckets|connection|permissions|languages|platform)$/;
 const MISSING_DOCUMENT_MEMBERS =
   /^(create[A-Z]\w+|getElements?By\w+|querySelector(All)?|body|head|documentElement|title|referrer|URL)$/;
 const RECENT_REGEXP_SYNTAX =

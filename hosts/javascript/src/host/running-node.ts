@@ -21,6 +21,7 @@ import type {
 } from "./protocol.js";
 import { Realm } from "./realm.js";
 import { Runtime } from "./runtime.js";
+import { fireEvent } from "./web/listeners.js";
 
 export interface Configuration {
   options: EngineOptions;
@@ -97,7 +98,7 @@ export class RunningNode {
         );
       case "connectivity_changed":
         return runtime.runHandler(id, () => {
-          runtime.globalEvents.dispatchEvent(new Event(request.is_online ? "online" : "offline"));
+          fireEvent(runtime.globalEvents, new Event(request.is_online ? "online" : "offline"));
         });
       case "access_changed":
         return runtime.runHandler(id, () => this.#changeAccess(request));

@@ -37,6 +37,7 @@ export const MISUSES: Partial<Record<string, () => unknown>> = {
   link: () => symlinkSync("notes.db", "link"),
   file_time: () => (writeFileSync("notes.db", ""), statSync("notes.db").mtimeMs),
   caught_link: () => ignoreError(() => promises.link("notes.db", "link")),
+  busy_wait: () => Array.from({ length: 2e7 }).find(() => performance.now() < 0),
   socket: () => connect("notes.socket"),
   key_pair: () => generateKeyPairSync("ed25519"),
   ecdsa: () => crypto.subtle.sign(ECDSA, {} as never, new Int8Array()),

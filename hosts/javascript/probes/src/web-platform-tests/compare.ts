@@ -8,23 +8,28 @@ import { runInChromium } from "./real.js";
 import { runInSimulation, type SimulatedFile } from "./simulated.js";
 import { listTestFiles } from "./test-files.js";
 
+const MISSING_API_MESSAGE =
+  /[\w.]+ is not (defined|a function|a constructor)|Cannot read properties of undefined \(.*?\)/;
+
 /** The harness catches the exception of a missing API, which makes an engine's failure `unsupported`. */
-function isMissingApi(message: string): boolean {
-  const [text = "", type] = /[\w.]+ is not (defined|a function|a constructor)/.exec(message) ?? [];
+function isMissingApi(message: string, source: string): boolean {
+  const [text = "", type] = MISSING_API_MESSAGE.exec(message) ?? [];
+  // The harness reports no line, so each use of `navigator` is a candidate.
+  const listUses = () => source.match(/\bnavigator\.[\w.]+/g)?.join(" ") ?? "";
   return (
-    findMissingApi(type === "defined" ? "ReferenceError" : "TypeError", text, () => "") !==
+    findMissingApi(type === "defined" ? "ReferenceError" : "TypeError", text, listUses) !==
     undefined
   );
 }
 
-function classifyTest(name: string, { results, isUnsupported }: SimulatedFile) {
+function classifyTest(name: string, source: string, { results, isUnsupported }: SimulatedFile) {
   // The result without a name is an exception outside all tests.
   const result = results.find((test) => test.name === name) ?? results.find((test) => !test.name);
   if (result?.hasPassed) return { kind: "equal" } as const;
   if (result ? result.message.includes("cannot be simulated") : isUnsupported)
     return { kind: "unsupported" } as const;
   const message = result?.message ?? "no result";
-  return { kind: isMissingApi(message) ? "unsupported" : "different", message } as const;
+  return { kind: isMissingApi(message, source) ? "unsupported" : "different", message } as const;
 }
 
 async function printDifferences(checkout = "", syncsim = "", pattern = ""): Promise<void> {
@@ -34,10 +39,10 @@ async function printDifferences(checkout = "", syncsim = "", pattern = ""): Prom
     runInChromium(checkout, files),
   ]);
   const counts = { equal: 0, unsupported: 0, different: 0 };
-  for (const [index, { path }] of files.entries()) {
+  for (const [index, { path, source }] of files.entries()) {
     const names = real[index]?.filter((test) => test.hasPassed).map((test) => test.name) ?? [];
     for (const name of names.sort()) {
-      const { kind, message } = classifyTest(name, simulated[index]);
+      const { kind, message } = classifyTest(name, source, simulated[index]);
       counts[kind]++;
       if (kind !== "different") continue;
       console.log(path, JSON.stringify(name));

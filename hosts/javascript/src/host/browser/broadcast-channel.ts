@@ -3,6 +3,7 @@
 import type { RealmServices } from "../active-realm.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
+import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { cloneValue } from "../web/structured-clone.js";
 import { getTab, type Profile } from "./profile.js";
 
@@ -19,7 +20,7 @@ export function createBroadcastChannelClass(realm: RealmServices): object {
   const tab = getTab(realm);
   const channels = tab.profile.getShared(createChannelMap);
 
-  class BroadcastChannel extends EventTarget {
+  class BroadcastChannel extends PlatformEventTarget {
     readonly name: string;
     readonly #removeCleanup = realm.lifetime.addCleanup(() => channels.delete(this));
 
@@ -38,9 +39,7 @@ export function createBroadcastChannelClass(realm: RealmServices): object {
         tab.postTask(getTab(receiver), `broadcast on ${this.name}`, () => {
           if (!channels.has(channel)) return;
           const copy = cloneValue(receiver.global, message);
-          channel.dispatchEvent(
-            new MessageEvent("message", { data: copy, origin: BACKEND_ORIGIN }),
-          );
+          fireEvent(channel, new MessageEvent("message", { data: copy, origin: BACKEND_ORIGIN }));
         });
       }
     }

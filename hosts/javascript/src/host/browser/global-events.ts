@@ -1,9 +1,11 @@
 /** The global object of a page or a worker as an event target. */
 
 import { defineEventHandlers } from "../network/events.js";
+import { LISTENER_METHODS } from "../web/listeners.js";
 
 /** Makes `global` stand for `events`. It gets `ononline` and the like, also for each of `types`. */
 export function installEventTarget(global: object, events: EventTarget, types: string[]): void {
+  Object.assign(events, LISTENER_METHODS);
   Object.assign(global, {
     addEventListener: events.addEventListener.bind(events),
     removeEventListener: events.removeEventListener.bind(events),

@@ -4,6 +4,7 @@ import { types } from "node:util";
 
 import type { RealmServices } from "../active-realm.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
+import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { cloneValue } from "../web/structured-clone.js";
 import { getTab } from "./profile.js";
 
@@ -58,7 +59,7 @@ export class ChannelEnd {
     if (!receiver) return;
     const deliverMessage = receiver.realm.lifetime.guardCallback(() => {
       const message = this.receiver === receiver && this.messages.shift();
-      if (message) receiver.target.dispatchEvent(createMessageEvent(receiver.realm, message));
+      if (message) fireEvent(receiver.target, createMessageEvent(receiver.realm, message));
     });
     getTab(sender).postTask(getTab(receiver.realm), "message of a port", deliverMessage);
   }
@@ -93,7 +94,7 @@ function createMessageEvent(realm: RealmServices, { data, ends }: Message): Mess
 
 const createCloneError = (message: string) => new DOMException(message, "DataCloneError");
 
-export class MessagePort extends EventTarget {
+export class MessagePort extends PlatformEventTarget {
   /** The ports in the transfer list of the message that is being cloned. */
   static #transferredPorts: MessagePort[] = [];
   readonly #realm: RealmServices;

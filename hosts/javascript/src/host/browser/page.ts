@@ -8,6 +8,7 @@ import { watchMembers } from "../caught-missing-api.js";
 import { defineEventHandlers } from "../network/events.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
 import type { Timeout } from "../timers.js";
+import { PlatformEventTarget, runWithEmptyStack } from "../web/listeners.js";
 import { getTab } from "./profile.js";
 
 const HIDDEN_MILLIS = 60_000;
@@ -15,7 +16,7 @@ const HIDDEN_MILLIS = 60_000;
 const THROTTLING_DELAY_MICROS = 10_000_000;
 
 class Visibility {
-  readonly documentEvents = new EventTarget();
+  readonly documentEvents = new PlatformEventTarget();
   /** It is pending while the page is hidden. */
   #showTimer: Timeout | undefined;
 
@@ -35,6 +36,11 @@ class Visibility {
     timers.setThrottlingStart(
       isHidden ? runtime.monotonicMicros + THROTTLING_DELAY_MICROS : Infinity,
     );
+    runWithEmptyStack(() => this.#dispatchEvents(isHidden));
+  }
+
+  #dispatchEvents(isHidden: boolean): void {
+    const { runtime } = this.page;
     if (isHidden) runtime.globalEvents.dispatchEvent(new Event("blur"));
     for (const target of [this.documentEvents, runtime.globalEvents]) {
       target.dispatchEvent(new Event("visibilitychange", { bubbles: true }));

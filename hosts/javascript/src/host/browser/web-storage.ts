@@ -9,6 +9,7 @@
 
 import type { RealmServices } from "../active-realm.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
+import { fireEvent } from "../web/listeners.js";
 import { getTab, type Profile, type Tab } from "./profile.js";
 import { SnapshotStore } from "./snapshot-store.js";
 import { type Change, createStorage, createStorageClass, StorageArea } from "./storage-area.js";
@@ -120,7 +121,7 @@ function dispatchEvents(tab: Tab, queue: RemoteChange[]): void {
   const storageArea: unknown = Reflect.get(global, "localStorage");
   const init = { ...queue.shift(), url: `${BACKEND_ORIGIN}/`, storageArea };
   if (queue.length > 0) tab.queueTask(dispatchRemaining);
-  runtime.globalEvents.dispatchEvent(new StorageEvent("storage", init));
+  fireEvent(runtime.globalEvents, new StorageEvent("storage", init));
 }
 
 const createProfileStorage = (profile: Profile) => new LocalStorage(profile);

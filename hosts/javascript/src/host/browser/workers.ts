@@ -9,6 +9,7 @@ import { watchMissingApis } from "../caught-missing-api.js";
 import { defineEventHandlers, MessageEvent } from "../network/events.js";
 import { BACKEND_ORIGIN } from "../network/network.js";
 import { findBundleLine } from "../stack.js";
+import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { defineLazily } from "../web/shared.js";
 import { installEventTarget } from "./global-events.js";
 import { ChannelEnd, MessagePort, type TransferOptions } from "./message-port.js";
@@ -122,7 +123,7 @@ class RunningWorker {
 }
 
 export function createWorkerClass(parent: RealmServices): object {
-  class Worker extends EventTarget {
+  class Worker extends PlatformEventTarget {
     readonly #worker: RunningWorker;
     readonly #end: ChannelEnd;
 
@@ -193,7 +194,7 @@ export function createSharedWorkerClass(page: RealmServices): object {
     return worker;
   }
 
-  class SharedWorker extends EventTarget {
+  class SharedWorker extends PlatformEventTarget {
     readonly port: MessagePort;
 
     constructor(address: unknown, options: string | { name?: string } = "") {
@@ -204,7 +205,7 @@ export function createSharedWorkerClass(page: RealmServices): object {
       this.port = new MessagePort(page, outerEnd);
       const connect = realm.lifetime.guardCallback(() => {
         const source = new MessagePort(realm, innerEnd);
-        events.dispatchEvent(new MessageEvent("connect", { data: "", ports: [source], source }));
+        fireEvent(events, new MessageEvent("connect", { data: "", ports: [source], source }));
       });
       tab.postTask(getTab(realm), "connection to a shared worker", connect);
       if (realm.page !== page) watchOwnerTab(tab, getTab(realm), realm);

@@ -4,6 +4,7 @@ import { inspect, types } from "node:util";
 
 import type { RealmServices } from "../active-realm.js";
 import { copyBytes, toBuffer } from "../bytes.js";
+import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { CloseEvent, defineEventHandlers, MessageEvent } from "./events.js";
 import { BACKEND_ORIGIN } from "./network.js";
 import { NO_STATUS_CODE, WebSocketTransport } from "./websocket-transport.js";
@@ -42,7 +43,7 @@ function convertPayload(data: unknown): Blob | Buffer | string {
 export function createWebSocketClass(realm: RealmServices): object {
   const { runtime } = realm;
 
-  class WebSocket extends EventTarget {
+  class WebSocket extends PlatformEventTarget {
     readonly #url: URL;
     readonly #transport: WebSocketTransport;
     #readyState = CONNECTING;
@@ -73,9 +74,9 @@ export function createWebSocketClass(realm: RealmServices): object {
           onClose: (status, hasFailed) =>
             runtime.tasks.queueTask(() => {
               this.#readyState = CLOSED;
-              if (hasFailed) this.dispatchEvent(new Event("error"));
+              if (hasFailed) fireEvent(this, new Event("error"));
               const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
-              this.dispatchEvent(new CloseEvent("close", fields));
+              fireEvent(this, new CloseEvent("close", fields));
             }),
         },
       );
@@ -143,7 +144,7 @@ export function createWebSocketClass(realm: RealmServices): object {
       if (this.#isClosedByEngine) return;
       this.#readyState = OPEN;
       this.#protocol = protocol;
-      this.dispatchEvent(new Event("open"));
+      fireEvent(this, new Event("open"));
     }
 
     #dispatchMessage(body: Buffer, isBinary: boolean): void {
@@ -152,7 +153,7 @@ export function createWebSocketClass(realm: RealmServices): object {
       const convertBinary = () =>
         this.#binaryType === "blob" ? new Blob([body]) : copyBytes(body).buffer;
       const data = isBinary ? convertBinary() : body.toString();
-      this.dispatchEvent(new MessageEvent("message", { data, origin: this.#url.origin }));
+      fireEvent(this, new MessageEvent("message", { data, origin: this.#url.origin }));
     }
   }
   defineEventHandlers(WebSocket.prototype, ["open", "message", "error", "close"]);

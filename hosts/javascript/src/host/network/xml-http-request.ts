@@ -3,6 +3,7 @@
 import type { RealmServices } from "../active-realm.js";
 import { copyBytes } from "../bytes.js";
 import type { Timeout } from "../timers.js";
+import { PlatformEventTarget, runInTask, runWithEmptyStack } from "../web/listeners.js";
 import { defineEventHandlers, ProgressEvent } from "./events.js";
 import { createFetch } from "./fetch.js";
 import { BACKEND_ORIGIN } from "./network.js";
@@ -11,7 +12,7 @@ const READY_STATES = { UNSENT: 0, OPENED: 1, HEADERS_RECEIVED: 2, LOADING: 3, DO
 const { UNSENT, OPENED, HEADERS_RECEIVED, LOADING, DONE } = READY_STATES;
 const PROGRESS_EVENTS = ["loadstart", "progress", "load", "abort", "error", "timeout", "loadend"];
 
-class XMLHttpRequestEventTarget extends EventTarget {}
+class XMLHttpRequestEventTarget extends PlatformEventTarget {}
 defineEventHandlers(XMLHttpRequestEventTarget.prototype, PROGRESS_EVENTS);
 
 function dispatchProgress(target: EventTarget, types: string[], loaded = 0, total = 0): void {
@@ -23,6 +24,12 @@ function dispatchProgress(target: EventTarget, types: string[], loaded = 0, tota
 /** Returns the `XMLHttpRequest` constructor of the node that owns `realm`. */
 export function createXmlHttpRequestClass(realm: RealmServices): object {
   const fetch = createFetch(realm);
+  /** Runs `step` as a task, unless the request of `signal` has ended by then. */
+  const runStep = (signal: AbortSignal, step: () => void) =>
+    runInTask(
+      (task) => realm.runtime.tasks.queueTask(task),
+      () => signal.aborted || step(),
+    );
 
   class XMLHttpRequest extends XMLHttpRequestEventTarget {
     readonly upload = new XMLHttpRequestEventTarget();
@@ -103,7 +110,7 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
       const { signal } = (this.#controller = new AbortController());
       this.#isUploading = body !== null;
       if (this.timeout > 0) {
-        const failRequest = (): void => this.#failRequest("timeout");
+        const failRequest = (): void => runWithEmptyStack(() => this.#failRequest("timeout"));
         this.#timer = realm.timers.startNamedTimer(
           "XMLHttpRequest timeout",
           failRequest,
@@ -112,7 +119,9 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
       }
       dispatchProgress(this, ["loadstart"]);
       if (this.#isUploading) dispatchProgress(this.upload, ["loadstart"]);
-      this.#transferBodies(body, signal).catch(() => signal.aborted || this.#failRequest("error"));
+      this.#transferBodies(body, signal).catch(() =>
+        runStep(signal, () => this.#failRequest("error")),
+      );
     }
 
     abort(): void {
@@ -126,23 +135,26 @@ export function createXmlHttpRequestClass(realm: RealmServices): object {
     async #transferBodies(body: RequestInit["body"], signal: AbortSignal): Promise<void> {
       const { url, method, headers } = this.#request;
       const head = await fetch(url, { method, headers, body, signal });
-      signal.throwIfAborted();
-      this.#head = head;
-      this.#finishUpload(["progress", "load", "loadend"]);
-      this.#setReadyState(HEADERS_RECEIVED);
+      await runStep(signal, () => {
+        this.#head = head;
+        this.#finishUpload(["progress", "load", "loadend"]);
+        this.#setReadyState(HEADERS_RECEIVED);
+      });
       const total = Number(head.headers.get("content-length"));
       let loaded = 0;
       for await (const chunk of (head.body ?? []) as AsyncIterable<Uint8Array>) {
-        this.#chunks.push(chunk);
-        loaded += chunk.length;
-        this.#setReadyState(LOADING);
-        signal.throwIfAborted();
-        dispatchProgress(this, ["progress"], loaded, total);
+        await runStep(signal, () => {
+          this.#chunks.push(chunk);
+          loaded += chunk.length;
+          this.#setReadyState(LOADING);
+          if (!signal.aborted) dispatchProgress(this, ["progress"], loaded, total);
+        });
       }
-      signal.throwIfAborted();
-      this.#endRequest();
-      this.#setReadyState(DONE);
-      dispatchProgress(this, ["load", "loadend"], loaded, total);
+      await runStep(signal, () => {
+        this.#endRequest();
+        this.#setReadyState(DONE);
+        dispatchProgress(this, ["load", "loadend"], loaded, total);
+      });
     }
 
     #failRequest(type: "abort" | "error" | "timeout"): void {

@@ -2,7 +2,23 @@
 
 import type { Runtime } from "../runtime.js";
 
+/** No virtual time passes within a task, so a task that reads a clock this often waits for it forever. */
+const MAX_READS_PER_TASK = 10_000_000;
+
+const clockReads = { runtime: undefined as Runtime | undefined, taskIndex: 0, count: 0 };
+
+function countClockRead(runtime: Runtime): void {
+  if (clockReads.runtime !== runtime || clockReads.taskIndex !== runtime.totalTaskCount) {
+    clockReads.runtime = runtime;
+    clockReads.taskIndex = runtime.totalTaskCount;
+    clockReads.count = 0;
+  }
+  if (++clockReads.count <= MAX_READS_PER_TASK) return;
+  runtime.rejectUnsupported("a loop that waits for a clock within one task", "use `setTimeout`");
+}
+
 export function getWallClockMillis(runtime: Runtime): number {
+  countClockRead(runtime);
   return Math.floor(runtime.wallClockMicros / 1000);
 }
 
@@ -71,7 +87,10 @@ function createPerformance(timeOrigin: number, now: () => number) {
 /** The monotonic clocks. They count from the start of the node, as those of a process do. */
 export function createMonotonicClocks(runtime: Runtime) {
   const startMicros = runtime.monotonicMicros;
-  const getElapsedMicros = (): number => runtime.monotonicMicros - startMicros;
+  function getElapsedMicros(): number {
+    countClockRead(runtime);
+    return runtime.monotonicMicros - startMicros;
+  }
   function hrtime([seconds, nanos]: [number, number] = [0, 0]): [number, number] {
     const micros = getElapsedMicros() - seconds * 1e6 - nanos / 1000;
     return [Math.floor(micros / 1e6), (micros % 1e6) * 1000];

@@ -49,11 +49,16 @@ function patchAbortSignal(): void {
   };
 }
 
+/** Each function throws if its `Blob`, which stands for a file, can no longer be read. */
+export const blobReadChecks = new WeakMap<Blob, () => void>();
+
 /** Node's readers of a `Blob` may complete in a later turn of the event loop. */
 function patchBlob(): void {
   const readBuffer = Reflect.get(Blob.prototype, "arrayBuffer");
-  const readBytes = async (blob: Blob) =>
-    new Uint8Array(await getActiveRuntime().tasks.sequenceOperation(readBuffer.call(blob)));
+  async function readBytes(blob: Blob): Promise<Uint8Array<ArrayBuffer>> {
+    blobReadChecks.get(blob)?.();
+    return new Uint8Array(await getActiveRuntime().tasks.sequenceOperation(readBuffer.call(blob)));
+  }
   const methods: Record<string, (this: Blob) => unknown> = {
     arrayBuffer() {
       return readBytes(this).then((bytes) => bytes.buffer);

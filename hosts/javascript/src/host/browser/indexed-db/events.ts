@@ -1,53 +1,122 @@
-/** Corrects where the event targets of `fake-indexeddb` differ from a browser's. */
+/** Replaces the event dispatch of `fake-indexeddb`, which differs from a browser's. */
 
 import {
   type FakeEvent,
   FakeEventTarget,
+  IDBDatabase,
+  IDBOpenDBRequest,
   IDBRequest,
+  IDBTransaction,
   type Listener,
+  type ListenerEntry,
   type ListenerOptions,
 } from "fake-indexeddb:internals";
 
-const parseOptions = (options: ListenerOptions | undefined) =>
-  typeof options === "boolean" ? { capture: options } : { ...options };
+const PHASES = { none: 0, capturing: 1, atTarget: 2, bubbling: 3 };
+const HANDLER_TYPES: [prototype: FakeEventTarget, types: string[]][] = [
+  [IDBDatabase.prototype, ["abort", "close", "error", "versionchange"]],
+  [IDBOpenDBRequest.prototype, ["blocked", "upgradeneeded"]],
+  [IDBRequest.prototype, ["error", "success"]],
+  [IDBTransaction.prototype, ["abort", "complete", "error"]],
+];
 
-function findListener(target: FakeEventTarget, type: string, listener: Listener, capture = false) {
+const parseOptions = (options: ListenerOptions | undefined) =>
+  typeof options === "object" ? { ...options } : { capture: options };
+
+function addEntry(target: FakeEventTarget, entry: ListenerEntry): void {
+  // A dispatch that is in progress keeps the old array.
+  target.listeners = [...target.listeners, entry];
+}
+
+function removeEntry(target: FakeEventTarget, entry: ListenerEntry | undefined): void {
+  if (!entry) return;
+  entry.listener = undefined;
+  target.listeners = target.listeners.filter((other) => other !== entry);
+}
+
+function findEntry(target: FakeEventTarget, type: string, listener: unknown, capture: unknown) {
+  const kind = capture ? "capturing" : "bubbling";
   return target.listeners.find(
-    (entry) => entry.type === type && entry.original === listener && entry.capture === capture,
+    (entry) => entry.type === type && entry.listener === listener && entry.kind === kind,
   );
+}
+
+/** Returns true if a listener has thrown an exception. */
+function callListeners(target: FakeEventTarget, event: FakeEvent, isCapturing: boolean): boolean {
+  if (event.propagationStopped) return false;
+  let hasThrown = false;
+  event.currentTarget = target;
+  for (const entry of target.listeners) {
+    const { listener } = entry;
+    if (entry.type !== event.type || isCapturing !== (entry.kind === "capturing")) continue;
+    if (!listener || event.immediatePropagationStopped) continue;
+    if (entry.once) removeEntry(target, entry);
+    try {
+      syncsimHost.callListener(listener, target, event);
+    } catch (error) {
+      hasThrown = true;
+      syncsimHost.realm.runtime.reportException(error);
+    }
+  }
+  return hasThrown;
+}
+
+function dispatchEvent(this: FakeEventTarget, event: FakeEvent): boolean {
+  const path = event.eventPath;
+  let hasThrown = false;
+  event.target = this;
+  event.eventPhase = PHASES.capturing;
+  for (const ancestor of path) hasThrown = callListeners(ancestor, event, true) || hasThrown;
+  event.eventPhase = PHASES.atTarget;
+  hasThrown = callListeners(this, event, true) || hasThrown;
+  hasThrown = callListeners(this, event, false) || hasThrown;
+  event.eventPhase = PHASES.bubbling;
+  for (let index = event.bubbles ? path.length - 1 : -1; index >= 0; index--) {
+    hasThrown = callListeners(path[index] as FakeEventTarget, event, false) || hasThrown;
+  }
+  event.eventPhase = PHASES.none;
+  event.currentTarget = null;
+  event.defaultPrevented = event.canceled;
+  // The library catches this exception, and aborts the request's transaction.
+  if (hasThrown && this instanceof IDBRequest && this.transaction) {
+    throw new Error(`a listener of the event "${event.type}" has thrown an exception`);
+  }
+  return !event.canceled;
+}
+
+/** Defines `onsuccess` or the like. A handler runs in the order in which it was first set. */
+function defineHandler(prototype: FakeEventTarget, type: string): void {
+  const findHandler = (target: FakeEventTarget) =>
+    target.listeners.find((entry) => entry.kind === "handler" && entry.type === type);
+  Object.defineProperty(prototype, `on${type}`, {
+    configurable: true,
+    enumerable: true,
+    get(this: FakeEventTarget): unknown {
+      return findHandler(this)?.listener ?? null;
+    },
+    set(this: FakeEventTarget, value: unknown) {
+      const entry = findHandler(this);
+      if (typeof value !== "function") removeEntry(this, entry);
+      else if (entry) entry.listener = value as Listener;
+      else addEntry(this, { type, listener: value as Listener, kind: "handler", once: false });
+    },
+  });
 }
 
 export function patchEventTargets(): void {
   const { prototype } = FakeEventTarget;
-  const dispatchEvent = Reflect.get(prototype, "dispatchEvent");
-  // The library ignores `once` and `signal`, and removes the last listener instead of an absent one.
-  prototype.addEventListener = function (type, original, options) {
-    const { capture = false, once, signal } = parseOptions(options);
-    if (!original || signal?.aborted || findListener(this, type, original, capture)) return;
-    const removeListener = () => this.removeEventListener(type, original, capture);
-    const callback = (event: FakeEvent): void => {
-      if (once) removeListener();
-      if (typeof original === "function") original.call(this, event);
-      else original.handleEvent(event);
-    };
-    signal?.addEventListener("abort", removeListener);
-    this.listeners.push({ type, callback, capture, original });
+  prototype.addEventListener = function (type, listener, options) {
+    const { capture, once = false, signal } = parseOptions(options);
+    if (!listener || signal?.aborted || findEntry(this, type, listener, capture)) return;
+    const entry: ListenerEntry = { type, listener, kind: capture ? "capturing" : "bubbling", once };
+    signal?.addEventListener("abort", () => removeEntry(this, entry));
+    addEntry(this, entry);
   };
   prototype.removeEventListener = function (type, listener, options) {
-    const entry = findListener(this, type, listener, parseOptions(options).capture);
-    this.listeners = this.listeners.filter((other) => other !== entry);
+    removeEntry(this, findEntry(this, type, listener, parseOptions(options).capture));
   };
-  // An exception in a listener is uncaught. The library catches it to abort a request's transaction.
-  prototype.dispatchEvent = function (event) {
-    try {
-      return dispatchEvent.call(this, event);
-    } catch (error) {
-      if (!(error instanceof AggregateError)) throw error;
-      for (const exception of error.errors) syncsimHost.realm.runtime.reportException(exception);
-      if (this instanceof IDBRequest && this.transaction) throw error;
-      return true;
-    }
-  };
+  prototype.dispatchEvent = dispatchEvent;
+  for (const [owner, types] of HANDLER_TYPES) for (const type of types) defineHandler(owner, type);
   Object.defineProperty(IDBRequest.prototype, "error", {
     set(this: IDBRequest, error: unknown) {
       this._error = error ?? null;

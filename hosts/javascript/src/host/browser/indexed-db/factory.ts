@@ -171,12 +171,14 @@ export class FactoryDriver implements Peer {
       if (oldVersion > 0 && (newVersion === null || newVersion > oldVersion)) {
         await this.#waitForOtherConnections(name, open.request, oldVersion, newVersion);
       }
-      const database = getDatabase();
-      if (newVersion === null) database.deleteFromDisk();
-      this.#databases.set(name, database);
-      await runRequest();
+      await syncsimHost.runInTask(() => {
+        const database = getDatabase();
+        if (newVersion === null) database.deleteFromDisk();
+        this.#databases.set(name, database);
+        return runRequest();
+      });
     } catch (error) {
-      failRequest(open.request, error);
+      await syncsimHost.runInTask(() => failRequest(open.request, error));
     } finally {
       this.#updateConnectionLock(name);
       locks.releaseLock(queueLock);
@@ -197,14 +199,15 @@ export class FactoryDriver implements Peer {
       const { locks: peerLocks, realm } = peer.host;
       const eventLock = peerLocks.requestLock([eventLockName], "shared");
       const fireEvent = realm.lifetime.guardCallback(() => {
-        peer.fireVersionChange(name, newVersion);
+        syncsimHost.runWithEmptyStack(() => peer.fireVersionChange(name, newVersion));
         peer.host.queueTask(() => peerLocks.releaseLock(eventLock));
       });
       locks.tab.postTask(peerLocks.tab, `versionchange of ${name}`, fireEvent);
     }
     locks.releaseLock(await locks.acquireLock(eventLockName, "exclusive"));
     if (listOpenPeers().length > 0) {
-      request.dispatchEvent(new IDBVersionChangeEvent("blocked", { oldVersion, newVersion }));
+      const event = new IDBVersionChangeEvent("blocked", { oldVersion, newVersion });
+      await syncsimHost.runInTask(() => request.dispatchEvent(event));
     }
     locks.releaseLock(await locks.acquireLock(getLockName("use", name), "exclusive"));
   }

@@ -11,6 +11,12 @@ import type { RealmServices } from "../../active-realm.js";
 import { encodeBase64 } from "../../bytes.js";
 import type { Call } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
+import {
+  callListener,
+  getListenerCallCount,
+  runInTask,
+  runWithEmptyStack,
+} from "../../web/listeners.js";
 import { getLockClient, type LockClient } from "../lock-table.js";
 
 const BUNDLE = "indexed-db.js";
@@ -41,6 +47,9 @@ function createStorageException(errno: number | undefined): DOMException {
 }
 
 export class IndexedDbHost {
+  readonly callListener = callListener;
+  readonly getListenerCallCount = getListenerCallCount;
+  readonly runWithEmptyStack = runWithEmptyStack;
   readonly locks: LockClient;
   readonly #peers: Set<Peer>;
   #ownPeer: Peer | undefined;
@@ -70,7 +79,11 @@ export class IndexedDbHost {
   }
 
   readonly queueTask = (task: () => void): void =>
-    this.locks.tab.queueTask(this.realm.lifetime.guardCallback(task));
+    this.locks.tab.queueTask(this.realm.lifetime.guardCallback(() => runWithEmptyStack(task)));
+
+  runInTask<Value>(dispatchEvents: () => Value | Promise<Value>): Promise<Value> {
+    return runInTask(this.queueTask, dispatchEvents);
+  }
 
   readValue(key: string): string | undefined {
     const data = this.#makeCall({ type: "get_value", key: KEY_PREFIX + key });

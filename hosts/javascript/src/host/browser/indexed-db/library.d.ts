@@ -56,6 +56,31 @@ declare module "fake-indexeddb:internals" {
   export class FakeEvent {
     constructor(type: string, options?: { bubbles: boolean; cancelable: boolean });
     type: string;
+    bubbles: boolean;
+    canceled: boolean;
+    defaultPrevented: boolean;
+    propagationStopped: boolean;
+    immediatePropagationStopped: boolean;
+    eventPath: FakeEventTarget[];
+    eventPhase: number;
+    target: FakeEventTarget | null;
+    currentTarget: FakeEventTarget | null;
+  }
+
+  export class FakeDOMStringList {
+    contains(name: string): boolean;
+  }
+
+  export class IDBObjectStore {
+    index(name: string): object;
+  }
+
+  export interface ListenerEntry {
+    type: string;
+    /** It is absent after the removal of the entry. */
+    listener: Listener | undefined;
+    kind: "bubbling" | "capturing" | "handler";
+    once: boolean;
   }
 
   export type Listener = ((event: FakeEvent) => void) | { handleEvent(event: FakeEvent): void };
@@ -63,7 +88,7 @@ declare module "fake-indexeddb:internals" {
     boolean | { capture?: boolean; once?: boolean; signal?: AbortSignal };
 
   export class FakeEventTarget {
-    listeners: { type: string; callback: Listener; capture: boolean; original?: Listener }[];
+    listeners: readonly ListenerEntry[];
     addEventListener(type: string, listener: Listener | null, options?: ListenerOptions): void;
     removeEventListener(type: string, listener: Listener, options?: ListenerOptions): void;
     dispatchEvent(event: FakeEvent): boolean;
@@ -80,6 +105,8 @@ declare module "fake-indexeddb:internals" {
     error: unknown;
     _error: unknown;
   }
+
+  export class IDBOpenDBRequest extends IDBRequest {}
 
   export type TransactionState = "active" | "inactive" | "committing" | "finished";
 

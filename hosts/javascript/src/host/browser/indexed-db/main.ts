@@ -4,7 +4,9 @@ import * as library from "fake-indexeddb";
 
 import { patchEventTargets } from "./events.js";
 import { FactoryDriver } from "./factory.js";
+import { patchNameParameters } from "./names.js";
 
 patchEventTargets();
+patchNameParameters();
 
 export const globals = { ...library, indexedDB: new FactoryDriver().factory };

@@ -8,15 +8,23 @@ import type { Batch, StoredDatabase } from "./stored-database.js";
 const { locks, queueTask, realm } = syncsimHost;
 const original = IDBTransaction.prototype;
 
-/** The library leaves a transaction active until it ends, and a browser only until its task does. */
+/**
+ * The library leaves a transaction active until it ends, and a browser only until its task does. One
+ * that a listener has created is inactive in the next listener of the same event.
+ */
 function limitActivityToTask(transaction: IDBTransaction): void {
   let state = transaction._state;
   let activeTask = realm.runtime.totalTaskCount;
+  const creationTask = transaction.mode === "versionchange" ? undefined : activeTask;
+  const creationCallCount = syncsimHost.getListenerCallCount();
+  const hasExpired = (): boolean =>
+    activeTask !== realm.runtime.totalTaskCount ||
+    (activeTask === creationTask && creationCallCount !== syncsimHost.getListenerCallCount());
   let isLookup = false;
   Object.defineProperty(transaction, "_state", {
     get(): TransactionState {
       if (isLookup && state !== "finished") return "active";
-      return state === "active" && activeTask !== realm.runtime.totalTaskCount ? "inactive" : state;
+      return state === "active" && hasExpired() ? "inactive" : state;
     },
     set(value: TransactionState) {
       state = value;
@@ -49,7 +57,9 @@ export class TransactionDriver {
       JSON.stringify(["IndexedDB store", this.#database.name, store]),
     );
     const mode = transaction.mode === "readonly" ? "shared" : "exclusive";
-    this.#lock = locks.requestLock(names, mode, () => this.#begin());
+    this.#lock = locks.requestLock(names, mode, () =>
+      syncsimHost.runWithEmptyStack(() => this.#begin()),
+    );
     transaction._start = () => this.#runNextRequest();
     // The library aborts again if a listener of a request's error has aborted.
     transaction._abort = (errorName) => {

@@ -7,6 +7,7 @@ import type { LockMode } from "../../messages.js";
 import type { Call, Metadata, OpenMode } from "../../protocol.js";
 import { RESERVED_PREFIX } from "../../storage.js";
 import { getLockClient } from "../lock-table.js";
+import { recordModification } from "./modification-times.js";
 
 export const ROOT_PATH = `/${RESERVED_PREFIX}opfs`;
 
@@ -58,6 +59,13 @@ export class PrivateDisk {
     if (errno && errno !== EEXIST) throw createException(errno);
   }
 
+  /** Does nothing if the file `path` exists. */
+  createFile(path: string): void {
+    const { errno } = this.realm.runtime.makeCall({ type: "get_path_metadata", path });
+    this.closeFile(this.openFile(path, "create"));
+    if (errno === ENOENT) recordModification(this.realm, this.getMetadata(path).inode);
+  }
+
   /** Returns `path`, and for a directory everything in it, each directory after its content. */
   listTree(path: string): [path: string, metadata: Metadata][] {
     const metadata = this.getMetadata(path);
@@ -101,6 +109,7 @@ export class PrivateDisk {
       this.closeFile(handle);
     }
     this.makeCall({ type: "rename_path", from, to: path });
+    recordModification(this.realm, this.getMetadata(path).inode);
   }
 
   checkUnlocked(path: string, mode: LockMode = "exclusive"): void {

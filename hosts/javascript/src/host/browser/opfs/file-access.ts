@@ -3,6 +3,7 @@
 import { toBuffer } from "../../bytes.js";
 import type { Metadata } from "../../protocol.js";
 import type { PrivateDisk } from "./disk.js";
+import { recordModification } from "./modification-times.js";
 
 function checkOffset(name: string, value: unknown): number {
   const offset = Math.trunc(Number(value));
@@ -15,6 +16,7 @@ export class FileSystemSyncAccessHandle {
   readonly mode = "readwrite";
   readonly #disk: PrivateDisk;
   readonly #handle: number;
+  readonly #inode: number;
   readonly #releaseResources: () => void;
   #isClosed = false;
   #position = 0;
@@ -22,6 +24,7 @@ export class FileSystemSyncAccessHandle {
   constructor(disk: PrivateDisk, path: string) {
     this.#disk = disk;
     disk.checkUnlocked(path);
+    this.#inode = disk.getMetadata(path).inode;
     this.#handle = disk.openFile(path, "existing");
     const unlockFile = disk.lockFile(path, "exclusive");
     const removeCleanup = disk.realm.lifetime.addCleanup(() => this.close());
@@ -45,6 +48,7 @@ export class FileSystemSyncAccessHandle {
     const offset = checkOffset("at", at);
     const data = source.toString("base64");
     this.#disk.makeCall({ type: "write_handle", handle: this.#getHandle(), offset, data });
+    recordModification(this.#disk.realm, this.#inode);
     this.#position = offset + source.length;
     return source.length;
   }
@@ -52,6 +56,7 @@ export class FileSystemSyncAccessHandle {
   truncate(size: unknown): void {
     const length = checkOffset("size", size);
     this.#disk.makeCall({ type: "set_handle_length", handle: this.#getHandle(), length });
+    recordModification(this.#disk.realm, this.#inode);
     this.#position = Math.min(this.#position, length);
   }
 
@@ -82,12 +87,29 @@ interface WriteCommand {
   size?: number;
 }
 
+const REQUIRED_MEMBERS = new Map<unknown, keyof WriteCommand>([
+  ["write", "data"],
+  ["seek", "position"],
+  ["truncate", "size"],
+]);
+
+function checkCommand(command: WriteCommand): void {
+  const member = REQUIRED_MEMBERS.get(command.type);
+  if (!member) throw new TypeError(`"${String(command.type)}" is not a type of a write command`);
+  if (command[member] !== undefined) return;
+  throw new DOMException(
+    `the command "${String(command.type)}" needs \`${member}\``,
+    "SyntaxError",
+  );
+}
+
 /** Returns a `FileSystemWritableFileStream`. The file keeps its old content until the stream closes. */
 export function createWritableStream(disk: PrivateDisk, path: string, keepsData: boolean): object {
   disk.checkUnlocked(path, "shared");
   disk.getMetadata(path);
   let content = keepsData ? disk.readFile(path) : Buffer.alloc(0);
   let position = 0;
+  let isClosing = false;
   const unlockFile = disk.lockFile(path, "shared");
   const resize = (length: number) => (content = Buffer.concat([content], length));
 
@@ -95,6 +117,7 @@ export function createWritableStream(disk: PrivateDisk, path: string, keepsData:
     const isCommand =
       !(chunk instanceof Blob) && (Object(chunk) as WriteCommand).type !== undefined;
     const command = isCommand ? (chunk as WriteCommand) : { type: "write", data: chunk };
+    checkCommand(command);
     if (command.type === "truncate") {
       position = Math.min(position, resize(checkOffset("size", command.size)).length);
       return;
@@ -113,10 +136,16 @@ export function createWritableStream(disk: PrivateDisk, path: string, keepsData:
         unlockFile();
         throw error;
       }),
-    close: () => disk.replaceFile(path, content).finally(unlockFile),
+    close() {
+      isClosing = true;
+      return disk.replaceFile(path, content).finally(unlockFile);
+    },
     abort: unlockFile,
   });
   const write = (chunk: unknown): Promise<void> => {
+    if (stream.locked || isClosing) {
+      return Promise.reject(new TypeError("the stream is locked or closed"));
+    }
     const writer = stream.getWriter();
     const completion = writer.write(chunk);
     writer.releaseLock();

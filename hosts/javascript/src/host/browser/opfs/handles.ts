@@ -3,6 +3,7 @@
 import type { RealmServices } from "../../active-realm.js";
 import { PrivateDisk, ROOT_PATH } from "./disk.js";
 import { createWritableStream, FileSystemSyncAccessHandle } from "./file-access.js";
+import { createFileSnapshot } from "./file-snapshot.js";
 
 /** The quota that `estimate` reports. Only the fault `storage_error` makes a write exceed it. */
 const QUOTA_BYTES = 10 * 2 ** 30;
@@ -19,8 +20,9 @@ function createHandleClasses(realm: RealmServices) {
   const getPath = (handle: object) => paths.get(handle) as string;
 
   function removePath(path: string, isRecursive: boolean): void {
-    const entries = isRecursive ? disk.listTree(path) : [[path, disk.getMetadata(path)] as const];
-    for (const [entry] of entries) disk.checkUnlocked(entry);
+    const tree = disk.listTree(path);
+    for (const [entry] of tree) disk.checkUnlocked(entry);
+    const entries = isRecursive ? tree : tree.slice(-1);
     for (const [entry, { is_directory: isDirectory }] of entries) {
       if (entry === ROOT_PATH) continue;
       disk.makeCall({ type: isDirectory ? "remove_directory" : "remove_file", path: entry });
@@ -49,7 +51,9 @@ function createHandleClasses(realm: RealmServices) {
     }
 
     isSameEntry(other: object): Promise<boolean> {
-      return disk.runAsync(() => getPath(other) === getPath(this));
+      const isSameKind =
+        other instanceof FileSystemFileHandle === this instanceof FileSystemFileHandle;
+      return disk.runAsync(() => isSameKind && getPath(other) === getPath(this));
     }
 
     queryPermission(): Promise<string> {
@@ -70,9 +74,8 @@ function createHandleClasses(realm: RealmServices) {
   class FileSystemFileHandle extends FileSystemHandle {
     readonly kind = "file";
 
-    /** The disk has no modification times, so `lastModified` is the time of this call. */
     getFile(): Promise<object> {
-      return disk.runAsync(() => new realm.global.File([disk.readFile(getPath(this))], this.name));
+      return disk.runAsync(() => createFileSnapshot(disk, getPath(this), this.name));
     }
 
     createWritable({ keepExistingData = false } = {}): Promise<object> {
@@ -107,7 +110,7 @@ function createHandleClasses(realm: RealmServices) {
     getFileHandle(name: unknown, { create = false } = {}): Promise<object> {
       return disk.runAsync(() => {
         const path = joinPath(getPath(this), name);
-        if (create) disk.closeFile(disk.openFile(path, "create"));
+        if (create) disk.createFile(path);
         else checkKind(path, false);
         return new FileSystemFileHandle(path);
       });
