@@ -29,11 +29,15 @@ The delays of `localStorage` are chosen to fall on both sides of a lock's 1 ms. 
 
 ## What web-platform-tests found
 
-Of 2,909 tests that pass in Chromium, 99 differ. These are not fixed:
+At first, 99 of the 2,909 tests that pass in Chromium differed, and 55 of those could affect a verdict.
 
-- No microtasks run between two listeners of one IndexedDB event.
-- Tasks take no virtual time, so a loop of messages starves timers. A test of `databases()` during an upgrade exceeds the handler timeout.
-- Numeric names of stores are not converted to strings.
-- OPFS differs in `lastModified`, `isSameEntry`, removal of a directory with a locked file, invalid write commands and a write after `close`.
-- Storage buckets and `DOMMatrix` are missing without being `unsupported`. The second keeps a file of structured clone tests from running.
-- Twenty tests of key paths have no result under their Chromium names. The cause is not known.
+| Difference | Decision |
+| --- | --- |
+| No microtasks ran between two listeners of one event, so a promise around an IndexedDB request could not call `preventDefault` in time. The same held for every other event of the platform. | The host runs them after each listener if the engine has no frame on the stack. Events that async functions had dispatched moved into tasks. A task for each listener was rejected: the library's dispatch is synchronous. |
+| The rejected promise of an `async` listener was an uncaught exception, as in Node. | In a browser it is an unhandled rejection. |
+| Names and key paths were not converted to strings. | Converted. One cyclic key path had broken the schema's encoding, and with it the 20 tests that share its upgrade. |
+| The test of `databases()` waits for the clock in a loop. | Ten million reads of a clock in one task are `unsupported`. A clock that advances with each read was rejected, because it would change the time that correct code sees. |
+| OPFS had no modification times, and its `File` stayed readable after a write. | The browser's memory has the times, and an earlier one is `unsupported`. Storing them on the disk would add writes, and so faults, that the engine did not make. |
+
+We expected every outdated `File` to be unreadable. Chromium reads an empty one, and also one whose file was closed without a write.
+The simulation rejects the second.

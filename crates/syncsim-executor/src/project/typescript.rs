@@ -87,6 +87,9 @@ fn install_sdk_dependencies(sdk_directory: &Path) -> Result<(), ExecutorError> {
     let arguments = [
         "ci",
         "--omit=dev",
+        // The packages are bundled for Node 20, whichever version they ask for.
+        "--no-engine-strict",
+        "--loglevel=error",
         "--ignore-scripts",
         "--no-audit",
         "--no-fund",

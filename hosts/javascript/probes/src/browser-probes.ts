@@ -2,6 +2,7 @@
 
 import { EVENT_SOURCE_PROBES } from "./event-source.js";
 import { FETCH_PROBES } from "./fetch.js";
+import { FETCH_CLASS_PROBES } from "./fetch-classes.js";
 import { GLOBAL_PROBES } from "./globals.js";
 import { INDEXED_DB_PROBES } from "./indexed-db.js";
 import { LISTENER_PROBES } from "./listeners.js";
@@ -15,6 +16,7 @@ import { XML_HTTP_REQUEST_PROBES } from "./xml-http-request.js";
 
 export const BROWSER_PROBES = {
   ...FETCH_PROBES,
+  ...FETCH_CLASS_PROBES,
   ...WEBSOCKET_PROBES,
   ...WEBSOCKET_FAILURE_PROBES,
   ...EVENT_SOURCE_PROBES,

@@ -18,6 +18,7 @@ function recordUntilClosed(host: string, path: string): Promise<unknown[]> {
 
 export const EVENT_SOURCE_PROBES: Probes = {
   event_source_reconnects: (host) => recordUntilClosed(host, "events"),
+  event_source_id_without_data: (host) => recordUntilClosed(host, "events-without-data"),
   event_source_wrong_type: (host) => recordUntilClosed(host, "json"),
   event_source_missing: (host) => recordUntilClosed(host, "missing"),
 };

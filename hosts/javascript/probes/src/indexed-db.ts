@@ -44,7 +44,7 @@ function reopenDatabase(database: IDBDatabase): Promise<IDBDatabase> {
 
 export const INDEXED_DB_PROBES: Probes = {
   async indexed_db_converts_names_and_key_paths_to_strings() {
-    const keyPath = [{ toString: () => "id" }] as never;
+    const keyPath = [{ toString: () => "id" }] as string[];
     const database = await reopenDatabase(
       await openDatabase(7 as never, 1, (created) =>
         created.createObjectStore(8 as never, { keyPath }).createIndex(9 as never, keyPath),

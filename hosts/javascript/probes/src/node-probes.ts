@@ -1,6 +1,7 @@
 /** The probes whose reference is Node. */
 
 import { FETCH_PROBES, UPLOAD_PROBES } from "./fetch.js";
+import { FETCH_CLASS_PROBES } from "./fetch-classes.js";
 import { FILE_PROBES } from "./files.js";
 import { FRAMEWORK_PROBES } from "./frameworks.js";
 import { HTTP_PROBES } from "./http.js";
@@ -15,6 +16,7 @@ export const NODE_PROBES = {
   ...TASK_PROBES,
   ...VALUE_PROBES,
   ...FETCH_PROBES,
+  ...FETCH_CLASS_PROBES,
   ...UPLOAD_PROBES,
   ...WEBSOCKET_PROBES,
   ...WS_PROBES,

@@ -20,10 +20,16 @@ export const OPFS_PROBES: Probes = {
     const stream = await handle.createWritable();
     await stream.write("changed");
     await stream.close();
+    const second = await handle.getFile();
+    await new Promise((resolve) => setTimeout(resolve, 50));
+    const rewriting = await handle.createWritable();
+    await rewriting.write("changed again");
+    await rewriting.close();
     return [
       isStable,
-      (await handle.getFile()).lastModified > first.lastModified,
+      second.lastModified > first.lastModified,
       await captureOutcome(() => first.text()),
+      await captureOutcome(() => second.text()),
       await captureOutcome(() => stream.write("after the close")),
     ];
   },

@@ -57,6 +57,10 @@ export const ROUTES: Partial<Record<string, Route>> = {
     else request.socket.destroy();
   },
   never: () => undefined,
+  "events-without-data"(request, response) {
+    if (request.headers["last-event-id"] === "3") return response.writeHead(204).end();
+    return response.writeHead(200, EVENT_STREAM_HEADERS).end("retry: 5\ndata: a\r\rid: 3\r\r");
+  },
   events(request, response) {
     const lastId = request.headers["last-event-id"];
     if (lastId === "8") return response.writeHead(204).end();

@@ -13,11 +13,16 @@ export function toBuffer(data: unknown): Buffer {
 
 /** Replaces each lone surrogate, as in a string that was cut inside an emoji. UTF-8 has none. */
 export function replaceLoneSurrogates(text: string): string {
-  return text.replace(/\p{Surrogate}/gu, "\ufffd");
+  return (text as string & { toWellFormed(): string }).toWellFormed();
 }
 
 export function encodeBase64(data: unknown): string {
   return toBuffer(data).toString("base64");
+}
+
+/** Returns the concatenation of `chunks`, which shares the memory of a single one. */
+export function joinChunks(chunks: Buffer[]): Buffer {
+  return chunks.length === 1 ? (chunks[0] as Buffer) : Buffer.concat(chunks);
 }
 
 /** Returns a plain `Uint8Array` that is the only view of its `ArrayBuffer`. */

@@ -5,34 +5,25 @@
 
 /* eslint-disable @typescript-eslint/no-require-imports */
 
-import { loadSharedGlobal } from "./web/shared.js";
-
-/** Returns `load` for a module that uses `Request`, `Response` and `AbortSignal`. */
-function prepareFetchClasses<Module>(load: () => Module): () => Module {
-  return () => {
-    loadSharedGlobal("Response");
-    return load();
-  };
-}
-
 export const loadFileSystem = () =>
   require("./node/fs/module.js") as typeof import("./node/fs/module.js");
 export const loadHttp = () => require("./node/http.js") as typeof import("./node/http.js");
 export const loadNet = () => require("./node/net.js") as typeof import("./node/net.js");
 export const loadWebSocket = () =>
   require("./network/websocket.js") as typeof import("./network/websocket.js");
-export const loadFetch = prepareFetchClasses(
-  () => require("./network/fetch.js") as typeof import("./network/fetch.js"),
-);
-export const loadServeHttp = prepareFetchClasses(
-  () => require("./network/serve-http.js") as typeof import("./network/serve-http.js"),
-);
-export const loadEventSource = prepareFetchClasses(
-  () => require("./network/event-source.js") as typeof import("./network/event-source.js"),
-);
-export const loadXmlHttpRequest = prepareFetchClasses(
-  () => require("./network/xml-http-request.js") as typeof import("./network/xml-http-request.js"),
-);
+export const loadFetch = () => require("./network/fetch.js") as typeof import("./network/fetch.js");
+export const loadHeaders = () =>
+  require("./web/fetch/headers.js") as typeof import("./web/fetch/headers.js");
+export const loadRequest = () =>
+  require("./web/fetch/request.js") as typeof import("./web/fetch/request.js");
+export const loadResponse = () =>
+  require("./web/fetch/response.js") as typeof import("./web/fetch/response.js");
+export const loadServeHttp = () =>
+  require("./network/serve-http.js") as typeof import("./network/serve-http.js");
+export const loadEventSource = () =>
+  require("./network/event-source.js") as typeof import("./network/event-source.js");
+export const loadXmlHttpRequest = () =>
+  require("./network/xml-http-request.js") as typeof import("./network/xml-http-request.js");
 export const loadCompressionStreams = () =>
   require("./web/compression-streams.js") as typeof import("./web/compression-streams.js");
 export const loadIndexedDb = () =>

@@ -16,7 +16,10 @@ import {
   loadCompressionStreams,
   loadCookieJar,
   loadFetch,
+  loadHeaders,
   loadMessagePort,
+  loadRequest,
+  loadResponse,
   loadWebSocket,
 } from "./lazy-modules.js";
 import { CloseEvent, MessageEvent } from "./network/events.js";
@@ -147,6 +150,9 @@ export class Realm implements RealmServices {
     }
     defineLazily(global, "MessageChannel", () => loadMessagePort().createMessageChannelClass(this));
     defineLazily(global, "MessagePort", () => loadMessagePort().MessagePort);
+    defineLazily(global, "Headers", () => loadHeaders().Headers);
+    defineLazily(global, "Request", () => loadRequest().Request);
+    defineLazily(global, "Response", () => loadResponse().Response);
     defineLazily(global, "fetch", () => loadFetch().createFetch(this));
   }
 }

@@ -223,7 +223,8 @@ export class RunningNode {
       ...this.#createNode(),
       members: new this.#realm.global.Map(entries.map(([id, clients]) => [Number(id), clients])),
       restoreCount,
-      serveHttp: (handleRequest) => loadServeHttp().serveHttp(this.#realm, handleRequest),
+      serveHttp: (handleRequest) =>
+        loadServeHttp().serveHttp(this.#realm, handleRequest as (request: unknown) => unknown),
     };
   }
 }

@@ -13,8 +13,9 @@ import { MISUSES } from "./misuses.js";
 import { NETWORK_TESTS } from "./network.js";
 import { NODE_VERSION_TESTS } from "./node-versions.js";
 import { PLATFORM_TESTS } from "./platform.js";
+import { SERVE_HTTP_TESTS } from "./serve-http.js";
 
-const TESTS = { ...PLATFORM_TESTS, ...NODE_VERSION_TESTS, ...NETWORK_TESTS };
+const TESTS = { ...PLATFORM_TESTS, ...NODE_VERSION_TESTS, ...NETWORK_TESTS, ...SERVE_HTTP_TESTS };
 
 /** Counts the starts that saw this module. It must be 1 on every node. */
 let startCount = 0;

@@ -35,7 +35,7 @@ function classifyTest(name: string, source: string, { results, isUnsupported }: 
 async function printDifferences(checkout = "", syncsim = "", pattern = ""): Promise<void> {
   const files = listTestFiles(checkout, new RegExp(pattern));
   const [simulated, real] = await Promise.all([
-    runInSimulation(syncsim, files),
+    runInSimulation(checkout, syncsim, files),
     runInChromium(checkout, files),
   ]);
   const counts = { equal: 0, unsupported: 0, different: 0 };

@@ -10,7 +10,13 @@ export default defineEngine({
   model: "custom",
   options: { file: "0" },
   contract: { editKinds: ["touch"], acknowledgementLevels: [], survivedFaults: [] },
-  startBackend: () => undefined,
+  // The page is at the root, so a test's `../resources/NAME` is `/resources/NAME`.
+  startBackend: (node) =>
+    node.serveHttp(({ url }) =>
+      fetch(`file:///files${new URL(url).pathname}`).catch(
+        () => new Response(null, { status: 404 }),
+      ),
+    ),
   async startClient(node) {
     const file = (await (
       await fetch(`file:///files/${node.options.file}.json`)

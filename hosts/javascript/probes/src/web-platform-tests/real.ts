@@ -14,8 +14,11 @@ const MAIN_PAGE = `<body><script>
   async function runFiles() {
     for (let url; (url = await (await fetch("/next", { method: "POST" })).text()); ) {
       const frame = document.body.appendChild(Object.assign(document.createElement("iframe"), { src: url }));
-      await new Promise((resolve) =>
-        addEventListener("message", ({ source, data }) => source === frame.contentWindow && data === "end" && resolve()));
+      await new Promise((resolve) => {
+        // A test may break its frame, which then has no results.
+        setTimeout(resolve, 40000);
+        addEventListener("message", ({ source, data }) => source === frame.contentWindow && data === "end" && resolve());
+      });
       frame.remove();
     }
   }

@@ -1,7 +1,8 @@
 /** Runs each test file in an execution of its own. */
 
 import { execFile, execFileSync } from "node:child_process";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 
 import type { TestFile, TestResult } from "./runner.js";
 
@@ -38,10 +39,12 @@ async function executeFile(syncsim: string, index: number): Promise<SimulatedFil
 
 /** The directory `project` in the working directory has the sources of the engine. */
 export async function runInSimulation(
+  checkout: string,
   syncsim: string,
   files: TestFile[],
 ): Promise<SimulatedFile[]> {
   mkdirSync("project/files");
+  cpSync(join(checkout, "fetch/api/resources"), "project/files/resources", { recursive: true });
   files.forEach((file, index) =>
     writeFileSync(`project/files/${index}.json`, JSON.stringify(file)),
   );

@@ -5,7 +5,14 @@ import { dirname, join } from "node:path";
 
 import type { TestFile } from "./runner.js";
 
-const DIRECTORIES = ["IndexedDB", "fs", "web-locks", "webmessaging", "webstorage"];
+const DIRECTORIES = [
+  "IndexedDB",
+  "fs",
+  "web-locks",
+  "webmessaging",
+  "webstorage",
+  ...["body", "headers", "request", "response"].map((name) => `fetch/api/${name}`),
+];
 const TEST_PATH = /\.(any\.js|window\.js|worker\.js|html?)$/;
 /** A `.sub.` file needs the suite's own server, with several domains. */
 const EXCLUDED_PATH =

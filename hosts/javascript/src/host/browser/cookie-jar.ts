@@ -3,6 +3,8 @@
  * All hosts are one site, so `SameSite` has no effect.
  */
 
+import { parseSetCookie } from "set-cookie-parser";
+
 import type { Cookies, RealmServices } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
 import { getWallClockMillis } from "../web/clocks.js";
@@ -24,11 +26,6 @@ interface Cookie {
 /** Chromium writes its cookies this long after the first change. */
 const COMMIT_DELAY_MICROS = 30_000_000;
 
-function splitPair(text: string): [name: string, value: string] {
-  const [name = "", ...parts] = text.split("=");
-  return [name.trim(), parts.join("=").trim()];
-}
-
 function matchesDomain(host: string, { domain, isHostOnly }: Cookie): boolean {
   return host === domain || (!isHostOnly && host.endsWith(`.${domain}`));
 }
@@ -43,25 +40,21 @@ function matchesUrl(url: URL, cookie: Cookie): boolean {
   );
 }
 
-/** Parses a `Set-Cookie` header of a response from `url`. */
-function parseCookie(header: string, url: URL, nowMillis: number): Cookie {
-  const [[name, value] = ["", ""], ...pairs] = header.split(";").map(splitPair);
-  const attributes = new Map(pairs.map(([key, text]) => [key.toLowerCase(), text]));
-  const domain = attributes.get("domain")?.replace(/^\./, "").toLowerCase();
-  const path = attributes.get("path") ?? "";
-  const expiryTimes = [
-    nowMillis + parseInt(attributes.get("max-age") ?? "") * 1000,
-    Date.parse(attributes.get("expires") ?? ""),
-  ];
+/** Parses a `Set-Cookie` header of a response from `url`. Returns nothing if it is invalid. */
+function parseCookie(header: string, url: URL, nowMillis: number): Cookie | undefined {
+  const [parsed] = parseSetCookie([header], { decodeValues: false, silent: true });
+  if (!parsed) return undefined;
+  const { name, value, path = "", maxAge, expires } = parsed;
+  const domain = parsed.domain?.replace(/^\./, "").toLowerCase();
   return {
     name,
     value,
     domain: domain || url.hostname,
     isHostOnly: !domain,
     path: path.startsWith("/") ? path : url.pathname.replace(/\/[^/]*$/, "") || "/",
-    isSecure: attributes.has("secure"),
-    isHttpOnly: attributes.has("httponly"),
-    expiryMillis: expiryTimes.find((time) => !Number.isNaN(time)),
+    isSecure: parsed.secure ?? false,
+    isHttpOnly: parsed.httpOnly,
+    expiryMillis: maxAge === undefined ? expires?.getTime() : nowMillis + maxAge * 1000,
   };
 }
 
@@ -92,11 +85,12 @@ export class CookieJar implements Cookies {
   }
 
   formatHeader(url: URL, isForScript = false): string {
+    if (this.#cookies.length === 0) return "";
     return this.#cookies
       .filter((cookie) => this.#isCurrent(cookie) && matchesUrl(url, cookie))
       .filter((cookie) => !(isForScript && cookie.isHttpOnly))
       .sort((left, right) => right.path.length - left.path.length)
-      .map(({ name, value }) => `${name}=${value}`)
+      .map(({ name, value }) => (name ? `${name}=${value}` : value))
       .join("; ");
   }
 
@@ -104,7 +98,7 @@ export class CookieJar implements Cookies {
     if (headers.length === 0) return;
     for (const header of headers) {
       const cookie = parseCookie(header, url, getWallClockMillis(getActiveRuntime()));
-      if (!matchesDomain(url.hostname, cookie)) continue;
+      if (!cookie || !matchesDomain(url.hostname, cookie)) continue;
       const isReplaced = ({ name, domain, path }: Cookie): boolean =>
         name === cookie.name && domain === cookie.domain && path === cookie.path;
       this.#cookies = [...this.#cookies.filter((other) => !isReplaced(other)), cookie];

@@ -56,7 +56,8 @@ function confineConnections({ global, lifetime }: RealmServices): void {
     return (input, init) => {
       const controller = new global.AbortController();
       lifetime.addCleanup(() => controller.abort());
-      const ownSignal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+      const ownSignal =
+        init?.signal ?? (input instanceof global.Request ? input.signal : undefined);
       const signal = global.AbortSignal.any([controller.signal, ...(ownSignal ? [ownSignal] : [])]);
       return new Promise((resolve, reject) => {
         if (lifetime.hasEnded) return;

@@ -5,6 +5,7 @@
  */
 
 import type { RealmServices } from "../active-realm.js";
+import { isContent } from "../web/fetch/body.js";
 import {
   CLOSED_ERROR_CODE,
   HttpConnection,
@@ -34,7 +35,7 @@ class ConnectionPool {
   }
 
   sendRequest(request: HttpRequest, listener: ResponseListener): BodySource {
-    const mayResend = this.page.isBrowser && (!request.body || Buffer.isBuffer(request.body));
+    const mayResend = this.page.isBrowser && isContent(request.body ?? "");
     // Each resend removes an idle connection, so their number is bounded.
     const startAttempt = (): BodySource => {
       const reused = this.#takeIdleConnection(request.url.origin);

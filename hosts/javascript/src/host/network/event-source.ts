@@ -1,6 +1,9 @@
 /** The global `EventSource`, as the HTML standard defines it. */
 
+import { createParser } from "eventsource-parser";
+
 import type { RealmServices } from "../active-realm.js";
+import { PlatformEventTarget, runInTask } from "../web/listeners.js";
 import { defineEventHandlers, MessageEvent } from "./events.js";
 import { createFetch } from "./fetch.js";
 import { BACKEND_ORIGIN } from "./network.js";
@@ -10,27 +13,11 @@ const { CONNECTING, OPEN, CLOSED } = READY_STATES;
 /** Chromium's delay before it reconnects, until the server sends another. */
 const DEFAULT_RETRY_MILLIS = 3000;
 
-/** Yields each complete line of `body`. */
-async function* readLines(body: ReadableStream<Uint8Array>): AsyncGenerator<string> {
-  const decoder = new TextDecoder();
-  let partialLine = "";
-  let endsWithCarriageReturn = false;
-  for await (const chunk of body) {
-    const text = decoder.decode(chunk, { stream: true });
-    const lines = text.slice(endsWithCarriageReturn && text[0] === "\n" ? 1 : 0).split(/\r\n?|\n/);
-    endsWithCarriageReturn = text.endsWith("\r");
-    lines[0] = partialLine + (lines[0] ?? "");
-    partialLine = lines.pop() ?? "";
-    yield* lines;
-  }
-}
-
 /** Returns the `EventSource` constructor of the node that owns `realm`. */
 export function createEventSourceClass(realm: RealmServices): object {
   const fetch = createFetch(realm);
-  const waitForTask = () => new Promise<void>((resolve) => realm.runtime.tasks.queueTask(resolve));
 
-  class EventSource extends EventTarget {
+  class EventSource extends PlatformEventTarget {
     readonly url: string;
     readonly withCredentials: boolean;
     readonly #controller = new AbortController();
@@ -57,14 +44,22 @@ export function createEventSourceClass(realm: RealmServices): object {
       this.#controller.abort();
     }
 
+    /** Runs `step` as a task, unless the source is closed by then. */
+    #runStep(step: () => void): Promise<unknown> {
+      return runInTask(
+        (task) => realm.runtime.tasks.queueTask(task),
+        () => this.#readyState === CLOSED || step(),
+      );
+    }
+
     async #connect(): Promise<void> {
-      const { signal } = this.#controller;
       // A broken connection is followed by another attempt, and a wrong response is not.
       const shouldReconnect = await this.#readResponse().catch(() => true);
-      if (signal.aborted) return;
-      if (shouldReconnect) this.#readyState = CONNECTING;
-      else this.close();
-      this.dispatchEvent(new Event("error"));
+      await this.#runStep(() => {
+        if (shouldReconnect) this.#readyState = CONNECTING;
+        else this.close();
+        this.dispatchEvent(new Event("error"));
+      });
       if (this.#readyState === CLOSED) return;
       const reconnect = (): void => void this.#connect();
       realm.timers.startNamedTimer("EventSource retry", reconnect, this.#retryMillis);
@@ -84,36 +79,25 @@ export function createEventSourceClass(realm: RealmServices): object {
         response.headers.get("content-type") ?? "",
       );
       if (response.status !== 200 || !isStream || !response.body) return false;
-      signal.throwIfAborted();
-      this.#readyState = OPEN;
-      this.dispatchEvent(new Event("open"));
-      await this.#dispatchMessages(
-        response.body as ReadableStream<Uint8Array>,
-        new URL(response.url).origin,
-      );
+      await this.#runStep(() => {
+        this.#readyState = OPEN;
+        this.dispatchEvent(new Event("open"));
+      });
+      await this.#dispatchMessages(response.body, new URL(response.url).origin);
       return true;
     }
 
     async #dispatchMessages(body: ReadableStream<Uint8Array>, origin: string): Promise<void> {
-      let type = "";
-      let lastEventId = this.#lastEventId;
-      const dataLines: string[] = [];
-      for await (const line of readLines(body)) {
-        const [, field, value = ""] = /^([^:]*)(?:: ?(.*))?$/s.exec(line) ?? [];
-        if (field === "event") type = value;
-        else if (field === "data") dataLines.push(value);
-        else if (field === "id" && !value.includes("\0")) lastEventId = value;
-        else if (field === "retry" && /^\d+$/.test(value)) this.#retryMillis = Number(value);
-        if (line !== "") continue;
-        this.#lastEventId = lastEventId;
-        if (dataLines.length > 0) {
-          const data = dataLines.splice(0).join("\n");
-          await waitForTask();
-          this.#controller.signal.throwIfAborted();
-          this.dispatchEvent(new MessageEvent(type || "message", { data, origin, lastEventId }));
-        }
-        type = "";
-      }
+      const decoder = new TextDecoder();
+      const parser = createParser({
+        onId: (id) => (this.#lastEventId = id),
+        onRetry: (millis) => (this.#retryMillis = millis),
+        onEvent: ({ event: type = "message", data }) => {
+          const event = new MessageEvent(type, { data, origin, lastEventId: this.#lastEventId });
+          void this.#runStep(() => this.dispatchEvent(event));
+        },
+      });
+      for await (const chunk of body) parser.feed(decoder.decode(chunk, { stream: true }));
     }
   }
   defineEventHandlers(EventSource.prototype, ["open", "message", "error"]);

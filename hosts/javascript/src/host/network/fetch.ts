@@ -1,16 +1,27 @@
 /** `fetch`. A reset between the request and the response gives "committed, but the response was lost". */
 
-import { fileURLToPath } from "node:url";
-
 import type { RealmServices } from "../active-realm.js";
-import { readAsset } from "../assets.js";
+import { toBuffer } from "../bytes.js";
 import { checkGlobalReceiver } from "../browser/global-functions.js";
-import { encodeFormData } from "../web/body.js";
+import { Body, type Content, isContent } from "../web/fetch/body.js";
+import { HeaderTable } from "../web/fetch/headers.js";
+import { parseRequestArguments } from "../web/fetch/request.js";
+import type { RequestInit, RequestState } from "../web/fetch/request-state.js";
+import {
+  createResponse,
+  createResponseState,
+  NULL_BODY_STATUSES,
+  REDIRECT_STATUSES,
+  type Response,
+} from "../web/fetch/response.js";
 import { getConnectionPool } from "./connection-pool.js";
 import type { HttpRequest, ResponseHead } from "./http-connection.js";
 import { listHeaderTokens, listHeaderValues } from "./http-parser.js";
 import { addDecoders, IncomingBody } from "./incoming-body.js";
+import { fetchLocalContent } from "./local-content.js";
 import { BACKEND_ORIGIN } from "./network.js";
+
+export type Fetch = (input: unknown, init?: RequestInit) => Promise<Response>;
 
 interface HttpResponse {
   head: ResponseHead;
@@ -18,8 +29,6 @@ interface HttpResponse {
 }
 
 const MAX_REDIRECT_COUNT = 20;
-const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
-const NULL_BODY_STATUSES = [204, 205, 304];
 /** The client frames a request itself. */
 const FRAMING_HEADERS = /^(connection|content-length|host|transfer-encoding|upgrade)$/;
 /** A browser's limit on the bodies of a page's pending `keepalive` requests and beacons. */
@@ -38,89 +47,38 @@ function sendWithinQuota(realm: RealmServices, byteCount: number, send: () => Pr
 /** Returns `navigator.sendBeacon`. */
 export function createSendBeacon(realm: RealmServices) {
   const fetch = createFetch(realm);
-  return (target: string | URL, data?: RequestInit["body"]): boolean => {
+  return (target: string | URL, data: unknown = null): boolean => {
     const url = new URL(target, BACKEND_ORIGIN);
     if (!/^https?:/.test(url.protocol))
       throw new TypeError(`the beacon's URL ${url.href} is not HTTP`);
-    const body = data instanceof FormData ? encodeFormData(data) : data;
-    const { size } = new Blob([(body ?? "") as string]);
-    const response = sendWithinQuota(realm, size, () => fetch(url, { method: "POST", body }));
+    const body = data === null ? undefined : Body.extract(data);
+    const byteCount = body ? body.getByteCount() : 0;
+    if (byteCount === undefined) throw new TypeError("the data of a beacon cannot be a stream");
+    const response = sendWithinQuota(realm, byteCount, () => fetch(url, { method: "POST", body }));
     response?.then((received) => received.body?.cancel()).catch(() => undefined);
     return response !== undefined;
   };
 }
 
-export function createFetch(realm: RealmServices): typeof fetch {
+export function createFetch(realm: RealmServices): Fetch {
   return async function fetch(this: unknown, input, init) {
     checkGlobalReceiver(realm, this);
-    const target = input instanceof Request ? input : new URL(input, BACKEND_ORIGIN);
-    const text = findTextBody(input, init ?? {});
-    // The signal is not passed on, because `Request` follows it through a weak reference.
-    const request = new Request(target, { ...init, signal: null, ...(text && { body: null }) });
-    const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+    const request = parseRequestArguments(input, init);
+    const { url, body, options } = request;
     // It is created here, so that its stack names the caller if the engine does not catch it.
     const networkError = new TypeError(realm.isBrowser ? "Failed to fetch" : "fetch failed");
-    if (request.integrity || init?.dispatcher) {
-      const name = request.integrity ? "integrity" : "dispatcher";
+    if (options.integrity || init?.dispatcher) {
+      const name = options.integrity ? "integrity" : "dispatcher";
       realm.runtime.rejectUnsupported(`the option \`${name}\` of \`fetch\``, "omit it");
     }
-    const url = new URL(request.url);
     if (/^(data|blob|file):/.test(url.protocol)) return fetchLocalContent(realm, url, networkError);
-    const isStreamed = Symbol.asyncIterator in (Object(init?.body) as object);
-    const content = request.body && !isStreamed && Buffer.from(await request.arrayBuffer());
-    const headers = [...request.headers].filter(([name]) => !FRAMING_HEADERS.test(name));
-    // The `isolation` oracle looks for values in the bytes that a client receives.
-    const encodings = realm.runtime.contract.isolatesNotebooks ? "identity" : "gzip, deflate";
-    const call = new FetchCall(realm, request, signal, networkError);
-    const first: HttpRequest = {
-      url,
-      method: request.method,
-      headers: {
-        accept: "*/*",
-        "accept-encoding": encodings,
-        ...(text && { "content-type": "text/plain;charset=UTF-8" }),
-        ...Object.fromEntries(headers),
-      },
-      body: text ?? (content || (request.body ?? undefined)),
-    };
-    if (!realm.isBrowser || !request.keepalive || !Buffer.isBuffer(first.body)) {
-      return call.followRedirects(first);
-    }
-    const response = sendWithinQuota(realm, first.body.length, () => call.followRedirects(first));
+    const upload = body?.hasKnownLength ? body.readAll() : body?.getStream();
+    const content = upload instanceof Promise ? await upload : upload;
+    const call = new FetchCall(realm, request, networkError);
+    if (!realm.isBrowser || !options.keepalive || !isContent(content)) return call.run(content);
+    const response = sendWithinQuota(realm, toBuffer(content).length, () => call.run(content));
     return response ?? Promise.reject(networkError);
   };
-}
-
-/** Returns the bytes of the usual kind of body, for which `Request` need not create a costly stream. */
-function findTextBody(input: unknown, { body, method = "GET" }: RequestInit): Buffer | undefined {
-  const isPlain = !(input instanceof Request) && !/^(GET|HEAD)$/i.test(method);
-  return isPlain && typeof body === "string" ? Buffer.from(body) : undefined;
-}
-
-/** Answers a `data:` URL, or the URL of a file that the build has. */
-function fetchLocalContent({ runtime }: RealmServices, url: URL, networkError: Error): Response {
-  if (url.protocol === "blob:")
-    runtime.rejectUnsupported("`fetch` of a blob: URL", "read the `Blob`");
-  if (url.protocol === "file:") {
-    const content = readAsset(fileURLToPath(url));
-    if (!content) throw networkError;
-    const type = url.pathname.endsWith(".wasm") ? "application/wasm" : "application/octet-stream";
-    return new Response(content, { headers: { "content-type": type } });
-  }
-  const [, type, base64, data] = /^data:([^,]*?)(;base64)?,([^#]*)/.exec(url.href) ?? [];
-  if (data === undefined) throw networkError;
-  const text = data.replace(/%([0-9a-f]{2})/gi, (_, hex: string) =>
-    String.fromCharCode(parseInt(hex, 16)),
-  );
-  const headers = { "content-type": type || "text/plain;charset=US-ASCII" };
-  return new Response(Buffer.from(text, base64 ? "base64" : "latin1"), { headers });
-}
-
-function defineFields(response: Response, fields: object): Response {
-  for (const [name, value] of Object.entries(fields) as [string, unknown][]) {
-    Object.defineProperty(response, name, { value });
-  }
-  return response;
 }
 
 function redirectExchange(exchange: HttpRequest, status: number, url: URL): HttpRequest {
@@ -129,56 +87,70 @@ function redirectExchange(exchange: HttpRequest, status: number, url: URL): Http
   const isDropped = (name: string): boolean =>
     (dropsBody && name.startsWith("content-")) ||
     (url.origin !== exchange.url.origin && /^(authorization|cookie)$/.test(name));
-  const entries = Object.entries(exchange.headers).filter(([name]) => !isDropped(name));
-  const headers = Object.fromEntries(entries);
+  const headers = exchange.headers.filter(([name]) => !isDropped(name));
   return dropsBody
     ? { url, method: "GET", headers, body: undefined }
     : { ...exchange, url, headers };
 }
 
 class FetchCall {
+  readonly #signal: AbortSignal | undefined;
+
   constructor(
     private readonly realm: RealmServices,
-    private readonly request: Request,
-    private readonly signal: AbortSignal | undefined,
+    private readonly request: RequestState,
     private readonly networkError: TypeError,
-  ) {}
+  ) {
+    this.#signal = request.abortSource?.signal;
+  }
 
-  async followRedirects(first: HttpRequest): Promise<Response> {
-    const { redirect } = this.request;
-    let exchange = first;
+  /** Sends the request with `body`, and follows the redirects. */
+  async run(body: Content | ReadableStream<Uint8Array> | undefined): Promise<Response> {
+    const { url, method, options } = this.request;
+    let exchange: HttpRequest = { url, method, headers: this.#listHeaders(), body };
     for (let redirectCount = 0; redirectCount <= MAX_REDIRECT_COUNT; redirectCount++) {
-      this.signal?.throwIfAborted();
+      if (this.#signal?.aborted) throw this.#signal.reason as Error;
       if (!/^https?:/.test(exchange.url.protocol)) break;
       const message = await this.#sendRequest(exchange);
       const { status } = message.head;
       const location =
         REDIRECT_STATUSES.includes(status) && listHeaderValues(message.head, "location")[0];
-      const fields = { url: exchange.url.href.split("#")[0], redirected: redirectCount > 0 };
-      if (!location || (redirect === "manual" && !this.realm.isBrowser)) {
-        return defineFields(this.#createResponse(exchange, message), { ...fields, type: "basic" });
+      if (!location || (options.redirect === "manual" && !this.realm.isBrowser)) {
+        return this.#createResponse(exchange, message, redirectCount > 0);
       }
       message.body.cancel();
-      if (redirect === "manual") {
-        return defineFields(Response.error(), { ...fields, type: "opaqueredirect" });
+      if (options.redirect === "manual") {
+        const state = createResponseState(0, new HeaderTable("immutable"));
+        return createResponse({ ...state, type: "opaqueredirect", url: removeFragment(url) });
       }
-      if (redirect === "error" || !URL.canParse(location, exchange.url.href)) break;
+      if (options.redirect === "error" || !URL.canParse(location, exchange.url.href)) break;
       exchange = redirectExchange(exchange, status, new URL(location, exchange.url));
-      if (exchange.body instanceof ReadableStream) break;
+      if (exchange.body !== undefined && !isContent(exchange.body)) break;
     }
     throw this.networkError;
   }
 
+  #listHeaders(): HttpRequest["headers"] {
+    const { headers } = this.request;
+    // The `isolation` oracle looks for values in the bytes that a client receives.
+    const encodings = this.realm.runtime.contract.isolatesNotebooks ? "identity" : "gzip, deflate";
+    const list: HttpRequest["headers"] = [];
+    if (!headers.values.has("accept")) list.push(["accept", "*/*"]);
+    if (!headers.values.has("accept-encoding")) list.push(["accept-encoding", encodings]);
+    for (const header of headers.listEntries())
+      if (!FRAMING_HEADERS.test(header[0])) list.push(header);
+    return list;
+  }
+
   #sendRequest(exchange: HttpRequest): Promise<HttpResponse> {
-    const { realm, signal } = this;
-    const jar = this.request.credentials === "omit" ? undefined : realm.getCookieJar();
+    const { realm } = this;
+    const signal = this.#signal;
+    const jar = this.request.options.credentials === "omit" ? undefined : realm.getCookieJar();
     const cookie = jar?.formatHeader(exchange.url);
-    const request = cookie ? { ...exchange, headers: { cookie, ...exchange.headers } } : exchange;
+    const request: HttpRequest = cookie
+      ? { ...exchange, headers: [["cookie", cookie], ...exchange.headers] }
+      : exchange;
     return new Promise((resolve, reject) => {
-      const abortRequest = (): void => {
-        reject(signal?.reason as Error);
-        body.fail(signal?.reason as Error);
-      };
       const source = getConnectionPool(realm).sendRequest(request, {
         onResponse(head) {
           jar?.storeCookies(realm, exchange.url, listHeaderValues(head, "set-cookie"));
@@ -195,21 +167,44 @@ class FetchCall {
       const body: IncomingBody = new IncomingBody(source, signal, (cause) =>
         this.#convertError(cause),
       );
-      signal?.addEventListener("abort", abortRequest);
-      body.onEnd = () => signal?.removeEventListener("abort", abortRequest);
+      if (!signal) return;
+      const abortRequest = (): void => {
+        reject(signal.reason as Error);
+        body.fail(signal.reason as Error);
+      };
+      signal.addEventListener("abort", abortRequest);
+      body.onEnd = () => signal.removeEventListener("abort", abortRequest);
     });
   }
 
-  #createResponse({ method }: HttpRequest, { head, body }: HttpResponse): Response {
+  #createResponse(
+    { method, url }: HttpRequest,
+    { head, body }: HttpResponse,
+    isRedirected: boolean,
+  ) {
     const { isBrowser } = this.realm;
     const { status, statusText } = head;
-    const headers = head.headers.filter(([name]) => !isBrowser || name !== "set-cookie");
+    const headers = new HeaderTable(isBrowser ? "response" : "none").appendAll(head.headers);
+    headers.guard = "immutable";
     const isNull = (method === "HEAD" && !isBrowser) || NULL_BODY_STATUSES.includes(status);
-    return new Response(isNull ? null : body.createStream(), { status, statusText, headers });
+    return createResponse({
+      type: "basic",
+      url: removeFragment(url),
+      isRedirected,
+      status,
+      statusText,
+      headers,
+      body: isNull ? undefined : new Body(body),
+    });
   }
 
   /** A browser does not say why a request failed. */
   #convertError(cause: Error): Error {
     return this.realm.isBrowser ? this.networkError : Object.assign(this.networkError, { cause });
   }
+}
+
+function removeFragment({ href }: URL): string {
+  const index = href.indexOf("#");
+  return index < 0 ? href : href.slice(0, index);
 }

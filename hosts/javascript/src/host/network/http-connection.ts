@@ -1,7 +1,11 @@
 /** The client's end of a persistent HTTP/1.1 connection, which carries one exchange at a time. */
 
+import { toBuffer } from "../bytes.js";
 import { createNodeError, createSystemError } from "../node/system-error.js";
+import { type Content, isContent } from "../web/fetch/body.js";
+import type { HeaderList } from "../web/fetch/headers.js";
 import type { ByteStream } from "./byte-stream.js";
+import { encodeChunk, encodeMessage, LAST_CHUNK } from "./http-encoding.js";
 import {
   findFraming,
   type Framing,
@@ -15,8 +19,8 @@ import type { BodySink, BodySource } from "./incoming-body.js";
 export interface HttpRequest {
   url: URL;
   method: string;
-  headers: Record<string, string>;
-  body: Buffer | ReadableStream<Uint8Array> | undefined;
+  headers: HeaderList;
+  body: Content | ReadableStream<Uint8Array> | undefined;
 }
 
 export interface ResponseHead extends MessageHead {
@@ -43,13 +47,13 @@ export const MAX_HEADER_BYTES = 256 << 10;
 /** The code that Node's `fetch` gives to an end of the data within an exchange. */
 export const CLOSED_ERROR_CODE = "UND_ERR_SOCKET";
 
-function formatHead({ url, method, headers, body }: HttpRequest): Buffer {
-  const lines = [`${method} ${url.pathname}${url.search} HTTP/1.1`, `host: ${url.host}`];
-  for (const [name, value] of Object.entries(headers)) lines.push(`${name}: ${value}`);
-  if (Buffer.isBuffer(body)) lines.push(`content-length: ${body.length}`);
-  else if (body) lines.push("transfer-encoding: chunked");
-  else if (/^(POST|PUT|PATCH)$/.test(method)) lines.push("content-length: 0");
-  return Buffer.from(`${lines.join("\r\n")}\r\nconnection: keep-alive\r\n\r\n`, "latin1");
+function formatHead({ url, method, headers, body }: HttpRequest): string {
+  let text = `${method} ${url.pathname}${url.search} HTTP/1.1\r\nhost: ${url.host}\r\n`;
+  for (const [name, value] of headers) text += `${name}: ${value}\r\n`;
+  if (isContent(body)) text += `content-length: ${Buffer.byteLength(body)}\r\n`;
+  else if (body) text += "transfer-encoding: chunked\r\n";
+  else if (/^(POST|PUT|PATCH)$/.test(method)) text += "content-length: 0\r\n";
+  return `${text}connection: keep-alive\r\n\r\n`;
 }
 
 export class HttpConnection {
@@ -120,13 +124,13 @@ export class HttpConnection {
   }
 
   #writeRequest(exchange: Exchange): void {
-    const { body = Buffer.alloc(0) } = exchange.request;
+    const { body = "" } = exchange.request;
     const head = formatHead(exchange.request);
-    if (Buffer.isBuffer(body)) {
-      this.#stream.write(Buffer.concat([head, body]));
+    if (isContent(body)) {
+      this.#stream.write(encodeMessage(head, body));
       exchange.isSent = true;
     } else {
-      this.#stream.write(head);
+      this.#stream.write(encodeMessage(head, ""));
       this.#uploadStream(exchange, body).catch((error: unknown) => this.#fail(error as Error));
     }
   }
@@ -134,13 +138,11 @@ export class HttpConnection {
   async #uploadStream(exchange: Exchange, body: ReadableStream<Uint8Array>): Promise<void> {
     for await (const chunk of body) {
       if (this.isClosed) return;
-      const bytes = Buffer.from(chunk);
-      if (bytes.length === 0) continue;
-      const parts = [Buffer.from(`${bytes.length.toString(16)}\r\n`), bytes, Buffer.from("\r\n")];
-      if (this.#stream.write(Buffer.concat(parts))) continue;
+      const bytes = toBuffer(chunk);
+      if (bytes.length === 0 || this.#stream.write(encodeChunk(bytes))) continue;
       await new Promise<void>((resolve) => (this.#onDrain = resolve));
     }
-    if (!this.isClosed) this.#stream.write(Buffer.from("0\r\n\r\n"));
+    if (!this.isClosed) this.#stream.write(LAST_CHUNK);
     exchange.isSent = true;
   }
 
@@ -158,7 +160,12 @@ export class HttpConnection {
     exchange.isPersistent =
       framing !== "until_close" &&
       (minorVersion === "1" ? !options.includes("close") : options.includes("keep-alive"));
-    exchange.sink = exchange.listener.onResponse({ ...head, status, statusText });
+    exchange.sink = exchange.listener.onResponse({
+      startLine: head.startLine,
+      headers: head.headers,
+      status,
+      statusText,
+    });
     return framing;
   }
 

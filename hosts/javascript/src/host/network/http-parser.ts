@@ -1,6 +1,6 @@
 /** Divides the bytes of one direction of an HTTP/1.1 connection into heads and bodies. */
 
-export type HeaderList = [name: string, value: string][];
+import type { HeaderList } from "../web/fetch/headers.js";
 
 export interface MessageHead {
   startLine: string;
@@ -20,21 +20,35 @@ export interface MessageListener {
 export class HttpSyntaxError extends Error {}
 
 export function listHeaderValues({ headers }: MessageHead, name: string): string[] {
-  return headers.filter(([key]) => key === name).map(([, value]) => value);
+  const values: string[] = [];
+  for (const header of headers) if (header[0] === name) values.push(header[1]);
+  return values;
 }
 
 /** Returns the comma-separated elements of all headers `name`, in lower case. */
 export function listHeaderTokens(head: MessageHead, name: string): string[] {
-  return listHeaderValues(head, name).flatMap((value) => value.toLowerCase().split(/\s*,\s*/));
+  const values = listHeaderValues(head, name);
+  if (values.length === 0) return values;
+  const text = values.join().toLowerCase();
+  return text.includes(",") ? text.split(/\s*,\s*/) : [text];
 }
 
 /** Returns the framing that the headers declare, if they declare one. */
 export function findFraming(head: MessageHead): Framing | undefined {
   if (listHeaderTokens(head, "transfer-encoding").includes("chunked")) return "chunked";
-  const [length, ...others] = listHeaderTokens(head, "content-length");
+  const lengths = listHeaderTokens(head, "content-length");
+  const length = lengths[0];
   if (length === undefined) return undefined;
-  if (/^\d+$/.test(length) && others.every((other) => other === length)) return Number(length);
-  throw new HttpSyntaxError(`invalid content-length "${[length, ...others].join()}"`);
+  if (/^\d+$/.test(length) && lengths.every((other) => other === length)) return Number(length);
+  throw new HttpSyntaxError(`invalid content-length "${lengths.join()}"`);
+}
+
+/** A longer head is read line by line. */
+const USUAL_HEAD_BYTES = 1024;
+const HEADER_LINE = /^([\w!#$%&'*+.^`|~-]+)[ \t]*:[ \t]*([^\0\r]*)$/;
+
+function trimSpaces(text: string): string {
+  return /^[ \t]|[ \t]$/.test(text) ? text.replace(/^[ \t]+|[ \t]+$/g, "") : text;
 }
 
 type State = "head" | "body" | "chunk_size" | "chunk" | "chunk_end" | "trailers";
@@ -55,8 +69,11 @@ export class HttpParser {
   /** Throws `HttpSyntaxError`, after which the connection must be closed. */
   parseChunk(chunk: Buffer): void {
     for (let offset = 0; offset < chunk.length;) {
-      const isContent = this.#state === "body" || this.#state === "chunk";
-      offset = isContent ? this.#readContent(chunk, offset) : this.#readLine(chunk, offset);
+      const state = this.#state;
+      if (state === "body" || state === "chunk") offset = this.#readContent(chunk, offset);
+      else if (state === "head" && this.#lineByteCount === 0)
+        offset = this.#readHead(chunk, offset);
+      else offset = this.#readLine(chunk, offset);
     }
   }
 
@@ -74,6 +91,18 @@ export class HttpParser {
     if (this.#state === "chunk") this.#state = "chunk_end";
     else this.#completeMessage();
     return end;
+  }
+
+  /** Reads a whole head with one conversion to text, if `chunk` has it and its lines end with CRLF. */
+  #readHead(chunk: Buffer, offset: number): number {
+    const text = chunk.toString("latin1", offset, offset + USUAL_HEAD_BYTES);
+    const length = text.indexOf("\r\n\r\n");
+    if (length <= 0) return this.#readLine(chunk, offset);
+    const lines = text.slice(0, length).split("\r\n");
+    if (lines.some((line) => line.includes("\n"))) return this.#readLine(chunk, offset);
+    for (const line of lines) this.#parseLine(line);
+    this.#completeHead();
+    return offset + length + 4;
   }
 
   #readLine(chunk: Buffer, offset: number): number {
@@ -109,10 +138,10 @@ export class HttpParser {
 
   /** As in Chromium, an indented line continues the previous header, and a malformed one is ignored. */
   #parseHeader(line: string): void {
-    const [, name, value = ""] = /^([\w!#$%&'*+.^`|~-]+)[ \t]*:([^\0\r]*)$/.exec(line) ?? [];
+    const match = HEADER_LINE.exec(line);
     const previous = this.#head.headers.at(-1);
-    const trimSpaces = (text: string) => text.replace(/^[ \t]+|[ \t]+$/g, "");
-    if (name) this.#head.headers.push([name.toLowerCase(), trimSpaces(value)]);
+    if (match)
+      this.#head.headers.push([(match[1] as string).toLowerCase(), trimSpaces(match[2] as string)]);
     else if (previous && /^[ \t][^\0\r]*$/.test(line)) previous[1] += ` ${trimSpaces(line)}`;
   }
 

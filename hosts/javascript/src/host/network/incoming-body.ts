@@ -1,7 +1,8 @@
 /** The body of an HTTP message, between its connection and the engine's reads. */
 
-import { copyBytes } from "../bytes.js";
+import { copyBytes, joinChunks } from "../bytes.js";
 import { loadZlib } from "../node/lazy-zlib.js";
+import { closeByteStream, type PendingContent } from "../web/fetch/body.js";
 
 export interface BodySink {
   write(chunk: Buffer): void;
@@ -23,32 +24,37 @@ const DECODERS = new Map([
   ["br", "BrotliDecompress"],
 ]);
 
-export class IncomingBody implements BodySink {
+export class IncomingBody implements BodySink, PendingContent {
   /** Is called when no more bytes will arrive. */
   onEnd: (() => void) | undefined;
   readonly #chunks: Buffer[] = [];
   #bufferedByteCount = 0;
   #hasEnded = false;
   #failure: Error | undefined;
-  #waitingController: ReadableStreamDefaultController<Uint8Array> | undefined;
+  #waitingController: ReadableByteStreamController | undefined;
+  /** It is set while `readAll` waits. */
+  #settleRead: (() => void) | undefined;
 
   /** An abort of `signal` fails the next read, even if the bytes have arrived. */
   constructor(
     private readonly source: BodySource,
     private readonly signal?: AbortSignal,
-    private readonly convertError = (cause: Error): unknown => cause,
+    private readonly convertError = (cause: Error): Error => cause,
   ) {}
 
   write(chunk: Buffer): void {
+    if (chunk.length === 0) return;
     this.#chunks.push(chunk);
     this.#bufferedByteCount += chunk.length;
-    if (this.#bufferedByteCount > MAX_BUFFERED_BYTES) this.source.setPaused(true);
+    if (this.#bufferedByteCount > MAX_BUFFERED_BYTES && !this.#settleRead)
+      this.source.setPaused(true);
     this.#answerRead();
   }
 
   end(): void {
     this.#hasEnded = true;
     this.onEnd?.();
+    this.#settleRead?.();
     this.#answerRead();
   }
 
@@ -58,12 +64,24 @@ export class IncomingBody implements BodySink {
     this.end();
   }
 
+  readAll(): Promise<Buffer> {
+    return new Promise((resolve, reject) => {
+      this.#settleRead = () => {
+        if (this.signal?.aborted) reject(this.signal.reason as Error);
+        else if (this.#failure) reject(this.convertError(this.#failure));
+        else resolve(joinChunks(this.#chunks.splice(0)));
+      };
+      if (this.#hasEnded) this.#settleRead();
+      else this.source.setPaused(false);
+    });
+  }
+
   createStream(): ReadableStream<Uint8Array> {
-    const pull = (controller: ReadableStreamDefaultController<Uint8Array>): void => {
+    const pull = (controller: ReadableByteStreamController): void => {
       this.#waitingController = controller;
       this.#answerRead();
     };
-    return new ReadableStream({ pull, cancel: () => this.cancel() }, { highWaterMark: 0 });
+    return new ReadableStream({ type: "bytes", pull, cancel: () => this.cancel() });
   }
 
   /** Closes the connection, unless the body is complete. */
@@ -81,10 +99,10 @@ export class IncomingBody implements BodySink {
     if (this.#chunks.length === 0) {
       return this.#failure
         ? controller.error(this.convertError(this.#failure))
-        : controller.close();
+        : closeByteStream(controller);
     }
     this.#bufferedByteCount = 0;
-    controller.enqueue(copyBytes(Buffer.concat(this.#chunks.splice(0))));
+    controller.enqueue(copyBytes(joinChunks(this.#chunks.splice(0))));
     this.source.setPaused(false);
   }
 }

@@ -1,112 +1,80 @@
 /** `node.serveHttp`: an HTTP server whose handler is a function from `Request` to `Response`. */
 
-import type { IncomingMessage, ServerResponse } from "node:http";
-
 import type { RealmServices } from "../active-realm.js";
-import { HttpServer } from "../node/http.js";
+import { toBuffer } from "../bytes.js";
 import type { Runtime } from "../runtime.js";
-import type { HeaderList } from "./http-parser.js";
-import { IncomingBody } from "./incoming-body.js";
+import { Body, isContent } from "../web/fetch/body.js";
+import { HeaderTable } from "../web/fetch/headers.js";
+import { createRequest, type Request } from "../web/fetch/request.js";
+import { DEFAULT_OPTIONS } from "../web/fetch/request-state.js";
+import { findResponseState, type ResponseState } from "../web/fetch/response.js";
+import { HttpServerConnection } from "./http-server-connection.js";
 import { ANY_PORT } from "./listeners.js";
+import type { ServerExchange } from "./server-exchange.js";
 
-type RequestHandler = (request: Request) => Response | Promise<Response>;
-
-const HTTPS_PORT = 443;
-/** The server decides how it frames a response, whatever a handler has copied from another one. */
-const FRAMING_HEADERS = /^(connection|content-length|keep-alive|transfer-encoding)$/;
-/** A proxy's limit is lower, but `serveHttp` promises none. */
-const MAX_HEADER_BYTES = 1 << 30;
+type RequestHandler = (request: Request) => unknown;
 
 export function serveHttp(
   { network, runtime }: RealmServices,
   handleRequest: RequestHandler,
 ): void {
-  function answerRequest(incoming: IncomingMessage, outgoing: ServerResponse): void {
-    const disconnection = new AbortController();
-    outgoing.once("close", () => outgoing.writableEnded || disconnection.abort());
-    const respond = async (body: RequestInit["body"]): Promise<void> => {
-      const request = createRequest(incoming, body, disconnection.signal);
-      const response = await handleRequest(request);
-      if (!(response instanceof Response)) {
-        const target = `${request.method} ${request.url}`;
-        throw new TypeError(`the handler of ${target} did not return a Response`);
-      }
-      await sendResponse(runtime, outgoing, response, disconnection.signal);
-    };
-    readBody(incoming, (body) => {
-      respond(body).catch((error: unknown) => runtime.reportException(error));
-    });
-  }
-  // An idle connection stays open until its client closes it.
-  const options = { maxHeaderSize: MAX_HEADER_BYTES, keepAliveTimeout: 0 };
-  const server = new HttpServer(options, answerRequest);
-  network.listeners.addListener(ANY_PORT, server);
-}
-
-function listHeaders({ rawHeaders }: IncomingMessage): HeaderList {
-  const headers: HeaderList = [];
-  for (let index = 0; index < rawHeaders.length; index += 2) {
-    headers.push([rawHeaders[index] as string, rawHeaders[index + 1] as string]);
-  }
-  return headers;
-}
-
-function createBodyStream(incoming: IncomingMessage): ReadableStream<Uint8Array> {
-  const body = new IncomingBody({
-    setPaused: (isPaused) => (isPaused ? incoming.pause() : incoming.resume()),
-    cancel: () => void incoming.destroy(),
+  const startExchange = (exchange: ServerExchange): void => {
+    answerRequest(runtime, exchange, handleRequest).catch((error: unknown) =>
+      runtime.reportException(error),
+    );
+  };
+  network.listeners.addListener(ANY_PORT, {
+    acceptStream: (stream) => new HttpServerConnection(runtime, stream, startExchange),
+    hasUpgradeHandler: () => false,
   });
-  incoming.on("data", (chunk: Buffer) => body.write(chunk));
-  incoming.on("end", () => body.end()).on("error", (error) => body.fail(error));
-  return body.createStream();
 }
 
-/** A body of known length is passed on only when it is complete, so that reading it cannot fail. */
-function readBody(incoming: IncomingMessage, onBody: (body: RequestInit["body"]) => void): void {
-  if (incoming.headers["transfer-encoding"]) return onBody(createBodyStream(incoming));
-  const chunks: Buffer[] = [];
-  incoming.on("data", (chunk: Buffer) => chunks.push(chunk));
-  incoming.once("end", () => onBody(chunks.length > 0 ? Buffer.concat(chunks) : null));
-}
-
-function createRequest(incoming: IncomingMessage, body: RequestInit["body"], signal: AbortSignal) {
-  const scheme = incoming.socket.localPort === HTTPS_PORT ? "https" : "http";
-  const url = `${scheme}://${incoming.headers.host ?? "backend"}${incoming.url ?? ""}`;
-  const { method } = incoming;
-  const request = new Request(url, {
-    method,
-    headers: listHeaders(incoming),
-    body,
-    duplex: "half",
-  });
-  return Object.defineProperty(request, "signal", { value: signal });
-}
-
-/** Sends what the body yields in this handler together with the head, and streams the rest. */
-async function sendResponse(
+async function answerRequest(
   runtime: Runtime,
-  outgoing: ServerResponse,
-  response: Response,
-  disconnection: AbortSignal,
-): Promise<void> {
-  const reader = (response.body as ReadableStream<Uint8Array> | null)?.getReader();
-  if (disconnection.aborted) return reader?.cancel();
-  disconnection.addEventListener("abort", () => void reader?.cancel());
-  outgoing.statusCode = response.status;
-  outgoing.statusMessage = response.statusText;
-  for (const [name, value] of response.headers) {
-    if (!FRAMING_HEADERS.test(name)) outgoing.appendHeader(name, value);
-  }
-  const firstChunks: Uint8Array[] = [];
-  runtime.tasks.queueFinalTask(() => {
-    if (outgoing.writableEnded) return;
-    outgoing.flushHeaders();
-    outgoing.write(Buffer.concat(firstChunks.splice(0)));
+  exchange: ServerExchange,
+  handleRequest: RequestHandler,
+) {
+  const { url, method, head, content, disconnection } = exchange;
+  const request = createRequest({
+    url,
+    method,
+    options: DEFAULT_OPTIONS,
+    abortSource: disconnection,
+    headers: new HeaderTable("none").appendAll(head.headers),
+    body: content && new Body(content),
   });
-  for (let chunk = await reader?.read(); chunk?.done === false; chunk = await reader?.read()) {
-    const bytes = Buffer.from(chunk.value);
-    if (outgoing.headersSent) outgoing.write(bytes);
-    else firstChunks.push(bytes);
+  const response = findResponseState(await handleRequest(request));
+  if (!response)
+    throw new TypeError(`the handler of ${method} ${url.href} did not return a Response`);
+  const { body } = response;
+  const result = body?.hasKnownLength ? body.readAll() : undefined;
+  if (body && result === undefined)
+    return sendStream(runtime, exchange, response, body.getStream());
+  exchange.sendResponse(response, isContent(result) ? result : ((await result) ?? ""));
+}
+
+/** Sends what `body` yields in this handler together with the head, and streams the rest. */
+async function sendStream(
+  runtime: Runtime,
+  exchange: ServerExchange,
+  response: ResponseState,
+  body: ReadableStream<Uint8Array>,
+): Promise<void> {
+  const reader = body.getReader();
+  const { signal } = exchange.disconnection;
+  if (signal.aborted) return reader.cancel();
+  signal.addEventListener("abort", () => void reader.cancel());
+  const firstChunks: Buffer[] = [];
+  runtime.tasks.queueFinalTask(() => {
+    if (exchange.hasSentHead) return;
+    exchange.startStreamedResponse(response);
+    exchange.sendChunk(Buffer.concat(firstChunks.splice(0)));
+  });
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const bytes = toBuffer(chunk.value);
+    if (exchange.hasSentHead) exchange.sendChunk(bytes);
+    else firstChunks.push(Buffer.from(bytes));
   }
-  outgoing.end(Buffer.concat(firstChunks));
+  if (exchange.hasSentHead) exchange.endStreamedResponse();
+  else exchange.sendResponse(response, Buffer.concat(firstChunks));
 }

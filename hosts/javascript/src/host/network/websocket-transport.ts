@@ -1,18 +1,30 @@
-/** The client side of the WebSocket protocol, on the frame encoder and decoder of `ws`. */
+/** The client side of the WebSocket protocol, on a connection of its own. */
 
-import { createHash } from "node:crypto";
-import type { ClientRequest, IncomingMessage } from "node:http";
-import type { Duplex } from "node:stream";
+import { hash } from "node:crypto";
 
 import Receiver from "../../../node_modules/ws/lib/receiver.js";
-import Sender from "../../../node_modules/ws/lib/sender.js";
 import type { RealmServices } from "../active-realm.js";
 import type { Timeout } from "../timers.js";
-import { startUpgradeRequest } from "./upgrade-request.js";
+import { HeaderTable } from "../web/fetch/headers.js";
+import type { ByteStream } from "./byte-stream.js";
+import { MAX_HEADER_BYTES } from "./http-connection.js";
+import { encodeMessage } from "./http-encoding.js";
+import {
+  type Framing,
+  HttpParser,
+  HttpSyntaxError,
+  listHeaderTokens,
+  listHeaderValues,
+  type MessageHead,
+} from "./http-parser.js";
+import { getPort } from "./network.js";
+import { FrameWriter, OPCODES } from "./websocket-writer.js";
 
 export interface TransportListener {
   onOpen(protocol: string): void;
   onMessage(data: Buffer, isBinary: boolean): void;
+  /** A message of this size has left the buffers. */
+  onWritten(byteCount: number): void;
   /** The server has started the closing handshake. */
   onClosing(): void;
   /** `status` is that of the server's close frame, if one has arrived. */
@@ -26,107 +38,148 @@ export const NO_STATUS_CODE = 1005;
 const HANDSHAKE_TIMEOUT_MILLIS = 240_000;
 const CLOSE_TIMEOUT_MILLIS = 20_000;
 
+/** A browser sends its cookies. `extraHeaders` come from the engine, and replace the others. */
+function formatHandshake(
+  realm: RealmServices,
+  url: URL,
+  key: string,
+  protocols: string[],
+  extraHeaders: object | undefined,
+) {
+  const cookie = realm.getCookieJar()?.formatHeader(url);
+  const headers = new Map([["host", url.host]]);
+  if (cookie) headers.set("cookie", cookie);
+  headers.set("connection", "Upgrade").set("upgrade", "websocket");
+  headers.set("sec-websocket-version", "13").set("sec-websocket-key", key);
+  if (protocols.length > 0) headers.set("sec-websocket-protocol", protocols.join(", "));
+  if (realm.isBrowser) headers.set("origin", url.origin.replace(/^ws/, "http"));
+  if (extraHeaders) {
+    const table = new HeaderTable("none");
+    table.appendInit(extraHeaders);
+    for (const [name, value] of table.values) headers.set(name, value);
+  }
+  let text = `GET ${url.pathname}${url.search} HTTP/1.1\r\n`;
+  for (const [name, value] of headers) text += `${name}: ${value}\r\n`;
+  return `${text}\r\n`;
+}
+
+/** Returns the subprotocol, which may be empty, or `undefined` if the handshake is invalid. */
+function findAcceptedProtocol(head: MessageHead, key: string, protocols: string[]) {
+  const isAccepted =
+    head.startLine.startsWith("HTTP/1.1 101") &&
+    listHeaderTokens(head, "connection").includes("upgrade") &&
+    listHeaderTokens(head, "upgrade").join() === "websocket" &&
+    listHeaderValues(head, "sec-websocket-accept").join() ===
+      hash("sha1", key + HANDSHAKE_GUID, "base64");
+  if (!isAccepted) return undefined;
+  const protocol = listHeaderValues(head, "sec-websocket-protocol").join();
+  return (protocols.length > 0 ? protocols : [""]).find((offered) => offered === protocol);
+}
+
 export class WebSocketTransport {
+  readonly writer: FrameWriter;
   readonly #realm: RealmServices;
   readonly #listener: TransportListener;
-  readonly #request: ClientRequest;
-  #socket: Duplex | undefined;
-  #sender: Sender | undefined;
+  readonly #stream: ByteStream;
+  /** It exists from the end of the opening handshake. */
+  #receiver: Receiver | undefined;
   #timer: Timeout;
   #hasSentClose = false;
-  #hasFailed = false;
+  #isClosed = false;
   #receivedStatus: { code: number; reason: string } | undefined;
 
   constructor(
     realm: RealmServices,
     url: URL,
     protocols: string[],
-    extraHeaders: Record<string, string>,
+    extraHeaders: object | undefined,
     listener: TransportListener,
   ) {
     this.#realm = realm;
     this.#listener = listener;
     const key = realm.runtime.random.fillBytes(Buffer.alloc(16)).toString("base64");
-    const headers = {
-      connection: "Upgrade",
-      upgrade: "websocket",
-      "sec-websocket-version": "13",
-      "sec-websocket-key": key,
-      ...(protocols.length > 0 && { "sec-websocket-protocol": protocols.join(", ") }),
-      ...(realm.isBrowser && { origin: url.origin.replace(/^ws/, "http") }),
-      ...extraHeaders,
-    };
+    const handshake = formatHandshake(realm, url, key, protocols, extraHeaders);
     this.#timer = this.#startTimer("WebSocket handshake timeout", HANDSHAKE_TIMEOUT_MILLIS);
-    this.#request = startUpgradeRequest(realm, url, headers)
-      .on("error", () => (this.#hasFailed = true))
-      .on("response", () => this.abort())
-      .on("close", () => this.#socket ?? this.#reportClose())
-      .on("upgrade", (response, socket, head) => {
-        this.#attachSocket(socket);
-        const protocol = findAcceptedProtocol(response, key, protocols);
-        if (protocol === undefined) return this.abort();
-        this.#timer.close();
-        listener.onOpen(protocol);
-        if (head.length > 0) socket.unshift(head);
-      })
-      .end();
-  }
-
-  /** `data` is a string, a `Buffer` or a `Blob`. */
-  send(data: unknown, onWritten: () => void): void {
-    this.#sender?.send(
-      data,
-      { binary: typeof data !== "string", mask: true, fin: true },
-      onWritten,
+    const stream = (this.#stream = realm.network.connect(url.hostname, getPort(url)));
+    this.writer = new FrameWriter(stream, (byteCount) => listener.onWritten(byteCount));
+    const onHead = (head: MessageHead): Framing => {
+      if (/^HTTP\/1\.1 10[023]/.test(head.startLine)) return "interim";
+      realm.getCookieJar()?.storeCookies(realm, url, listHeaderValues(head, "set-cookie"));
+      this.#completeHandshake(findAcceptedProtocol(head, key, protocols));
+      return "until_close";
+    };
+    const parser = new HttpParser(
+      { onHead, onBody: (chunk) => this.#receiveFrames(chunk), onComplete: () => undefined },
+      MAX_HEADER_BYTES,
     );
+    stream.listener = {
+      onConnect: () => void stream.write(encodeMessage(handshake, "")),
+      onData: (chunk) => {
+        try {
+          parser.parseChunk(chunk);
+        } catch (error) {
+          if (!(error instanceof HttpSyntaxError)) throw error;
+          this.abort();
+        }
+      },
+      onDrain: () => this.writer.handleDrain(),
+      onEnd: () => this.#closeStream(!this.#receiver),
+      onError: () => this.#closeStream(!this.#receivedStatus),
+    };
   }
 
   /** Starts or answers the closing handshake. The server then closes the connection. */
-  close(code: number, reason: Buffer | string): void {
-    if (this.#hasSentClose) return;
+  close(code: number, reason: string): void {
+    if (this.#hasSentClose || this.#isClosed) return;
     this.#hasSentClose = true;
-    this.#sender?.close(code === NO_STATUS_CODE ? undefined : code, reason, true);
+    const payload = Buffer.concat([Uint8Array.of(code >> 8, code), Buffer.from(reason)]);
+    this.writer.writeControlFrame(
+      OPCODES.close,
+      code === NO_STATUS_CODE ? Buffer.alloc(0) : payload,
+    );
     this.#timer = this.#startTimer("WebSocket close timeout", CLOSE_TIMEOUT_MILLIS);
   }
 
   abort(): void {
-    this.#hasFailed = true;
-    (this.#socket ?? this.#request).destroy();
+    this.#closeStream(true);
   }
 
   #startTimer(name: string, millis: number): Timeout {
     return this.#realm.timers.startNamedTimer(name, () => this.abort(), millis);
   }
 
-  #attachSocket(socket: Duplex): void {
-    this.#socket = socket;
-    // A mask of zeros is valid, and keeps the payload legible in a trace.
-    const sender = new Sender(socket, {}, (mask) => mask.fill(0));
-    this.#sender = sender;
-    const receiver = new Receiver({ allowSynchronousEvents: true, isServer: false })
+  #completeHandshake(protocol: string | undefined): void {
+    if (protocol === undefined) return this.abort();
+    this.#timer.close();
+    this.#receiver = new Receiver({ allowSynchronousEvents: true, isServer: false })
       .on("message", (data: Buffer, isBinary: boolean) => this.#listener.onMessage(data, isBinary))
-      .on("ping", (data: Buffer) => this.#hasSentClose || sender.pong(data, true))
-      .on("error", () => this.abort())
+      .on(
+        "ping",
+        (data: Buffer) => this.#hasSentClose || this.writer.writeControlFrame(OPCODES.pong, data),
+      )
       .on("conclude", (code: number, reason: Buffer) => {
         this.#receivedStatus = { code, reason: reason.toString() };
         this.#listener.onClosing();
-        this.close(code, reason);
+        this.close(code, this.#receivedStatus.reason);
       });
-    socket.on("data", (chunk: Buffer) => this.#receivedStatus ?? receiver.write(chunk));
-    socket.on("error", () => (this.#hasFailed ||= !this.#receivedStatus));
-    socket.on("close", () => this.#reportClose());
+    this.#listener.onOpen(protocol);
   }
 
-  #reportClose(): void {
+  /** Without compression the decoder is synchronous, so the buffering of its `write` is not needed. */
+  #receiveFrames(chunk: Buffer): void {
+    if (!this.#isClosed && !this.#receivedStatus)
+      this.#receiver?._write(chunk, "binary", this.#checkDecoding);
+  }
+
+  readonly #checkDecoding = (error?: Error | null): void => {
+    if (error) this.abort();
+  };
+
+  #closeStream(hasFailed: boolean): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.#stream.close();
     this.#timer.close();
-    this.#listener.onClose(this.#receivedStatus, this.#hasFailed);
+    this.#listener.onClose(this.#receivedStatus, hasFailed);
   }
-}
-
-/** Returns the subprotocol, which may be empty, or `undefined` if the handshake is invalid. */
-function findAcceptedProtocol({ headers }: IncomingMessage, key: string, protocols: string[]) {
-  const expected = createHash("sha1").update(`${key}${HANDSHAKE_GUID}`).digest("base64");
-  if (headers["sec-websocket-accept"] !== expected) return undefined;
-  const protocol = headers["sec-websocket-protocol"] ?? "";
-  return (protocols.length > 0 ? protocols : [""]).find((offered) => offered === protocol);
 }

@@ -4,6 +4,7 @@ import { inspect, types } from "node:util";
 
 import type { RealmServices } from "../active-realm.js";
 import { copyBytes, toBuffer } from "../bytes.js";
+import { parseUrl } from "../web/fetch/urls.js";
 import { fireEvent, PlatformEventTarget } from "../web/listeners.js";
 import { CloseEvent, defineEventHandlers, MessageEvent } from "./events.js";
 import { BACKEND_ORIGIN } from "./network.js";
@@ -24,19 +25,16 @@ interface Options {
 
 function parseSocketUrl(address: unknown): URL {
   const text = String(address);
-  const url = URL.canParse(text, BACKEND_ORIGIN) ? new URL(text, BACKEND_ORIGIN) : undefined;
+  const url = URL.canParse(text, BACKEND_ORIGIN) ? parseUrl(text, "browser") : undefined;
   if (!url || !/^(http|ws)s?:$/.test(url.protocol) || text.includes("#")) {
     throw new DOMException(`invalid WebSocket URL ${text}`, "SyntaxError");
   }
-  url.protocol = url.protocol.replace("http", "ws");
-  return url;
+  return parseUrl(url.href.replace(/^http/, "ws"), "browser");
 }
 
-/** Returns a copy, because the engine may change its buffer while the frame is queued. */
-function convertPayload(data: unknown): Blob | Buffer | string {
-  if (data instanceof Blob) return data;
-  const isBinary = ArrayBuffer.isView(data) || types.isAnyArrayBuffer(data);
-  return isBinary ? Buffer.from(toBuffer(data)) : String(data);
+function convertPayload(data: unknown): Blob | Uint8Array | string {
+  if (typeof data === "string" || data instanceof Uint8Array || data instanceof Blob) return data;
+  return ArrayBuffer.isView(data) || types.isAnyArrayBuffer(data) ? toBuffer(data) : String(data);
 }
 
 /** Returns the `WebSocket` constructor of the node that owns `realm`. */
@@ -45,41 +43,40 @@ export function createWebSocketClass(realm: RealmServices): object {
 
   class WebSocket extends PlatformEventTarget {
     readonly #url: URL;
+    readonly #origin: string;
     readonly #transport: WebSocketTransport;
     #readyState = CONNECTING;
     #protocol = "";
     #binaryType: "blob" | "arraybuffer" = "blob";
-    #bufferedAmount = 0;
+    #unwrittenByteCount = 0;
+    /** A message counts as buffered until the end of the task that has written it. */
+    #lastWrites = { taskIndex: 0, byteCount: 0 };
     #isClosedByEngine = false;
 
     constructor(address: unknown, protocols?: string | string[] | Options, options?: Options) {
       super();
       this.#url = parseSocketUrl(address);
+      this.#origin = this.#url.origin;
       const isList = typeof protocols === "string" || Array.isArray(protocols);
       const settings: Options = { ...(isList ? { protocols } : protocols), ...options };
       if (settings.dispatcher) {
         runtime.rejectUnsupported("the option `dispatcher` of `WebSocket`", "omit it");
       }
       const protocolList = [settings.protocols ?? []].flat();
-      this.#transport = new WebSocketTransport(
-        realm,
-        this.#url,
-        protocolList,
-        settings.headers ?? {},
-        {
-          onOpen: (protocol) => runtime.tasks.queueTask(() => this.#dispatchOpen(protocol)),
-          onMessage: (data, isBinary) =>
-            runtime.tasks.queueTask(() => this.#dispatchMessage(data, isBinary)),
-          onClosing: () => runtime.tasks.queueTask(() => (this.#readyState = CLOSING)),
-          onClose: (status, hasFailed) =>
-            runtime.tasks.queueTask(() => {
-              this.#readyState = CLOSED;
-              if (hasFailed) fireEvent(this, new Event("error"));
-              const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
-              fireEvent(this, new CloseEvent("close", fields));
-            }),
-        },
-      );
+      this.#transport = new WebSocketTransport(realm, this.#url, protocolList, settings.headers, {
+        onOpen: (protocol) => runtime.tasks.queueTask(() => this.#dispatchOpen(protocol)),
+        onMessage: (data, isBinary) =>
+          runtime.tasks.queueTask(() => this.#dispatchMessage(data, isBinary)),
+        onWritten: (byteCount) => this.#recordWrite(byteCount),
+        onClosing: () => runtime.tasks.queueTask(() => (this.#readyState = CLOSING)),
+        onClose: (status, hasFailed) =>
+          runtime.tasks.queueTask(() => {
+            this.#readyState = CLOSED;
+            if (hasFailed) fireEvent(this, new Event("error"));
+            const fields = { ...(status ?? ABNORMAL_CLOSURE), wasClean: status !== undefined };
+            fireEvent(this, new CloseEvent("close", fields));
+          }),
+      });
     }
 
     get url(): string {
@@ -95,7 +92,8 @@ export function createWebSocketClass(realm: RealmServices): object {
     }
 
     get bufferedAmount(): number {
-      return this.#bufferedAmount;
+      const { taskIndex, byteCount } = this.#lastWrites;
+      return this.#unwrittenByteCount + (taskIndex === runtime.totalTaskCount ? byteCount : 0);
     }
 
     get binaryType(): string {
@@ -115,9 +113,8 @@ export function createWebSocketClass(realm: RealmServices): object {
       }
       const payload = convertPayload(data);
       const byteCount = payload instanceof Blob ? payload.size : Buffer.byteLength(payload);
-      this.#bufferedAmount += byteCount;
-      if (this.#readyState !== OPEN) return;
-      this.#transport.send(payload, () => (this.#bufferedAmount -= byteCount));
+      this.#unwrittenByteCount += byteCount;
+      if (this.#readyState === OPEN) this.#transport.writer.writeMessage(payload, byteCount);
     }
 
     close(code?: number, reason = ""): void {
@@ -140,6 +137,13 @@ export function createWebSocketClass(realm: RealmServices): object {
       return `WebSocket { url: ${inspect(this.url)}, readyState: ${this.readyState} }`;
     }
 
+    #recordWrite(byteCount: number): void {
+      const taskIndex = runtime.totalTaskCount;
+      if (this.#lastWrites.taskIndex !== taskIndex) this.#lastWrites = { taskIndex, byteCount: 0 };
+      this.#lastWrites.byteCount += byteCount;
+      this.#unwrittenByteCount -= byteCount;
+    }
+
     #dispatchOpen(protocol: string): void {
       if (this.#isClosedByEngine) return;
       this.#readyState = OPEN;
@@ -153,7 +157,7 @@ export function createWebSocketClass(realm: RealmServices): object {
       const convertBinary = () =>
         this.#binaryType === "blob" ? new Blob([body]) : copyBytes(body).buffer;
       const data = isBinary ? convertBinary() : body.toString();
-      fireEvent(this, new MessageEvent("message", { data, origin: this.#url.origin }));
+      fireEvent(this, new MessageEvent("message", { data, origin: this.#origin }));
     }
   }
   defineEventHandlers(WebSocket.prototype, ["open", "message", "error", "close"]);

@@ -4,6 +4,8 @@ import type { RealmServices } from "../active-realm.js";
 import { copyBytes } from "../bytes.js";
 import type { Timeout } from "../timers.js";
 import { PlatformEventTarget, runInTask, runWithEmptyStack } from "../web/listeners.js";
+import { Headers } from "../web/fetch/headers.js";
+import type { Response } from "../web/fetch/response.js";
 import { defineEventHandlers, ProgressEvent } from "./events.js";
 import { createFetch } from "./fetch.js";
 import { BACKEND_ORIGIN } from "./network.js";

@@ -74,7 +74,8 @@ function getWrapper(listener: unknown): unknown {
     // Only Node treats the rejected promise of a listener as an uncaught exception.
     return getActiveRuntime().platform === "browser" ? undefined : result;
   };
-  wrappers.set(original, wrapper);
+  // For the option `signal`, Node calls `removeEventListener` with the wrapper.
+  wrappers.set(original, wrapper).set(wrapper, wrapper);
   return wrapper;
 }
 

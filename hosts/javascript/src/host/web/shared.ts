@@ -7,9 +7,9 @@ import querystring from "node:querystring";
 
 import { getActiveRealm } from "../active-realm.js";
 import { getActiveRuntime } from "../runtime.js";
-import { patchConstructor, patchFetchClasses } from "./body.js";
 import { createPooledBufferClass } from "./buffer.js";
 import { replaceWallClock } from "./clocks.js";
+import { patchFile, patchFormData } from "./files.js";
 import { adoptResults } from "./language.js";
 import { prepareRecentBuiltins } from "./recent-builtins.js";
 
@@ -20,16 +20,25 @@ const BINARY_CLASSES = [
   ...["Uint16Array", "Uint32Array", "BigUint64Array"],
 ];
 const EAGER_GLOBALS = ["TextEncoder", "TextDecoder", "URL", "URLSearchParams", "queueMicrotask"];
-const FETCH_CLASSES = ["Headers", "Request", "Response", "FormData"];
 /** Node loads these on first use, which takes up to 20 ms. */
 const LAZY_GLOBALS = [
   ...["atob", "btoa", "DOMException", "Event", "EventTarget", "CustomEvent", "AbortController"],
-  ...["AbortSignal", ...FETCH_CLASSES, "Blob", "File", "CryptoKey"],
+  ...["AbortSignal", "FormData", "Blob", "File", "CryptoKey"],
   ...["ReadableStream", "WritableStream", "TransformStream", "TextEncoderStream"],
   ...["TextDecoderStream", "ByteLengthQueuingStrategy", "CountQueuingStrategy"],
   ...["ReadableStreamDefaultController", "ReadableStreamDefaultReader", "ReadableStreamBYOBReader"],
   ...["WritableStreamDefaultWriter", "TransformStreamDefaultController"],
 ];
+
+/** Replaces `AbortSignal.any`, which follows its sources through weak references. */
+export function followSignals(signals: AbortSignal[]): AbortSignal {
+  const controller = new AbortController();
+  for (const signal of signals) {
+    if (signal.aborted) controller.abort(signal.reason);
+    else signal.addEventListener("abort", () => controller.abort(signal.reason));
+  }
+  return controller.signal;
+}
 
 function patchAbortSignal(): void {
   AbortSignal.timeout = (millis) => {
@@ -38,15 +47,7 @@ function patchAbortSignal(): void {
     getActiveRealm().timers.functions.setTimeout(() => controller.abort(error), millis);
     return controller.signal;
   };
-  // Node's version follows its sources through weak references.
-  AbortSignal.any = (signals) => {
-    const controller = new AbortController();
-    for (const signal of signals) {
-      if (signal.aborted) controller.abort(signal.reason);
-      else signal.addEventListener("abort", () => controller.abort(signal.reason));
-    }
-    return controller.signal;
-  };
+  AbortSignal.any = followSignals;
 }
 
 /** Each function throws if its `Blob`, which stands for a file, can no longer be read. */
@@ -80,19 +81,11 @@ function patchBlob(): void {
   Object.assign(Blob.prototype, methods);
 }
 
-/** Node's constructor takes the default of `lastModified` from the real clock. */
-function patchFile(): void {
-  patchConstructor("File", ([parts, name, options]) => {
-    const { lastModified = Date.now(), ...rest } = (options ?? {}) as { lastModified?: number };
-    return [parts, name, { ...rest, lastModified }];
-  });
-}
-
 /** The patches that make Node load a module, and the globals that need each. */
 const pendingPatches = new Map<() => void, string[]>([
   [patchAbortSignal, ["AbortSignal"]],
-  [patchFile, ["File", ...FETCH_CLASSES]],
-  [patchFetchClasses, FETCH_CLASSES],
+  [patchFile, ["File", "FormData"]],
+  [patchFormData, ["FormData"]],
 ]);
 let pooledBufferClass: object | undefined;
 

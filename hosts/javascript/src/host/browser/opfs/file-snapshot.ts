@@ -11,6 +11,7 @@ export function createFileSnapshot(disk: PrivateDisk, path: string, name: string
   const options = { lastModified: modification?.timeMillis };
   const file = new realm.global.File([disk.readFile(path)], name, options);
   blobReadChecks.set(file, () => {
+    if (file.size === 0) return;
     const isSameFile = disk.getMetadata(path).inode === inode;
     if (isSameFile && findLastModification(realm, inode) === modification) return;
     throw new DOMException(`the file ${name} has changed since \`getFile\``, "NotReadableError");
