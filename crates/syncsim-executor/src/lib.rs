@@ -20,6 +20,7 @@ mod resource_limits;
 mod runner_file;
 mod runtime_files;
 mod shrink;
+mod shrink_state_file;
 mod symbols;
 mod wasm;
 
@@ -37,3 +38,4 @@ pub use self::extraction::{delete_abandoned_extractions, delete_own_extractions}
 pub use self::pool::ExecutorPool;
 pub use self::project::{BuildTarget, CargoOptions, build_project, write_typescript_sdk};
 pub use self::shrink::ShrinkControl;
+pub use self::shrink_state_file::ShrinkStateFile;

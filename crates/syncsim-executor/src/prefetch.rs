@@ -130,6 +130,8 @@ impl Shared {
 
     /// Runs until the queue is closed or a runner does not start.
     fn execute_plans(&self) {
+        #[cfg(target_os = "linux")]
+        crate::monitor::unpin_thread();
         while !self.lock_queue().is_closed
             && let Ok(mut executor) = Executor::start(&self.build, Some(self.containment_level))
         {

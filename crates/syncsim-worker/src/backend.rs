@@ -1,6 +1,6 @@
 //! The boundary between the worker's logic and its host. Simulations and load generators replace it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use syncsim_core::id::Seed;
@@ -35,8 +35,20 @@ pub struct Job {
     pub task: Task,
     pub seeds: SeedRange,
     pub limits: ExecutionLimits,
-    /// Only the task `Batch` has one.
+    /// The input of the task `Batch`, or the state of an interrupted shrink task.
     pub input: Option<Payload>,
+    pub progress: JobProgress,
+}
+
+/// The latest state of a running shrink task that the leader has not been sent.
+#[derive(Clone, Debug, Default)]
+pub struct JobProgress(Arc<Mutex<Option<Payload>>>);
+
+impl JobProgress {
+    /// Returns the previous state.
+    pub fn replace_state(&self, state: Option<Payload>) -> Option<Payload> {
+        std::mem::replace(&mut self.0.lock().expect("no holder panics"), state)
+    }
 }
 
 impl Job {

@@ -1,20 +1,19 @@
 //! Shows and saves the progress of `syncsim shrink`, so that the same command continues after an interruption.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use syncsim_core::plan::Plan;
-use syncsim_executor::{Build, ShrinkControl};
+use syncsim_executor::{Build, ShrinkControl, ShrinkStateFile};
 use syncsim_report::text::format_quantity;
-use syncsim_shrink::{ShrinkState, hash_plan};
+use syncsim_shrink::ShrinkState;
 
-use crate::output::{TEMPORARY_FILE_PREFIX, write_file_atomically};
 use crate::terminal::{print_diagnostic, print_warning};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct ShrinkProgress {
-    state_path: PathBuf,
+    file: ShrinkStateFile,
     job_count: usize,
     save_time: Instant,
 }
@@ -22,20 +21,16 @@ pub struct ShrinkProgress {
 impl ShrinkProgress {
     /// The state of shrinking `plan` on `build` is kept beside `failure_path`.
     pub fn new(failure_path: &Path, build: &Build, plan: &Plan, job_count: usize) -> Self {
-        let name = format!(
-            "{TEMPORARY_FILE_PREFIX}shrink-{}-{:032x}",
-            build.get_digest(),
-            hash_plan(plan)
-        );
+        let directory = failure_path.parent().unwrap_or(Path::new(""));
         Self {
-            state_path: failure_path.with_file_name(name),
+            file: ShrinkStateFile::new(directory, build.get_digest(), plan),
             job_count,
             save_time: Instant::now(),
         }
     }
 
     pub fn load_state(&self) -> Option<ShrinkState> {
-        let state = ShrinkState::from_bytes(&std::fs::read(&self.state_path).ok()?)?;
+        let state = self.file.load_state()?;
         print_diagnostic(format_args!(
             "Continuing after {}",
             format_executions(&state)
@@ -44,8 +39,7 @@ impl ShrinkProgress {
     }
 
     pub fn remove_state(self) {
-        // A short search has saved none.
-        let _ = std::fs::remove_file(self.state_path);
+        self.file.remove_state();
     }
 }
 
@@ -62,8 +56,8 @@ impl ShrinkControl for ShrinkProgress {
         if self.save_time.elapsed() < SAVE_INTERVAL {
             return;
         }
-        if let Err(error) = write_file_atomically(&self.state_path, &state.to_bytes()) {
-            print_warning(error);
+        if let Err(error) = self.file.save_state(&state.to_bytes()) {
+            print_warning(format_args!("cannot save the state of the search: {error}"));
         }
         let steps = format_quantity(best_plan.steps.len() as u64, "step");
         print_diagnostic(format_args!(

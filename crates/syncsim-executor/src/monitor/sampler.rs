@@ -40,11 +40,15 @@ pub(super) fn add_runner(process_id: u32, monitor: &RunnerMonitor) {
     });
 }
 
-fn sample_runners(receiver: &mpsc::Receiver<SampledRunner>) {
-    // The thread that started this one may be pinned.
+/// Gives a new thread the cores of its process, because the thread that started it may be pinned.
+pub(crate) fn unpin_thread() {
     if let Ok(cores) = sched_getaffinity(Pid::from_raw(std::process::id() as i32)) {
         _ = sched_setaffinity(None, &cores);
     }
+}
+
+fn sample_runners(receiver: &mpsc::Receiver<SampledRunner>) {
+    unpin_thread();
     let mut runners = Vec::new();
     let mut table = ProcessTable::default();
     let mut load = CoreLoad::default();

@@ -48,6 +48,9 @@ pub struct WorkerState {
     /// Why the worker cannot confine a native build, if it cannot.
     #[serde(default, with = "since_version_2")]
     pub confinement_problem: Option<String>,
+    /// The latest state of each shrink task of `leases` that has advanced since the previous request.
+    #[serde(default, with = "since_version_3")]
+    pub shrink_states: Vec<(LeaseId, Payload)>,
 }
 
 impl ExchangeRequest {
@@ -223,7 +226,7 @@ pub struct ExchangeResponse {
     pub campaigns: Vec<(CampaignId, CampaignSpec)>,
     /// Builds to download and start. Leases follow once the worker reports a build as ready.
     pub build_offers: Vec<BuildOffer>,
-    /// The input of each of `leases` whose task is `Batch`.
+    /// The input of each of `leases` whose task is `Batch`, and the state of each interrupted shrink task.
     #[serde(default, with = "since_version_3")]
     pub task_inputs: Vec<(LeaseId, Payload)>,
 }

@@ -68,6 +68,7 @@ async fn lead_farm(node: &Arc<Node>, raft: &Raft, vote: Vote) -> Result<(), Stor
     let leadership = Arc::new(Leadership {
         raft: raft.clone(),
         vote,
+        shrink_states: Mutex::default(),
         task_queues: Mutex::new(TaskQueues::new(scheduler.clone())),
         scheduler,
         started_at: Instant::now(),

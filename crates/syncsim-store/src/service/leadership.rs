@@ -12,6 +12,7 @@ use syncsim_runner::BuildDigest;
 use tokio::sync::{Notify, Semaphore, SetOnce, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::shrink_states::ShrinkStates;
 use super::task_queues::TaskQueues;
 use crate::raft::Vote;
 use crate::raft::state_machine::Raft;
@@ -28,6 +29,7 @@ pub(crate) struct Leadership {
     pub scheduler: SchedulerHandle,
     /// Its holder may call the scheduler.
     pub(super) task_queues: Mutex<TaskQueues>,
+    pub(super) shrink_states: Mutex<ShrinkStates>,
     pub(super) started_at: Instant,
     /// The last measured free space of this node's disk.
     pub available_bytes: AtomicU64,
@@ -79,6 +81,10 @@ impl Leadership {
 
     pub(super) fn lock_task_queues(&self) -> MutexGuard<'_, TaskQueues> {
         self.task_queues.lock().unwrap()
+    }
+
+    pub(super) fn lock_shrink_states(&self) -> MutexGuard<'_, ShrinkStates> {
+        self.shrink_states.lock().unwrap()
     }
 
     pub fn is_leasing_paused(&self) -> bool {

@@ -7,6 +7,7 @@ pub(crate) mod leader_duties;
 pub(crate) mod leadership;
 mod proposal;
 mod scrape;
+mod shrink_states;
 mod status;
 mod task;
 mod task_queues;
@@ -198,6 +199,7 @@ impl RequestContext<'_> {
             mut worker,
         } = request;
         let leadership = self.leadership;
+        (leadership.lock_shrink_states()).record_request(&mut worker, &batches);
         if !batches.is_empty() {
             leadership.scheduler.observe_batches(&mut batches);
             leadership.lock_task_queues().take_batches(&mut batches);
@@ -208,6 +210,7 @@ impl RequestContext<'_> {
         leadership.hide_unknown_queue_leases(&mut worker);
         let mut response = leadership.scheduler.answer_exchange(worker).await;
         leadership.lock_task_queues().attach_inputs(&mut response);
+        leadership.lock_shrink_states().attach_states(&mut response);
         Ok(Response::Exchange(response))
     }
 

@@ -10,6 +10,7 @@ mod metrics;
 mod native_backend;
 mod protection;
 mod queue_task;
+mod shrink_task;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ mod tests;
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use syncsim_executor::{check_confinement, protect_path};
@@ -38,6 +40,7 @@ use self::history::HistoryFile;
 use self::metrics::WorkerMetrics;
 use self::native_backend::NativeBackend;
 pub use self::protection::protect_farm_files;
+use self::shrink_task::ShrinkHost;
 use self::slot::Slot;
 use crate::logic::{WorkerOptions, run_worker_logic};
 
@@ -133,8 +136,10 @@ fn create_backend(
 ) -> Result<NativeBackend, WorkerError> {
     let open_history =
         |path| HistoryFile::open(path).map_err(describe_io(format!("open {path:?}")));
+    let state_directory = config.cache_directory.join("shrinks");
+    let shrink_host = Arc::new(ShrinkHost::new(state_directory, job_count as usize));
     let slots = (0..job_count as usize)
-        .map(Slot::start)
+        .map(|slot_index| Slot::start(slot_index, shrink_host.clone()))
         .collect::<io::Result<_>>();
     let cache = BuildCache::new(config.cache_directory.clone());
     Ok(NativeBackend {

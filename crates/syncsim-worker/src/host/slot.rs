@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use super::core_claim::CoreClaim;
 use super::known_hangs::{BuildHangs, KnownHangs};
 use super::queue_task::{encode_output, run_queue_task};
+use super::shrink_task::ShrinkHost;
 use crate::backend::{Job, JobOutput, TaskOutcome};
 use crate::build_error::BuildError;
 
@@ -48,8 +49,10 @@ enum JobInput {
 impl JobInput {
     fn from_job(job: &Job) -> Result<Self, String> {
         match &job.input {
-            Some(input) => (input.decode().map(Self::QueueTask)).map_err(|error| error.to_string()),
-            None => (job.spec.scenario.parse().map(Self::Scenario))
+            Some(input) if job.task == Task::Batch => {
+                (input.decode().map(Self::QueueTask)).map_err(|error| error.to_string())
+            }
+            _ => (job.spec.scenario.parse().map(Self::Scenario))
                 .map_err(|error| format!("invalid scenario: {error}")),
         }
     }
@@ -97,10 +100,17 @@ pub(super) struct Slot {
 }
 
 impl Slot {
-    pub fn start(slot_index: usize) -> std::io::Result<Self> {
+    pub fn start(slot_index: usize, shrink_host: Arc<ShrinkHost>) -> std::io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
         let thread = std::thread::Builder::new().name(format!("slot-{slot_index}"));
-        thread.spawn(move || SlotThread::default().serve_messages(receiver))?;
+        thread.spawn(move || {
+            let mut slot = SlotThread {
+                shrink_host,
+                executor: None,
+                core_claim: None,
+            };
+            slot.serve_messages(receiver);
+        })?;
         Ok(Self { sender })
     }
 
@@ -147,8 +157,8 @@ pub(super) fn start_executor(
     Ok(executor)
 }
 
-#[derive(Default)]
 struct SlotThread {
+    shrink_host: Arc<ShrinkHost>,
     executor: Option<(BuildKey, Executor)>,
     core_claim: Option<CoreClaim>,
 }
@@ -232,13 +242,19 @@ impl SlotThread {
     ) -> Result<TaskOutcome, BuildError> {
         let mut message = String::new();
         let mut was_rejected = false;
+        let shrink_host = self.shrink_host.clone();
+        let _core = shrink_host.occupy_core();
         for _ in 0..MAX_HOST_FAULT_COUNT {
             let executor = self.get_executor(job, build)?;
             cancellation.set_running_call(Some(executor.get_abort_handle()))?;
             let call = AssertUnwindSafe(|| match input {
-                JobInput::Scenario(scenario) => {
-                    call_executor(executor, job, hangs, PlanSource::Seed(scenario, seed))
-                }
+                JobInput::Scenario(scenario) => call_executor(
+                    executor,
+                    job,
+                    hangs,
+                    &shrink_host,
+                    PlanSource::Seed(scenario, seed),
+                ),
                 JobInput::QueueTask(task) => run_queue_task(executor, task),
             });
             let result = catch_unwind(call);
@@ -282,6 +298,7 @@ fn call_executor(
     executor: &mut Executor,
     job: &Job,
     hangs: &KnownHangs,
+    shrink_host: &ShrinkHost,
     source: PlanSource<'_>,
 ) -> Result<TaskOutcome, ExecutorError> {
     let result = match job.task {
@@ -289,7 +306,7 @@ fn call_executor(
             return (hangs.execute_seed(executor, job, source)).map(TaskOutcome::Attempt);
         }
         Task::Shrink { is_thorough } => {
-            executor.shrink(source, job.limits, ShrinkOptions { is_thorough })?
+            shrink_host.run_shrink(executor, job, source, ShrinkOptions { is_thorough })?
         }
         Task::Batch => {
             let message = "the lease of a queue's task has no input";

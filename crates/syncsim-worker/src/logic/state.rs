@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use syncsim_farm::encoding::ProtocolVersion;
 use syncsim_farm::id::{CampaignId, LeaseId, WorkerId};
+use syncsim_farm::limits::MAX_PAYLOAD_BYTES;
 use syncsim_farm::message::{
     BuildKey, BuildOffer, CampaignSpec, ExchangeRequest, ExchangeResponse, HeldLease, Lease,
     Payload, Task, Timing, WorkerState,
@@ -16,7 +17,7 @@ use super::WorkerOptions;
 use super::build_table::BuildTable;
 use super::downgrade::{downgrade_outcome, get_campaign_limits};
 use super::outbox::Outbox;
-use crate::backend::{Job, JobOutput};
+use crate::backend::{Job, JobOutput, JobProgress};
 use crate::build_error::BuildError;
 
 /// How long the leader may hold the request of a worker without leases, and of one with leases.
@@ -28,6 +29,7 @@ const MAX_CAMPAIGN_COUNT: usize = 64;
 struct LocalLease {
     lease: Lease,
     input: Option<Payload>,
+    job_progress: JobProgress,
     spec: Arc<CampaignSpec>,
     build_key: BuildKey,
     progress: LeaseProgress,
@@ -142,11 +144,24 @@ impl WorkerLogic {
             wait_millis: wait.as_millis() as u32,
             protocol_version: ProtocolVersion::CURRENT,
             confinement_problem: self.options.confinement_problem.clone(),
+            shrink_states: self.take_shrink_states(),
         };
         ExchangeRequest {
             batches: self.outbox.list_next_batches(),
             worker,
         }
+    }
+
+    /// The states that do not fit into this request wait for the next one.
+    fn take_shrink_states(&self) -> Vec<(LeaseId, Payload)> {
+        let mut request_bytes = 0;
+        let take_state = |local: &LocalLease| {
+            let has_space = request_bytes < MAX_PAYLOAD_BYTES;
+            let state = has_space.then(|| local.job_progress.replace_state(None))??;
+            request_bytes += state.count_bytes();
+            Some((local.lease.id, state))
+        };
+        self.leases.iter().filter_map(take_state).collect()
     }
 
     /// Handles the answer to the latest request, which carried `batch_count` batches.
@@ -253,6 +268,7 @@ impl WorkerLogic {
         self.leases.push(LocalLease {
             lease,
             input,
+            job_progress: JobProgress::default(),
             spec,
             build_key,
             progress,
@@ -327,6 +343,7 @@ impl WorkerLogic {
                 seeds,
                 limits,
                 input: local.input.clone(),
+                progress: local.job_progress.clone(),
             }));
         }
     }

@@ -309,7 +309,7 @@ impl Specification<'_> {
             other_index != index
                 && (is_optional_twin || may_win && !predecessors.contains(&other_index))
         };
-        if self.list_edits(unit.item).any(explains_item) {
+        if self.list_edits(unit.item).any(explains_item) || self.may_be_deleted_text(unit) {
             Some(Allowance::Superseded)
         } else if self.has_unknown_creation(index) {
             Some(Allowance::Recreation)
@@ -318,6 +318,23 @@ impl Specification<'_> {
         } else {
             self.find_dependency_allowance(index)
         }
+    }
+
+    /// Returns true if `unit` inserts text of which some edit, perhaps an optional one, deletes each atom.
+    fn may_be_deleted_text(&self, unit: &Edit) -> bool {
+        let Change::InsertText { text, .. } = &unit.change else {
+            return false;
+        };
+        let deletes_atom = |other: &ObservedEdit, atom| match (&other.edit.change, &other.seen_item)
+        {
+            (Change::DeleteText { start, end }, Some(item)) if other.edit.field == unit.field => {
+                let deleted_text = &item.get_string(&unit.field)[start.bytes..end.bytes];
+                deleted_text.split_inclusive(' ').any(|other| other == atom)
+            }
+            _ => false,
+        };
+        text.split_inclusive(' ')
+            .all(|atom| (self.list_edits(unit.item)).any(|(_, other)| deletes_atom(other, atom)))
     }
 
     fn find_dependency_allowance(&self, index: usize) -> Option<Allowance> {

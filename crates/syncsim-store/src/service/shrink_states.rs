@@ -1,0 +1,103 @@
+//! The states of running shrink tasks, in the leader's memory.
+//!
+//! A task that loses its worker or is preempted continues from its state on any other worker. A state
+//! can be recomputed, so it is not replicated, and the oldest ones are dropped to bound the memory.
+
+use std::collections::BTreeMap;
+
+use syncsim_core::id::Seed;
+use syncsim_farm::id::CampaignId;
+use syncsim_farm::limits::MAX_PAYLOAD_BYTES;
+use syncsim_farm::message::{ExchangeResponse, Lease, Payload, Task, WorkerState};
+use syncsim_farm::record::RecordBatch;
+
+const MAX_TOTAL_BYTES: usize = 256 << 20;
+/// What a state costs besides its payload.
+const ENTRY_BYTES: usize = 256;
+
+type TaskKey = (CampaignId, Seed);
+
+#[derive(Default)]
+pub(crate) struct ShrinkStates {
+    /// Each state with the number of its update.
+    states: BTreeMap<TaskKey, (u64, Payload)>,
+    keys_by_update: BTreeMap<u64, TaskKey>,
+    update_count: u64,
+    total_bytes: usize,
+}
+
+fn find_task_key(lease: &Lease) -> Option<TaskKey> {
+    matches!(lease.task, Task::Shrink { .. }).then_some((lease.campaign, lease.seeds.first))
+}
+
+impl ShrinkStates {
+    /// Takes the states of `worker`, and forgets those of the tasks that `batches` finish.
+    pub(super) fn record_request(&mut self, worker: &mut WorkerState, batches: &[RecordBatch]) {
+        for (id, state) in std::mem::take(&mut worker.shrink_states) {
+            let held = worker.leases.iter().find(|held| held.lease.id == id);
+            if let Some(key) = held.and_then(|held| find_task_key(&held.lease))
+                && state.count_bytes() <= MAX_PAYLOAD_BYTES
+            {
+                self.insert_state(key, state);
+            }
+        }
+        for batch in batches {
+            for record in &batch.shrinks {
+                self.remove_state((batch.campaign, record.seed));
+            }
+        }
+    }
+
+    /// Adds the state of each shrink task of `response`, as far as they fit.
+    pub(super) fn attach_states(&self, response: &mut ExchangeResponse) {
+        let inputs = &mut response.task_inputs;
+        let mut response_bytes: usize = inputs.iter().map(|(_, input)| input.count_bytes()).sum();
+        for lease in &response.leases {
+            if let Some((_, state)) = find_task_key(lease).and_then(|key| self.states.get(&key))
+                && response_bytes < MAX_PAYLOAD_BYTES
+            {
+                response_bytes += state.count_bytes();
+                inputs.push((lease.id, state.clone()));
+            }
+        }
+    }
+
+    fn insert_state(&mut self, key: TaskKey, state: Payload) {
+        self.remove_state(key);
+        self.update_count += 1;
+        self.total_bytes += ENTRY_BYTES + state.count_bytes();
+        self.keys_by_update.insert(self.update_count, key);
+        self.states.insert(key, (self.update_count, state));
+        while self.total_bytes > MAX_TOTAL_BYTES
+            && let Some(&oldest_key) = self.keys_by_update.values().next()
+        {
+            self.remove_state(oldest_key);
+        }
+    }
+
+    fn remove_state(&mut self, key: TaskKey) {
+        if let Some((update, state)) = self.states.remove(&key) {
+            self.keys_by_update.remove(&update);
+            self.total_bytes -= ENTRY_BYTES + state.count_bytes();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn states_beyond_the_limit_replace_those_that_were_updated_first() {
+        let state = Payload(vec![0; MAX_PAYLOAD_BYTES].into());
+        let create_key = |seed: usize| (CampaignId(1), Seed(seed as u64));
+        let count = MAX_TOTAL_BYTES / MAX_PAYLOAD_BYTES;
+        let mut states = ShrinkStates::default();
+        for seed in (0..count - 1).chain([0, count]) {
+            states.insert_state(create_key(seed), state.clone());
+        }
+        let has_state = |seed| states.states.contains_key(&create_key(seed));
+        assert_eq!([0, 1, 2, count].map(has_state), [true, false, true, true]);
+        assert!(states.total_bytes <= MAX_TOTAL_BYTES);
+    }
+}

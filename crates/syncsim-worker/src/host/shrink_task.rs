@@ -1,0 +1,119 @@
+//! Runs a shrink task on the worker's idle cores, and saves its state as it goes.
+//!
+//! The leader gets the state for another worker, and a file keeps it for the next start of this one.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use syncsim_core::plan::Plan;
+use syncsim_executor::{Executor, ExecutorError, PlanSource, ShrinkControl, ShrinkStateFile};
+use syncsim_farm::message::Payload;
+use syncsim_runner::FailedAttempt;
+use syncsim_shrink::{ShrinkOptions, ShrinkOutcome, ShrinkState};
+
+use crate::backend::Job;
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// An older state belongs to a task that another worker has finished.
+const MAX_STATE_AGE: Duration = Duration::from_secs(7 * 24 * 3_600);
+
+/// What the shrink tasks of one worker share.
+pub(super) struct ShrinkHost {
+    state_directory: PathBuf,
+    core_count: usize,
+    running_job_count: AtomicUsize,
+    running_shrink_count: AtomicUsize,
+}
+
+/// Counts as one while it lives.
+pub(super) struct CountGuard<'a>(&'a AtomicUsize);
+
+impl<'a> CountGuard<'a> {
+    fn new(counter: &'a AtomicUsize) -> Self {
+        counter.fetch_add(1, Ordering::Relaxed);
+        Self(counter)
+    }
+}
+
+impl Drop for CountGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl ShrinkHost {
+    pub fn new(state_directory: PathBuf, core_count: usize) -> Self {
+        let entries = std::fs::read_dir(&state_directory).into_iter().flatten();
+        for entry in entries.flatten() {
+            let modified_at = entry.metadata().and_then(|metadata| metadata.modified());
+            if modified_at.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > MAX_STATE_AGE)) {
+                _ = std::fs::remove_file(entry.path());
+            }
+        }
+        Self {
+            state_directory,
+            core_count,
+            running_job_count: AtomicUsize::new(0),
+            running_shrink_count: AtomicUsize::new(0),
+        }
+    }
+
+    /// A job of any kind must hold the result while it runs.
+    pub fn occupy_core(&self) -> CountGuard<'_> {
+        CountGuard::new(&self.running_job_count)
+    }
+
+    pub fn run_shrink(
+        &self,
+        executor: &mut Executor,
+        job: &Job,
+        source: PlanSource<'_>,
+        options: ShrinkOptions,
+    ) -> Result<Result<ShrinkOutcome, FailedAttempt>, ExecutorError> {
+        let _guard = CountGuard::new(&self.running_shrink_count);
+        let plan = executor.resolve_plan(source)?;
+        let mut control = Control {
+            host: self,
+            job,
+            file: ShrinkStateFile::new(&self.state_directory, job.spec.build, &plan),
+            saved_at: Instant::now(),
+        };
+        let leader_state = (job.input.as_ref()).and_then(|input| ShrinkState::from_bytes(&input.0));
+        let state = (leader_state.into_iter().chain(control.file.load_state()))
+            .max_by_key(ShrinkState::get_execution_count)
+            .unwrap_or_default();
+        let outcome = executor.resume_shrink(&plan, job.limits, options, state, &mut control)?;
+        if outcome.is_ok() {
+            control.file.remove_state();
+        }
+        Ok(outcome)
+    }
+}
+
+struct Control<'a> {
+    host: &'a ShrinkHost,
+    job: &'a Job,
+    file: ShrinkStateFile,
+    saved_at: Instant,
+}
+
+impl ShrinkControl for Control<'_> {
+    fn get_job_count(&mut self) -> usize {
+        let job_count = self.host.running_job_count.load(Ordering::Relaxed);
+        let shrink_count = self.host.running_shrink_count.load(Ordering::Relaxed);
+        1 + self.host.core_count.saturating_sub(job_count) / shrink_count
+    }
+
+    fn save_progress(&mut self, state: &ShrinkState, _: &Plan) {
+        if self.saved_at.elapsed() < SAVE_INTERVAL {
+            return;
+        }
+        let bytes = state.to_bytes();
+        if let Err(error) = self.file.save_state(&bytes) {
+            tracing::warn!(%error, "cannot save the state of a shrink task");
+        }
+        (self.job.progress).replace_state(Some(Payload(bytes.into())));
+        self.saved_at = Instant::now();
+    }
+}
