@@ -14,6 +14,8 @@ mod stall_history;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+#[cfg(target_os = "linux")]
+pub(crate) use self::sampler::unpin_thread;
 use self::stall_history::StallHistory;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);

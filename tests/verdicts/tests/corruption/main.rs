@@ -124,14 +124,14 @@ type Counts = BTreeMap<Classification, u64>;
 
 fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
     engine: E,
-    sample_size: u64,
+    seeds: impl Iterator<Item = u64>,
     may_update_win: fn(&Edit) -> bool,
 ) {
     let scenario = Scenario::get_preset("quick").unwrap();
     let engine = Rc::new(engine);
     let mut rows = BTreeMap::<String, Counts>::new();
     let mut holes = Vec::new();
-    for seed in get_seeds(sample_size).map(Seed) {
+    for seed in seeds.map(Seed) {
         let plan = prepare_plan(generate_plan(&scenario, &engine.get_contract(), seed).unwrap());
         let (baseline, baseline_recording) = execute_with_corruption(&engine, &plan, None);
         assert_eq!(baseline.outcome, Outcome::Pass, "seed {}", seed.0);
@@ -217,7 +217,7 @@ fn assert_no_holes<E: Engine<Model: ConvertibleModel>>(
 
 #[test]
 fn forbidden_corruptions_of_notes_are_reported() {
-    assert_no_holes(ReferenceEngine::default(), 300, |_| false);
+    assert_no_holes(ReferenceEngine::default(), get_seeds(300), |_| false);
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn forbidden_corruptions_of_rows_are_reported() {
     let options = EngineOptions::from([("design".into(), "state_reupload".into())]);
     assert_no_holes(
         CorrectEngine::<RowModel>::configure(&options).unwrap(),
-        100,
+        get_seeds(100),
         |_| false,
     );
 }
@@ -234,7 +234,9 @@ fn forbidden_corruptions_of_rows_are_reported() {
 fn forbidden_corruptions_of_a_schema_are_reported() {
     let engine =
         RelayEngine::<replica::Document<{ replica::NO_DEFECT }>>::configure(&EngineOptions::new());
-    assert_no_holes(engine.unwrap(), 300, |deletion| {
+    // These hide an own edit beside a shown neighbor, after a re-creation, and under a shown parent.
+    let seeds = get_seeds(100).chain([296, 1_371, 2_392]);
+    assert_no_holes(engine.unwrap(), seeds, |deletion| {
         deletion.collection == "folder" || deletion.field == "cards"
     });
 }

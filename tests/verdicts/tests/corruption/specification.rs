@@ -121,6 +121,16 @@ impl Specification<'_> {
                 && is_move(&other.edit)
                 && !self.is_in_program_order(other, target)
         });
+        // A move may follow a neighbor that is deleted concurrently.
+        let seen_list = target
+            .seen_item
+            .as_ref()
+            .map_or(&[][..], |item| item.get_list(&unit.field));
+        let has_deleted_neighbor = is_move(&unit)
+            && self.list_edits(unit.item).any(|(other_index, other)| {
+                matches!(other.edit.change, Change::DeleteElement { element, .. }
+                    if other_index < index && seen_list.iter().any(|seen| seen.id == element))
+            });
         let changes_order = is_move(&unit) || corruption.kind == CorruptionKind::Misplace;
         // An element that an update has restored may be at any index.
         let may_restore_element = (self.may_update_win)(&unit)
@@ -128,7 +138,18 @@ impl Specification<'_> {
                 other.edit.field == unit.field
                     && matches!(other.edit.change, Change::DeleteElement { .. })
             });
-        if (has_other_move || may_restore_element) && changes_order {
+        // It may also lack its changes.
+        let may_lack_changes = may_restore_element
+            && matches!(
+                unit.change,
+                Change::SetElement { .. } | Change::IncrementElement { .. }
+            )
+            && self
+                .list_writes(&unit)
+                .any(|(_, other)| matches!(other.edit.change, Change::DeleteElement { .. }));
+        if (has_other_move || has_deleted_neighbor || may_restore_element) && changes_order
+            || may_lack_changes
+        {
             return Some(Allowance::Superseded);
         }
         match corruption.kind {

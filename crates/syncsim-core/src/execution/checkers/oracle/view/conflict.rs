@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use super::expectation::Expectation;
+use super::expectation::{Expectation, ShownWrite};
 use super::{DISPLAY_TIMEOUT, ReadContext};
 use crate::contract::{ConflictScope, DeletionPolicy, RegisterPolicy};
 use crate::excuse::ExcuseReason;
 use crate::id::ItemId;
-use crate::model::view::{Cell, CellKind, Origin, PRESENCE_CELL, Value, Write};
+use crate::model::view::{Cell, CellKind, ItemCells, Origin, PRESENCE_CELL, Value, Write};
 
 impl ReadContext<'_> {
     /// Returns the conflict of the whole item that lets its field `cell` have `value` in spite of
@@ -71,7 +71,47 @@ impl ReadContext<'_> {
             let last_edit = self.list_edits().filter(is_own).last();
             return is_isolated && last_edit.is_some_and(|last| last.index == write.origin.index);
         }
-        is_isolated || (self.list_later_presence_writes()).all(|other| self.has_made(other))
+        is_isolated
+            || (self.list_later_presence_writes()).all(|other| self.has_made(other))
+            || self.follows_last_creation(write)
+    }
+
+    /// Returns true if the reading process made `write` after reading a creation which happens after
+    /// every other creation and deletion of the item, none of which a fault may have lost or reordered.
+    fn follows_last_creation(&self, write: &Write) -> bool {
+        let presence = &self.item.cells[PRESENCE_CELL];
+        let writes = self.list_writes(presence);
+        let last_index = writes.len() - 1;
+        let creation = writes[last_index].origin;
+        let is_intact = |other: &Write| {
+            self.find_loss(other.origin).is_none() && !self.may_be_uploaded_again(other.origin)
+        };
+        let has_read_creation = |cell: &Cell| {
+            let writes = self.list_writes(cell);
+            let index = (writes.iter()).position(|other| other.origin.index == creation.index);
+            cell.kind == CellKind::Register
+                && index.is_some_and(|index| {
+                    writes.iter().any(|later| {
+                        self.has_made(later)
+                            && later.origin.index <= write.origin.index
+                            && later.has_seen_write(index)
+                    })
+                })
+        };
+        let was_creation_shown = |(cell, shown): (&Cell, &Option<ShownWrite>)| {
+            cell.kind == CellKind::Register
+                && shown.is_some_and(|shown| {
+                    cell.writes[shown.write_index].origin.index == creation.index
+                        && shown.start_count == self.reader.start_count
+                        && shown.time <= self.get_record(write).time
+                })
+        };
+        let mut cells = self.item.cells.iter();
+        writes[last_index].value == Value::PRESENT
+            && writes.iter().all(is_intact)
+            && !presence.list_ancestors(1, last_index).contains(&false)
+            && (cells.clone().zip(self.shown_cells).any(was_creation_shown)
+                || cells.any(has_read_creation))
     }
 
     /// Returns true if another write that may win over the one at `write_index` explains `value`.
@@ -177,8 +217,18 @@ impl ReadContext<'_> {
         self.evidence.contract.partial_cache
             || self.list_writes(&cells.cells[PRESENCE_CELL]).len() > 1
             || self.find_loss(cells.edits[0]).is_some()
-            || !self.is_expected(parent, PRESENCE_CELL)
+            || !(self.is_expected(parent, PRESENCE_CELL) || self.shows_item(cells))
             || self.may_descend_from_item(parent)
+    }
+
+    /// Returns true if the read shows `item` too.
+    fn shows_item(&self, item: &ItemCells) -> bool {
+        let log = self.evidence.view_log;
+        item.notebook == self.reader.notebook
+            && self.reads.iter().any(|read| {
+                read.item_index == item.index
+                    && log.get_values(read)[PRESENCE_CELL] == Value::PRESENT
+            })
     }
 
     /// Returns true if some combination of moves puts `descendant` below the item.

@@ -25,7 +25,9 @@ use crate::execution::checkers::membership::Memberships;
 use crate::id::{ItemId, NotebookId};
 use crate::index::ProcessIndex;
 use crate::ledger::{EditRecord, Ledger};
-use crate::model::view::{Cell, CellKind, ItemCells, PRESENCE_CELL, Reader, Value, ViewLog, Write};
+use crate::model::view::{
+    Cell, CellKind, ItemCells, ItemRead, PRESENCE_CELL, Reader, Value, ViewLog, Write,
+};
 use crate::result::{Coverage, Violation};
 use crate::time::{VirtualDuration, VirtualTime};
 
@@ -70,6 +72,8 @@ struct ReadContext<'a> {
     reader: Reader,
     id: ItemId,
     item: &'a ItemCells,
+    /// What the same call showed of each item, this one included.
+    reads: &'a [ItemRead],
     /// What the read gave the leading cells of `item`.
     values: &'a [Value],
     /// The entry of `shown_items` for this item.
@@ -166,6 +170,7 @@ fn check_log(
                 reader,
                 id,
                 item,
+                reads,
                 values,
                 shown_cells: shown_item.map_or(&[], |item| &item.cells),
                 is_loaded,
