@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use syncsim_generator::scenario::{MAX_SCENARIO_BYTES, Scenario};
-use syncsim_runner::failure::Failure;
+use syncsim_runner::failure::{Failure, FailureDirectory};
 
 use crate::error::{CliError, CliResult};
 use crate::terminal::print_warning;
 
 /// The subdirectory of an output directory that has its failure files.
 pub const FAILURES_DIRECTORY_NAME: &str = "failures";
+/// Files of an output directory that are no failure files.
+const CAMPAIGN_FILE_NAMES: [&str; 2] = ["campaign.json", "summary.json"];
 /// How many failure files are in memory at once.
 const BATCH_FILE_COUNT: usize = 1_024;
 const MAX_FAILURE_FILE_BYTES: usize = 256 << 20;
@@ -93,26 +95,28 @@ pub fn check_directory_is_empty(path: &Path) -> CliResult<()> {
     Ok(())
 }
 
-pub fn is_json_path(path: &Path) -> bool {
-    (path.extension()).is_some_and(|extension| extension.eq_ignore_ascii_case("json"))
+/// Returns the failure files of `directory` and its subdirectories, and warns of other files.
+pub fn list_saved_failures(directory: &Path) -> CliResult<Vec<PathBuf>> {
+    let listing = FailureDirectory::read(directory).map_err(CliError::from_io("read", directory))?;
+    for path in listing.ignored_paths {
+        print_warning(format_args!(
+            "{} is not read as a failure file, because its name does not end with .json",
+            path.display()
+        ));
+    }
+    Ok(listing.failure_paths)
 }
 
-pub fn list_directory(directory: &Path) -> CliResult<Vec<PathBuf>> {
-    (directory.read_dir())
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
-        .map_err(CliError::from_io("read", directory))
-}
-
-/// Returns the JSON files of `directory`, or of its `failures/`, with numeric names in numeric order.
+/// Returns the failure files of `directory`, or only those of its `failures/` if it is an output
+/// directory, with numeric names in numeric order.
 pub fn list_failure_files(directory: &Path) -> CliResult<Vec<PathBuf>> {
     let failures_directory = directory.join(FAILURES_DIRECTORY_NAME);
-    let listed_directory = if failures_directory.is_dir() {
-        &failures_directory
-    } else {
-        directory
-    };
-    let mut paths = list_directory(listed_directory)?;
-    paths.retain(|path| is_json_path(path));
+    let is_output_directory = failures_directory.is_dir()
+        && CAMPAIGN_FILE_NAMES.iter().any(|name| directory.join(name).exists());
+    let mut paths = list_saved_failures(match is_output_directory {
+        true => &failures_directory,
+        false => directory,
+    })?;
     paths.sort_by_cached_key(|path| {
         (
             path.file_stem()

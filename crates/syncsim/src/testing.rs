@@ -20,7 +20,7 @@ use syncsim_core::id::{Seed, TraceHash};
 use syncsim_core::result::{HarnessError, Outcome};
 use syncsim_generator::scenario::Scenario;
 use syncsim_runner::Attempt;
-use syncsim_runner::failure::Failure;
+use syncsim_runner::failure::{Failure, FailureDirectory};
 use syncsim_runner::hang::retry_after_hang;
 use syncsim_runner::protocol::{EngineConfiguration, RunnerError, TaskSettings};
 use syncsim_runner::server_pair::ServerPair;
@@ -224,15 +224,7 @@ fn list_failure_files(path: &Path) -> Vec<PathBuf> {
     if !path.is_dir() {
         return vec![path.into()];
     }
-    let entries = std::fs::read_dir(path)
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = require_value(entries, path);
-    paths.retain(|path| {
-        path.extension()
-            .is_some_and(|extension| extension == "json")
-    });
-    paths.sort();
-    paths
+    require_value(FailureDirectory::read(path), path).failure_paths
 }
 
 /// Why two executions of a plan gave no outcome.

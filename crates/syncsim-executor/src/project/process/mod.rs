@@ -3,6 +3,7 @@
 mod file_set;
 mod instruction_patch;
 mod runtime;
+mod variables;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -61,6 +62,8 @@ enum ManifestError {
     RelativeSystemFile(PathBuf),
     #[error("host_names has {0:?}, expected letters, digits, `-`, `_` and `.`")]
     InvalidHostName(String),
+    #[error("`${{{0}}}` is not defined; declare {0} under `[options]`, whose names are {1:?}")]
+    UndefinedVariable(String, Vec<String>),
 }
 
 /// Returns true if the `syncsim.toml` in `directory` selects the process host.
@@ -150,6 +153,11 @@ fn validate_manifest(manifest: &ProjectManifest) -> Result<(), ManifestError> {
         Err(ManifestError::RelativeSystemFile(path.clone()))
     } else if let Some(name) = manifest.host_names.iter().find(|name| !is_host_name(name)) {
         Err(ManifestError::InvalidHostName(name.clone()))
+    } else if let Some(name) = (programs.iter())
+        .find_map(|program| variables::find_undefined_variable(program, &manifest.options))
+    {
+        let names = manifest.options.keys().cloned().collect();
+        Err(ManifestError::UndefinedVariable(name.into(), names))
     } else {
         Ok(())
     }
@@ -167,6 +175,7 @@ mod tests {
         std::fs::write(directory.path().join("notes.txt"), "text").unwrap();
         for (text, expected) in [
             ("", "neither"),
+            ("[client]\ncommand = ['true', '${mode}']", "`${mode}` is not defined"),
             ("[client]", "command is empty"),
             (
                 "[client]\ncommand = ['true']\nenv = {}",
